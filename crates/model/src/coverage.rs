@@ -1,0 +1,105 @@
+//! Which pieces of the stage before have been counted.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// A set of *pieces*: splits in a job's first exchange, and the ranges of the exchange before in a
+/// later one.
+///
+/// Once values are summed nothing can be taken out again, so sets are only ever joined when they are
+/// disjoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Coverage {
+    /// Half-open, in order, and never touching, so that equal sets are equal values.
+    spans: Vec<(u32, u32)>,
+}
+
+/// Two runs both count this piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("piece {piece} would be counted twice")]
+pub struct Overlap {
+    pub piece: u32,
+}
+
+impl Coverage {
+    pub fn one(piece: u32) -> Self {
+        Self::span(piece..piece + 1)
+    }
+
+    pub fn all(count: u32) -> Self {
+        Self::span(0..count)
+    }
+
+    pub fn span(pieces: Range<u32>) -> Self {
+        Self { spans: if pieces.is_empty() { vec![] } else { vec![(pieces.start, pieces.end)] } }
+    }
+
+    /// Joins sets that must have no piece in common.
+    pub fn disjoint_union<'a>(sets: impl IntoIterator<Item = &'a Coverage>) -> Result<Self, Overlap> {
+        let mut all: Vec<_> = sets.into_iter().flat_map(|set| set.spans.iter().copied()).collect();
+        all.sort_unstable();
+        let mut spans: Vec<(u32, u32)> = Vec::new();
+        for (start, end) in all {
+            match spans.last_mut() {
+                Some(last) if start < last.1 => return Err(Overlap { piece: start }),
+                Some(last) if start == last.1 => last.1 = end,
+                _ => spans.push((start, end)),
+            }
+        }
+        Ok(Self { spans })
+    }
+
+    pub fn count(&self) -> u32 {
+        self.spans.iter().map(|(start, end)| end - start).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty()
+    }
+
+    pub fn contains(&self, piece: u32) -> bool {
+        let at = self.spans.partition_point(|&(_, end)| end <= piece);
+        self.spans.get(at).is_some_and(|&(start, _)| start <= piece)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u32> + '_ {
+        self.spans.iter().flat_map(|&(start, end)| start..end)
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let spans = self.spans.iter().map(|&(start, end)| match end - start {
+            1 => start.to_string(),
+            _ => format!("{start}..{end}"),
+        });
+        write!(f, "{{{}}}", spans.collect::<Vec<_>>().join(", "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_union_succeeds_exactly_when_no_piece_repeats(pieces in prop::collection::vec(0u32..60, 0..12)) {
+            let sets: Vec<_> = pieces.iter().map(|&piece| Coverage::one(piece)).collect();
+            let unique: BTreeSet<_> = pieces.iter().copied().collect();
+            match Coverage::disjoint_union(&sets) {
+                Ok(union) => {
+                    prop_assert_eq!(union.count() as usize, pieces.len());
+                    prop_assert!(union.iter().eq(unique.iter().copied()));
+                    prop_assert!((0..60).all(|piece| union.contains(piece) == unique.contains(&piece)));
+                }
+                Err(_) => prop_assert!(unique.len() < pieces.len()),
+            }
+        }
+    }
+}

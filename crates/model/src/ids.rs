@@ -1,0 +1,81 @@
+//! Identifiers. None is ever used for two things.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// A worker's place in the cluster. A worker that loses its disk comes back under a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub u64);
+
+impl fmt::Display for WorkerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "w{}", self.0)
+    }
+}
+
+impl FromStr for WorkerId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let number = text.strip_prefix('w').and_then(|digits| digits.parse().ok());
+        number.map(Self).ok_or_else(|| format!("'{text}' is not a worker's id, such as w7"))
+    }
+}
+
+/// Defines a 64-bit id that is written as 16 hexadecimal digits.
+macro_rules! hex_id {
+    ($(#[$doc:meta])* $name:ident, $what:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{:016x}", self.0)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                u64::from_str_radix(text, 16)
+                    .map(Self)
+                    .map_err(|_| format!("'{text}' is not {}'s id, which is 16 hexadecimal digits", $what))
+            }
+        }
+    };
+}
+
+hex_id!(
+    /// Chosen by the client before it submits, so that it can ask about a job whose fate it never heard.
+    JobId,
+    "a job"
+);
+
+hex_id!(
+    /// A stored file. Drawn at random by whoever writes the file, so two attempts never share one.
+    FileId,
+    "a file"
+);
+
+/// A stage's position in [`crate::JobPlan::stages`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StageId(pub u8);
+
+/// One try at one task of a job, and the name of the run that it seals.
+///
+/// A term has one leader, so two leaders never hand out the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub term: u32,
+    pub serial: u32,
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.term, self.serial)
+    }
+}

@@ -1,0 +1,175 @@
+//! A job's pinned input, and how it is cut into splits.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteCount, FileId, WorkerId};
+
+/// The files that a job reads, as they were when it was submitted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    pub format: Format,
+    pub files: Vec<InputFile>,
+    /// About how much of the input one map task reads.
+    pub split_size: ByteCount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    Parquet,
+    Csv,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputFile {
+    pub location: Location,
+    pub size: ByteCount,
+    /// For CSV, the offsets at which the file may be cut, in order: a record starts at each.
+    /// Parquet may be cut anywhere, because a row group belongs to the slice that holds its middle.
+    pub cuts: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Location {
+    /// A path that every worker can read. The job fails if the file's size or time changes.
+    Path { path: String, modified_ns: i64 },
+    /// A file of a cluster table, with its holders at the time of submitting.
+    Stored { id: FileId, holders: Vec<WorkerId> },
+}
+
+impl InputFile {
+    /// The workers that can read this file from their own disk. Empty when all are equally near.
+    pub fn holders(&self) -> &[WorkerId] {
+        match &self.location {
+            Location::Path { .. } => &[],
+            Location::Stored { holders, .. } => holders,
+        }
+    }
+
+    /// What to call the file in a message.
+    pub fn name(&self) -> String {
+        match &self.location {
+            Location::Path { path, .. } => path.clone(),
+            Location::Stored { id, .. } => format!("table file {id}"),
+        }
+    }
+}
+
+/// What one map task reads: a part of one file, or several small files that lie together.
+pub type Split = Vec<Slice>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// A position in [`Input::files`].
+    pub file: u32,
+    pub bytes: Range<u64>,
+}
+
+/// An input's splits. They are a pure function of the input, and take space per file, not per split.
+#[derive(Clone, Debug)]
+pub struct Splits {
+    groups: Vec<Group>,
+    count: u32,
+}
+
+/// One file in several splits, or several files in one.
+#[derive(Clone, Debug)]
+struct Group {
+    first_split: u32,
+    splits: u32,
+    files: Range<u32>,
+}
+
+/// Opening a file costs about as much as reading this many bytes.
+const OPEN_COST_BYTES: u64 = 64 << 10;
+
+impl Splits {
+    /// An input with no files still has one split, an empty one, so that every job runs alike.
+    pub fn of(input: &Input) -> Self {
+        let target = input.split_size.0.max(1);
+        let mut groups: Vec<Group> = Vec::new();
+        let (mut count, mut filled) = (0, 0);
+        for (index, file) in (0..).zip(&input.files) {
+            let splits = match input.format {
+                Format::Parquet => ((file.size.0 + target / 2) / target).max(1) as u32,
+                Format::Csv => file.cuts.len() as u32 + 1,
+            };
+            let cost = file.size.0 + OPEN_COST_BYTES;
+            let joins = |group: &&mut Group| {
+                (splits, group.splits) == (1, 1)
+                    && filled + cost <= target
+                    && input.files[group.files.start as usize].holders() == file.holders()
+            };
+            if let Some(group) = groups.last_mut().filter(joins) {
+                group.files.end += 1;
+                filled += cost;
+            } else {
+                groups.push(Group { first_split: count, splits, files: index..index + 1 });
+                count += splits;
+                filled = cost;
+            }
+        }
+        if groups.is_empty() {
+            groups.push(Group { first_split: 0, splits: 1, files: 0..0 });
+        }
+        Self { groups, count: count.max(1) }
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// The slices of one split. `input` is the one that these splits were made from.
+    pub fn get(&self, input: &Input, split: u32) -> Split {
+        assert!(split < self.count, "split {split} of {}", self.count);
+        let group = &self.groups[self.groups.partition_point(|group| group.first_split <= split) - 1];
+        let part = split - group.first_split;
+        let slice = |index: u32| {
+            let file = &input.files[index as usize];
+            let cut = |part: u32| match input.format {
+                _ if part == 0 => 0,
+                _ if part == group.splits => file.size.0,
+                Format::Csv => file.cuts[part as usize - 1],
+                Format::Parquet => {
+                    (u128::from(file.size.0) * u128::from(part) / u128::from(group.splits)) as u64
+                }
+            };
+            Slice { file: index, bytes: cut(part)..cut(part + 1) }
+        };
+        group.files.clone().map(slice).collect()
+    }
+}
+
+impl Input {
+    pub fn size(&self) -> ByteCount {
+        self.files.iter().map(|file| file.size).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn splits_tile_every_file(sizes in prop::collection::vec(0u64..3_000_000, 0..30), target in 50_000u64..2_000_000) {
+            let file = |&size| InputFile {
+                location: Location::Path { path: String::new(), modified_ns: 0 },
+                size: ByteCount(size),
+                cuts: vec![],
+            };
+            let files = sizes.iter().map(file).collect();
+            let input = Input { format: Format::Parquet, files, split_size: ByteCount(target) };
+            let splits = Splits::of(&input);
+            let mut read = vec![0; sizes.len()];
+            for slice in (0..splits.count()).flat_map(|split| splits.get(&input, split)) {
+                prop_assert_eq!(slice.bytes.start, read[slice.file as usize]);
+                read[slice.file as usize] = slice.bytes.end;
+            }
+            prop_assert_eq!(read, sizes);
+        }
+    }
+}

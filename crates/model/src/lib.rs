@@ -1,0 +1,35 @@
+//! The words that every part of Tidewater shares.
+//!
+//! A job's input is cut into *splits*. *Map* tasks turn splits into *runs*: files of records in hash
+//! order. An *exchange* brings each *range* of the hash space to one *reduce* task, directly or
+//! through *levels* of *merge* tasks. Each try at a task is an *attempt*, and each run names its
+//! *coverage*, so that nothing is counted twice or left out.
+//!
+//! This crate is plain data and arithmetic: no I/O, no clock, no Arrow.
+
+mod coverage;
+mod error;
+mod function;
+mod ids;
+mod input;
+mod member;
+mod plan;
+mod report;
+mod table;
+mod task;
+mod units;
+
+pub use coverage::{Coverage, Overlap};
+pub use error::{Failure, FailureKind, TaskError};
+pub use function::{Aggregate, Function};
+pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
+pub use input::{Format, Input, InputFile, Location, Slice, Split, Splits};
+pub use member::{Member, MemoryPlan};
+pub use plan::{Destination, Exchange, JobPlan, Level, Stage};
+pub use report::{
+    ExchangeReceipt, InputReport, JobReport, JobState, OutputReport, Receipt, RedoneReport, ShuffleReport,
+    StageReport, WorkerReport,
+};
+pub use table::{Manifest, StoredFile};
+pub use task::{Sealed, Source, Task, TaskStats};
+pub use units::{ByteCount, Ranges};

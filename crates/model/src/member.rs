@@ -1,0 +1,80 @@
+//! A worker, as the rest of the cluster knows it, and how it divides its memory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteCount, Failure, WorkerId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: WorkerId,
+    /// Where peers and clients reach it, as `host:port`.
+    pub address: String,
+    /// Its failure domain: a machine or a rack. Two copies of a file never share one.
+    pub label: String,
+    /// The cap on the whole process.
+    pub memory: ByteCount,
+    pub cores: u32,
+}
+
+impl Member {
+    /// How many tasks it runs at once.
+    pub fn slots(&self) -> u32 {
+        MemoryPlan::divide(self.memory, self.cores).slots
+    }
+}
+
+/// A worker's one budget, divided up front. The parts add up to no more than the cap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryPlan {
+    /// Program text, stacks, consensus, the catalog, and the allocator's slack.
+    pub process: ByteCount,
+    /// Buffers for serving runs to peers.
+    pub serving: ByteCount,
+    /// Buffers for taking, serving and repairing table files.
+    pub store: ByteCount,
+    /// The indexes of runs, and whole runs while they fit.
+    pub runs: ByteCount,
+    pub slots: u32,
+    /// Everything that one task holds.
+    pub task: ByteCount,
+}
+
+impl MemoryPlan {
+    /// Below this, the program itself leaves a task too little.
+    pub const SMALLEST_CAP: ByteCount = ByteCount::mib(48);
+
+    /// A second task is started only when each can have this much.
+    const ROOMY_TASK: u64 = 48 << 20;
+    /// Past this, a task gains less from more memory than runs do from staying off the disk.
+    const AMPLE_TASK: u64 = 256 << 20;
+
+    pub fn check_cap(cap: ByteCount) -> Result<(), Failure> {
+        if cap < Self::SMALLEST_CAP {
+            return Err(Failure::invalid(format!(
+                "a memory cap of {cap} is too small to work: give each worker at least {}",
+                Self::SMALLEST_CAP
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn divide(cap: ByteCount, cores: u32) -> Self {
+        let cap = cap.max(Self::SMALLEST_CAP).0;
+        let process = (18 << 20) + cap / 16;
+        let serving = (cap / 32).min(128 << 20);
+        let store = (cap / 64).min(64 << 20);
+        let shared = cap - process - serving - store;
+        let for_tasks = shared - shared / 24;
+        let slots = (for_tasks / Self::ROOMY_TASK).clamp(1, u64::from(cores.max(1)));
+        let share = for_tasks / slots;
+        let task = share.min(Self::AMPLE_TASK.max(share / 4));
+        Self {
+            process: ByteCount(process),
+            serving: ByteCount(serving),
+            store: ByteCount(store),
+            runs: ByteCount(shared - task * slots),
+            slots: slots as u32,
+            task: ByteCount(task),
+        }
+    }
+}

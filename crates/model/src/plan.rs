@@ -1,0 +1,106 @@
+//! A job's plan: fixed before it starts, and the same for every attempt.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteCount, Input, Ranges, StageId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobPlan {
+    pub sql: String,
+    pub input: Input,
+    /// At least one. The reduce tasks of each feed the next; those of the last write the result.
+    pub exchanges: Vec<Exchange>,
+    /// What tasks compute. Only the engine looks inside.
+    pub program: Bytes,
+    /// The result's Arrow schema, for its manifest.
+    pub result_schema: Bytes,
+    pub destination: Destination,
+    /// Each row that passes the filter is counted in this many groups: one per grouping set.
+    pub grouping_sets: u32,
+    /// An estimate of the disk that the job needs at its peak, over the whole cluster.
+    pub disk: ByteCount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Destination {
+    /// The table to replace. With none, the result is kept under the job's id until it is fetched.
+    pub table: Option<String>,
+    /// The copies wanted of each file. A cluster with fewer failure domains makes one in each.
+    pub copies: u8,
+}
+
+/// Brings each range of a hash space, from every piece of the stage before, to one reduce task.
+///
+/// - With no merge levels it is a direct shuffle.
+/// - With one range it is an aggregation tree.
+/// - With many ranges and a level of about √N parts it is a grid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchange {
+    /// What its reduce tasks do, for people: "distinct", "group" or "order".
+    pub name: String,
+    /// The number of reduce tasks. A multiple of every level's `parts`.
+    pub ranges: u32,
+    pub merges: Vec<Level>,
+}
+
+/// A level of merge tasks. Each reads one part of a batch of runs, and seals one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Level {
+    /// The hash space is cut into this many equal parts here. A multiple of the level before's.
+    pub parts: u32,
+    /// A merge reads from about this many workers: the length of a row of the grid.
+    pub fan_in: u32,
+    /// A batch is complete when its runs cover about this many pieces, or when no more will come.
+    pub batch_pieces: u32,
+}
+
+impl Exchange {
+    /// The ranges in one part of a merge level.
+    pub fn part(&self, level: usize, part: u32) -> Ranges {
+        let width = self.ranges / self.merges[level].parts;
+        Ranges { start: part * width, end: (part + 1) * width }
+    }
+
+    /// How many times a record may cross the network.
+    pub fn levels(&self) -> u32 {
+        self.merges.len() as u32 + 1
+    }
+}
+
+/// Each stage reads the runs of the one before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Map,
+    Merge { exchange: usize, level: usize },
+    Reduce { exchange: usize },
+}
+
+impl JobPlan {
+    pub fn stages(&self) -> impl Iterator<Item = Stage> + '_ {
+        let later = self.exchanges.iter().enumerate().flat_map(|(exchange, shape)| {
+            let merges = (0..shape.merges.len()).map(move |level| Stage::Merge { exchange, level });
+            merges.chain([Stage::Reduce { exchange }])
+        });
+        [Stage::Map].into_iter().chain(later)
+    }
+
+    pub fn stage(&self, id: StageId) -> Stage {
+        self.stages().nth(id.0.into()).expect("a stage of this plan")
+    }
+
+    pub fn stage_name(&self, stage: Stage) -> String {
+        match stage {
+            Stage::Map => "map".into(),
+            Stage::Merge { exchange, level } => {
+                format!("{} merge {}", self.exchanges[exchange].name, level + 1)
+            }
+            Stage::Reduce { exchange } => self.exchanges[exchange].name.clone(),
+        }
+    }
+
+    /// Whether this stage's tasks write the result, and not a run.
+    pub fn is_last(&self, stage: Stage) -> bool {
+        stage == Stage::Reduce { exchange: self.exchanges.len() - 1 }
+    }
+}

@@ -1,0 +1,109 @@
+//! A job's report. The field names are those of the JSON that `--report` and `job show` write.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteCount, Failure};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    #[default]
+    Queued,
+    Running,
+    Succeeded,
+    Failed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobReport {
+    pub id: String,
+    pub state: JobState,
+    /// From 0 to 1, roughly in step with time.
+    pub progress: f64,
+    pub seconds: f64,
+    pub error: Option<Failure>,
+    pub input: InputReport,
+    pub output: OutputReport,
+    pub redone: RedoneReport,
+    pub shuffle: ShuffleReport,
+    pub stages: Vec<StageReport>,
+    pub workers: Vec<WorkerReport>,
+    /// Present once the job has succeeded.
+    pub coverage: Option<Receipt>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InputReport {
+    pub rows: u64,
+    pub bytes: ByteCount,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OutputReport {
+    pub rows: u64,
+    pub bytes: ByteCount,
+    /// The fewest copies that any file has.
+    pub copies: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RedoneReport {
+    /// Input that was read more than once, by recovery or by backup attempts.
+    pub input_bytes: ByteCount,
+    pub tasks: u64,
+    pub backup_attempts: u64,
+    pub lost_workers: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShuffleReport {
+    /// Of the first exchange, as is `fan_in`.
+    pub levels: u32,
+    pub fan_in: u32,
+    /// What crossed between workers, in all exchanges.
+    pub bytes: ByteCount,
+    /// Ordered pairs of workers between which shuffle data flowed.
+    pub connections: u64,
+    pub transfers: u64,
+    pub median_transfer_bytes: ByteCount,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StageReport {
+    pub name: String,
+    pub tasks: u32,
+    pub done: u32,
+    pub running: u32,
+    /// When its first task started and its latest was sealed, in seconds from the job's start.
+    pub started_s: f64,
+    pub ended_s: f64,
+    pub run_bytes: ByteCount,
+    pub spilled_bytes: ByteCount,
+    pub received_bytes: ByteCount,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub id: String,
+    pub peak_rss_bytes: ByteCount,
+    pub spilled_bytes: ByteCount,
+    pub received_bytes: ByteCount,
+}
+
+/// What was checked before the job was committed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub exchanges: Vec<ExchangeReceipt>,
+    pub kept_rows: u64,
+    pub grouping_sets: u32,
+    /// Equal to `kept_rows` times `grouping_sets`.
+    pub grouped_rows: u64,
+}
+
+/// Each of `ranges` ranges covered each of `pieces` pieces exactly once.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ExchangeReceipt {
+    pub name: String,
+    pub ranges: u32,
+    pub pieces: u32,
+}

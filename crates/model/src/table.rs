@@ -1,0 +1,34 @@
+//! Tables: immutable sets of replicated Parquet files.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteCount, FileId, WorkerId};
+
+/// One version of a table, or a job's result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The Arrow schema, in Arrow's IPC encoding.
+    pub schema: Bytes,
+    /// In the order of the rows, where the query gave one.
+    pub files: Vec<StoredFile>,
+}
+
+/// A Parquet file that is fsynced on each of its holders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredFile {
+    pub id: FileId,
+    pub size: ByteCount,
+    pub rows: u64,
+    pub holders: Vec<WorkerId>,
+}
+
+impl Manifest {
+    pub fn rows(&self) -> u64 {
+        self.files.iter().map(|file| file.rows).sum()
+    }
+
+    pub fn size(&self) -> ByteCount {
+        self.files.iter().map(|file| file.size).sum()
+    }
+}

@@ -1,0 +1,82 @@
+//! What the leader asks of a worker, and what it hears back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, ByteCount, Coverage, JobId, Ranges, StageId, StoredFile, WorkerId};
+
+/// One attempt at one task.
+///
+/// What a task computes is a pure function of the plan, `stage`, `ranges` and `covers`. Any attempt
+/// can therefore stand in for any other, even for a reader that has already used part of the other.
+///
+/// | Stage  | `ranges`              | `covers`     | Its run covers, for its readers |
+/// |--------|-----------------------|--------------|---------------------------------|
+/// | map    | all                   | one split    | that split                      |
+/// | merge  | one part of its level | its batch    | its batch, in that part only    |
+/// | reduce | one                   | every piece  | its range, as one piece         |
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Task {
+    pub job: JobId,
+    pub attempt: AttemptId,
+    pub stage: StageId,
+    pub ranges: Ranges,
+    pub covers: Coverage,
+    /// The runs to read. Together they must cover `covers`, each piece once.
+    pub sources: Vec<Source>,
+    /// In the last stage, the other workers that must each have fsynced a copy of the result's files.
+    pub copies: Vec<WorkerId>,
+}
+
+/// Runs that one worker holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub holder: WorkerId,
+    pub runs: Vec<AttemptId>,
+}
+
+/// An attempt's finished work. Its worker keeps this until the job ends, to tell a new leader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub attempt: AttemptId,
+    pub stage: StageId,
+    pub ranges: Ranges,
+    /// What was in fact read, by the runs' own word and not the task's.
+    pub covers: Coverage,
+    /// Empty but for the last stage, where a task with no rows may also have none.
+    pub files: Vec<StoredFile>,
+    pub stats: TaskStats,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskStats {
+    /// Rows that a map task read, before the filter.
+    pub input_rows: u64,
+    /// Rows that a map task let through its filter.
+    pub kept_rows: u64,
+    /// For a task that finishes groups, the sum of their row counts, before HAVING. Over a job, it
+    /// must come to `kept_rows` for each grouping set.
+    pub grouped_rows: u64,
+    /// The size of the run that it sealed.
+    pub run_bytes: ByteCount,
+    /// Everything that it wrote to its disk, other than the result.
+    pub spilled_bytes: ByteCount,
+    /// Shuffle data that came from other workers.
+    pub received_bytes: ByteCount,
+    /// The sizes of its transfers from other workers, each rounded by [`TaskStats::count_transfer`],
+    /// with how many there were of that size.
+    pub transfers: Vec<(ByteCount, u32)>,
+}
+
+impl TaskStats {
+    /// Notes one transfer. Its size is rounded down to five significant bits, which keeps the list
+    /// short and a median within 6%.
+    pub fn count_transfer(&mut self, size: ByteCount) {
+        self.received_bytes += size;
+        let dropped = size.0.max(1).ilog2().saturating_sub(4);
+        let rounded = ByteCount(size.0 >> dropped << dropped);
+        match self.transfers.iter_mut().find(|(size, _)| *size == rounded) {
+            Some((_, count)) => *count += 1,
+            None => self.transfers.push((rounded, 1)),
+        }
+    }
+}
