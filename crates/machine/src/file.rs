@@ -1,0 +1,97 @@
+//! Files that bypass the page cache.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Direct I/O needs offsets, lengths and buffer addresses that are multiples of this.
+pub const ALIGN: usize = 4096;
+
+pub const fn align_down(offset: u64) -> u64 {
+    offset & !(ALIGN as u64 - 1)
+}
+
+pub const fn align_up(offset: u64) -> u64 {
+    align_down(offset + ALIGN as u64 - 1)
+}
+
+/// A file opened for direct I/O, or in the ordinary way on a file system that has none.
+///
+/// The kernel does no read-ahead and no write-behind for it: use large requests, on another thread.
+#[derive(Debug)]
+pub struct DirectFile(File);
+
+impl DirectFile {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Self::open_with(OpenOptions::new().read(true), path)
+    }
+
+    /// Makes an empty file, for writing and reading.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        Self::open_with(OpenOptions::new().read(true).write(true).create(true).truncate(true), path)
+    }
+
+    fn open_with(options: &OpenOptions, path: &Path) -> io::Result<Self> {
+        match options.clone().custom_flags(libc::O_DIRECT).open(path) {
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) => options.open(path),
+            opened => opened,
+        }
+        .map(Self)
+    }
+
+    /// For metadata, `sync_all` and `set_len`.
+    pub fn file(&self) -> &File {
+        &self.0
+    }
+
+    /// The room that [`DirectFile::read`] needs for these bytes.
+    pub fn room_for(bytes: &Range<u64>) -> usize {
+        (align_up(bytes.end) - align_down(bytes.start)) as usize
+    }
+
+    /// Reads the pages that hold `bytes` into the start of an aligned buffer, and says where in the
+    /// buffer those bytes are. A file that is too short is an error.
+    pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        let first = align_down(bytes.start);
+        let wanted = (bytes.start - first) as usize..(bytes.end - first) as usize;
+        let buffer = &mut buffer[..Self::room_for(&bytes)];
+        let mut filled = 0;
+        while filled < wanted.end {
+            match self.0.read_at(&mut buffer[filled..], first + filled as u64) {
+                Ok(count) if count > 0 && (count % ALIGN == 0 || filled + count >= wanted.end) => {
+                    filled += count
+                }
+                Ok(_) => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends too soon")),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(wanted)
+    }
+
+    /// Writes whole, aligned pages at an aligned offset.
+    pub fn write(&self, offset: u64, pages: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(pages, offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Pages;
+
+    #[test]
+    fn reads_any_bytes_and_refuses_those_past_the_end() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        let bytes: Vec<u8> = (0..10_000u32).map(|n| (n % 251) as u8).collect();
+        std::fs::write(&path, &bytes).unwrap();
+        let file = DirectFile::open(&path).unwrap();
+        let mut buffer = Pages::new(4 * ALIGN);
+        let at = file.read(4000..10_000, &mut buffer).unwrap();
+        assert_eq!(buffer[at], bytes[4000..]);
+        assert!(file.read(9000..10_001, &mut buffer).is_err());
+    }
+}

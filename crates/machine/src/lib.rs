@@ -1,0 +1,17 @@
+//! One machine's memory and disk, used within a cap.
+//!
+//! The cap is on the process as the kernel sees it, and in a cgroup the page cache counts too. So
+//! large buffers are mapped and unmapped by hand ([`Pages`]), shared allowances are reserved before
+//! they are used ([`Allowance`]), and files are read and written past the page cache ([`DirectFile`]).
+//! Nearly all of Tidewater's `unsafe` system calls are here.
+
+mod allowance;
+mod cancel;
+mod file;
+mod pages;
+pub mod process;
+
+pub use allowance::{Allowance, Reservation};
+pub use cancel::Cancel;
+pub use file::{ALIGN, DirectFile, align_down, align_up};
+pub use pages::Pages;

@@ -1,0 +1,89 @@
+//! Large buffers that come straight from the kernel and go straight back.
+
+use std::alloc::{Layout, handle_alloc_error};
+use std::ops::{Deref, DerefMut};
+use std::ptr::{self, NonNull};
+
+use crate::{ALIGN, align_up};
+
+const HUGE_PAGE: usize = 2 << 20;
+
+/// A zeroed buffer, aligned for direct I/O.
+///
+/// A page counts against the cap only once it is touched, and stops counting when this is dropped.
+/// The allocator promises neither. Making one costs system calls and page faults, so reuse it.
+#[derive(Debug)]
+pub struct Pages {
+    start: NonNull<u8>,
+    len: usize,
+}
+
+// SAFETY: the mapping is owned by this value alone, like a `Box<[u8]>`.
+unsafe impl Send for Pages {}
+// SAFETY: as above; shared references only read.
+unsafe impl Sync for Pages {}
+
+impl Pages {
+    /// At least `bytes` long, rounded up to whole pages.
+    pub fn new(bytes: usize) -> Self {
+        let len = align_up(bytes.max(1) as u64) as usize;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
+        let start =
+            unsafe { libc::mmap(ptr::null_mut(), len, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
+        if start == libc::MAP_FAILED {
+            handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits"));
+        }
+        Self { start: NonNull::new(start.cast()).expect("mmap gives no null"), len }
+    }
+
+    /// Like [`Pages::new`], for a buffer that is reserved in full and used at random. Huge pages make
+    /// it far cheaper to fault in and to address, but it becomes resident 2 MiB at a time.
+    pub fn huge(bytes: usize) -> Self {
+        let pages = Self::new(bytes);
+        if pages.len >= HUGE_PAGE {
+            // SAFETY: advice on our own mapping, which changes no contents. A refusal is harmless.
+            unsafe { libc::madvise(pages.start.as_ptr().cast(), pages.len, libc::MADV_HUGEPAGE) };
+        }
+        pages
+    }
+
+    pub fn words(&self) -> &[i64] {
+        // SAFETY: the mapping is page-aligned and a whole number of words, and any bits are an `i64`.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr().cast(), self.len / 8) }
+    }
+
+    pub fn words_mut(&mut self) -> &mut [i64] {
+        // SAFETY: as in `words`, and `&mut self` makes the view unique.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), self.len / 8) }
+    }
+}
+
+impl Deref for Pages {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: `len` bytes are mapped and initialised for as long as `self` lives.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl DerefMut for Pages {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `deref`, and `&mut self` makes the view unique.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl AsRef<[u8]> for Pages {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Drop for Pages {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping that `new` made, and no borrow of it is left.
+        unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };
+    }
+}
