@@ -1,0 +1,87 @@
+//! The project's chores, as `cargo xtask CHORE`.
+
+use std::path::Path;
+use std::process::{Command, ExitCode};
+use std::{env, fs};
+
+const USAGE: &str = "\
+Usage: cargo xtask CHORE
+
+  test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
+  setup         Only install what the tests need: DuckDB and pyarrow, in target/venv
+  lint          Check the formatting, and run clippy";
+
+const VENV: &str = "target/venv";
+const REQUIREMENTS: &str = "xtask/requirements.txt";
+
+type Outcome = Result<(), String>;
+
+fn main() -> ExitCode {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let entered = env::set_current_dir(&root).map_err(|error| format!("{}: {error}", root.display()));
+    let outcome = entered.and_then(|()| match arguments[..] {
+        ["test", ref rest @ ..] => test(rest),
+        ["setup"] => setup(),
+        ["lint"] => lint(),
+        _ => Err(USAGE.into()),
+    });
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(message) => {
+            eprintln!("{message}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn test(arguments: &[&str]) -> Outcome {
+    setup()?;
+    run("cargo", &[&["test", "--release", "--workspace", "--no-fail-fast"], arguments].concat())
+}
+
+fn lint() -> Outcome {
+    for (subcommand, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
+        if !succeeds("cargo", &[subcommand, "--version"]) {
+            run("rustup", &["component", "add", component])?;
+        }
+    }
+    run("cargo", &["fmt", "--all", "--check"])?;
+    run("cargo", &["clippy", "--release", "--workspace", "--all-targets", "--", "-D", "warnings"])
+}
+
+/// Needs no network once the requirements are met.
+fn setup() -> Outcome {
+    let python = format!("{VENV}/bin/python");
+    if !succeeds(&python, &["-m", "pip", "--version"]) {
+        install_python()?;
+        fs::create_dir_all("target").map_err(|error| format!("target: {error}"))?;
+        run("python3", &["-m", "venv", "--clear", VENV])?;
+    }
+    run(&python, &["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "-r", REQUIREMENTS])
+}
+
+/// Debian and Ubuntu ship Python without the module that makes virtual environments.
+fn install_python() -> Outcome {
+    if succeeds("python3", &["-c", "import ensurepip, venv"]) {
+        return Ok(());
+    }
+    run("apt-get", &["update"])
+        .and_then(|()| run("apt-get", &["install", "--yes", "python3-venv"]))
+        .map_err(|error| format!("{error}\nThe tests need Python 3 with its venv module: please install it."))
+}
+
+fn succeeds(program: &str, arguments: &[&str]) -> bool {
+    Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
+}
+
+fn run(program: &str, arguments: &[&str]) -> Outcome {
+    let line = format!("{program} {}", arguments.join(" "));
+    eprintln!("$ {line}");
+    match Command::new(program).args(arguments).status() {
+        Ok(status) if status.success() => Ok(()),
+        Ok(status) => Err(format!("`{line}` failed: {status}")),
+        Err(error) => Err(format!("`{line}` could not be started: {error}")),
+    }
+}
