@@ -1,0 +1,3 @@
+//! Everything that one worker decides.
+
+pub mod protocol;

@@ -1,0 +1,196 @@
+//! What clients ask, and what they are told.
+//!
+//! Each request gets one reply. Only the leader serves; any other worker answers
+//! [`Reply::NotLeader`] at once, and so does a leader that loses its place while a request waits.
+//! That reply, like silence, leaves a change's outcome unknown. Every request may be sent again.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{ByteCount, Failure, JobId, JobPlan, JobReport, JobState, Manifest, Member, WorkerId};
+
+/// How long an open version or an upload outlives its latest [`Request::Renew`] or
+/// [`Request::Upload`]. Renew about five times as often.
+pub const LEASE: Duration = Duration::from_secs(15);
+
+/// The longest that [`Request::Watch`] is held while its job goes on.
+pub const WATCH_WAIT: Duration = Duration::from_millis(200);
+
+/// No request, reply or log entry is larger than this when encoded.
+pub const MOST_MESSAGE_BYTES: usize = 4 << 20;
+
+/// A position in the replicated log. It names the version of a table that was published there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
+/// One reader of one version. The client draws it at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Reader(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Gives [`Reply::Cluster`].
+    Cluster,
+    /// Gives [`Reply::Done`] once the job is accepted, now or earlier, whatever has become of it.
+    Submit(Submission),
+    /// Gives [`Reply::Job`] at once.
+    Job(JobId),
+    /// Gives [`Reply::Job`] as soon as the job has ended, or after [`WATCH_WAIT`]. The report lists
+    /// workers only once the job has ended.
+    Watch(JobId),
+    /// Gives [`Reply::Jobs`].
+    Jobs,
+    /// Gives [`Reply::Job`] once the job has ended, which it may have done by succeeding.
+    Cancel(JobId),
+    /// Gives [`Reply::Tables`].
+    Tables,
+    /// Gives [`Reply::Opened`]. The version's files stay while `reader` renews its lease.
+    Open { what: Readable, reader: Reader },
+    /// Gives [`Reply::Done`], or [`Reply::NotFound`] if the lease ran out and the files may be gone.
+    Renew { version: Version, reader: Reader },
+    /// Ends a lease early. Gives [`Reply::Done`].
+    Close { version: Version, reader: Reader },
+    /// Lets go of a job's unnamed result, which otherwise expires. Gives [`Reply::Done`].
+    Release(JobId),
+    /// Gives [`Reply::Done`], or [`Reply::NotFound`]. Like [`Request::Publish`], it is safe to repeat:
+    /// it drops only a version from before `as_of`, which comes from [`Cluster::as_of`].
+    DropTable { name: String, as_of: Version },
+    /// Begins or renews an upload, and gives [`Reply::Copysets`] for the files numbered from
+    /// `first_file` on. Store no file under `id` before the first such reply.
+    Upload(Upload),
+    /// Makes an upload's files a table. Gives [`Reply::Done`].
+    Publish { id: JobId, name: String, manifest: Manifest },
+    /// Gives up an upload early. Gives [`Reply::Done`].
+    Abandon(JobId),
+    /// From a worker with an empty disk. Gives [`Reply::Joined`].
+    Join(Applicant),
+    /// Moves a worker's copies away, lets its tasks end, and then removes it. Gives [`Reply::Done`]
+    /// once that has begun; it is over when the worker is no longer in [`Cluster::workers`].
+    Drain(WorkerId),
+    /// Removes a dead worker for good. Gives [`Reply::Done`].
+    Remove(WorkerId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Ask this address, or with none, ask anyone again in a moment.
+    NotLeader {
+        leader: Option<String>,
+    },
+    /// Nothing was changed.
+    Refused(Failure),
+    /// No such job, table, result or worker, at some moment after the request was sent.
+    NotFound,
+    Done,
+    Cluster(Cluster),
+    Job(Box<JobReport>),
+    /// Oldest first.
+    Jobs(Vec<JobSummary>),
+    Tables(Vec<TableSummary>),
+    /// Each file's holders are listed with those that are up first.
+    Opened {
+        version: Version,
+        manifest: Manifest,
+    },
+    Copysets(Vec<Vec<WorkerId>>),
+    /// The applicant's id, and whom it may hear from before it has the catalog.
+    Joined {
+        id: WorkerId,
+        members: Vec<Member>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submission {
+    pub id: JobId,
+    /// Whether `id` was derived from a request id. Such ids are remembered apart from the others,
+    /// so that a stream of small queries cannot push them out.
+    pub named: bool,
+    /// From [`Cluster::as_of`], asked before the first try and the same in every retry. If the
+    /// cluster has forgotten any job accepted since, it refuses, because that job may be this one.
+    pub as_of: Version,
+    /// The version of the table that the plan reads, which must still be open. The job pins it.
+    pub reads: Option<Version>,
+    pub plan: JobPlan,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readable {
+    Table(String),
+    /// What a job or an upload produced, named or not.
+    Result(JobId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    /// Drawn at random. It takes a job's place as the owner of the files.
+    pub id: JobId,
+    /// As in [`Submission::as_of`].
+    pub as_of: Version,
+    pub copies: u8,
+    /// About the size of one copy of the whole table, to check against free disk.
+    pub size: ByteCount,
+    pub first_file: u64,
+    /// How many copysets to give: at most 4,096, and none for a mere renewal.
+    pub files: u32,
+}
+
+/// A worker that has no id yet. A member at the same address is replaced by it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applicant {
+    /// Drawn at random when the process starts, so that asking again gives the same id.
+    pub token: u64,
+    pub address: String,
+    pub label: String,
+    pub memory: ByteCount,
+    pub cores: u32,
+}
+
+/// The cluster as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub leader: WorkerId,
+    pub term: u64,
+    pub as_of: Version,
+    pub workers: Vec<WorkerStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub member: Member,
+    pub state: WorkerState,
+    pub draining: bool,
+    pub free_disk: ByteCount,
+    pub peak_rss: ByteCount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkerState {
+    /// It votes and takes work.
+    Up,
+    /// It is catching up, or a new leader has not heard from it yet.
+    Joining,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSummary {
+    pub id: JobId,
+    pub state: JobState,
+    pub progress: f64,
+    pub seconds: f64,
+    /// The start of its text.
+    pub sql: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSummary {
+    pub name: String,
+    pub version: Version,
+    pub rows: u64,
+    pub bytes: ByteCount,
+    pub files: u32,
+    /// The fewest copies that any of its files has on workers that are not down.
+    pub copies: u32,
+}
