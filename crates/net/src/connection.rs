@@ -1,0 +1,307 @@
+//! One connection: frames, messages, and unframed bytes for those who cannot wait with a buffer in hand.
+
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_model::WorkerId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+use crate::directory::{Directory, death};
+use crate::pace::Meter;
+use crate::socket::Stream;
+use crate::{Identity, NetError, Service, Trouble};
+
+/// How long a call waits for progress, unless told otherwise. A dead worker is declared so sooner,
+/// so this runs out only for a link that is cut between two living workers, or for a hung disk.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+/// How long a server keeps a connection on which nothing is asked.
+pub(crate) const IDLE: Duration = Duration::from_secs(120);
+
+/// Less than this is not progress, or a peer could hold on for ever by sending a byte at a time.
+const PROGRESS_BYTES: usize = 16 << 10;
+
+/// Enough that a length and a small message after it take one system call.
+const AHEAD_BYTES: usize = 128;
+
+/// A frame's buffer starts no larger than this, and grows only as its bytes really arrive.
+const TRUSTED_BYTES: usize = 256 << 10;
+
+#[derive(Debug)]
+pub struct Connection {
+    stream: Stream,
+    service: Service,
+    peer: Identity,
+    watchdog: Watchdog,
+    sent: Meter,
+    received: Meter,
+    ahead: [u8; AHEAD_BYTES],
+    unread: Range<usize>,
+    /// Set while a frame is part way through, and left set if its call fails or is dropped.
+    torn: bool,
+}
+
+/// Ends a wait when the peer dies or stops making progress.
+#[derive(Debug)]
+struct Watchdog {
+    peer: WorkerId,
+    directory: Option<watch::Receiver<Directory>>,
+    patience: Duration,
+    deadline: Instant,
+    moved: usize,
+}
+
+impl Watchdog {
+    fn rewind(&mut self) {
+        (self.deadline, self.moved) = (Instant::now() + self.patience, 0);
+    }
+
+    fn note(&mut self, moved: usize) {
+        self.moved += moved;
+        if self.moved >= PROGRESS_BYTES {
+            self.rewind();
+        }
+    }
+
+    async fn guard<T>(&mut self, io: impl Future<Output = io::Result<T>>) -> Result<T, NetError> {
+        let outcome = tokio::select! {
+            biased;
+            outcome = io => outcome.map_err(Trouble::Io),
+            () = death(&mut self.directory, self.peer) => Err(Trouble::Dead),
+            () = sleep_until(self.deadline) => Err(Trouble::Silent(self.patience)),
+        };
+        outcome.map_err(|trouble| trouble.with(self.peer))
+    }
+
+    /// Guards one read or write, which moves at least a byte unless the peer has hung up.
+    async fn step(
+        &mut self,
+        meter: &mut Meter,
+        io: impl Future<Output = io::Result<usize>>,
+    ) -> Result<usize, NetError> {
+        let moved = self.guard(io).await?;
+        meter.spend(moved);
+        self.note(moved);
+        if moved == 0 { Err(Trouble::Closed.with(self.peer)) } else { Ok(moved) }
+    }
+
+    /// Time spent keeping to our own rate is not held against the peer.
+    async fn allow(&mut self, meter: &mut Meter, wanted: usize) -> usize {
+        let (allowed, waited) = meter.allow(wanted).await;
+        self.deadline += waited;
+        allowed
+    }
+}
+
+impl Connection {
+    pub(crate) fn new(
+        stream: Stream,
+        service: Service,
+        peer: Identity,
+        directory: Option<watch::Receiver<Directory>>,
+        [sent, received]: [Meter; 2],
+    ) -> Self {
+        let watchdog =
+            Watchdog { peer: peer.worker, directory, patience: PATIENCE, deadline: Instant::now(), moved: 0 };
+        let ahead = [0; AHEAD_BYTES];
+        Self { stream, service, peer, watchdog, sent, received, ahead, unread: 0..0, torn: false }
+    }
+
+    /// The worker at the other end, or [`crate::NOBODY`] for a client.
+    pub fn peer(&self) -> WorkerId {
+        self.peer.worker
+    }
+
+    pub fn peer_identity(&self) -> Identity {
+        self.peer
+    }
+
+    pub fn service(&self) -> Service {
+        self.service
+    }
+
+    /// Sets how long each later call waits for progress.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.watchdog.patience = patience;
+    }
+
+    /// Whether it stands between frames, with nothing unread.
+    pub(crate) fn is_clean(&self) -> bool {
+        !self.torn && self.unread.is_empty()
+    }
+
+    /// Sends the parts as one frame.
+    pub async fn send(&mut self, parts: &[&[u8]]) -> Result<(), NetError> {
+        let size: usize = parts.iter().map(|part| part.len()).sum();
+        let oversize = |_| Trouble::Oversize { size, limit: u32::MAX as usize }.with(self.peer());
+        let length = u32::try_from(size).map_err(oversize)?.to_le_bytes();
+        let mut slices: Vec<_> = [&length[..]].iter().chain(parts).map(|part| IoSlice::new(part)).collect();
+        let (mut slices, mut left) = (&mut slices[..], length.len() + size);
+        self.torn = true;
+        self.watchdog.rewind();
+        while left > 0 {
+            let allowed = self.watchdog.allow(&mut self.sent, left).await;
+            let moved = if allowed == left {
+                self.watchdog.step(&mut self.sent, self.stream.write_vectored(slices)).await?
+            } else {
+                let first = &slices[0][..allowed.min(slices[0].len())];
+                self.watchdog.step(&mut self.sent, self.stream.write(first)).await?
+            };
+            IoSlice::advance_slices(&mut slices, moved);
+            left -= moved;
+        }
+        self.torn = false;
+        Ok(())
+    }
+
+    pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), NetError> {
+        let bytes = postcard::to_stdvec(message).map_err(|error| Trouble::from(error).with(self.peer()))?;
+        self.send(&[&bytes]).await
+    }
+
+    /// Receives one frame of at most `limit` bytes.
+    pub async fn receive(&mut self, limit: usize) -> Result<Bytes, NetError> {
+        let size = self.receive_length(limit).await?;
+        let mut frame = Vec::with_capacity(size.min(TRUSTED_BYTES));
+        while frame.len() < size {
+            let left = size - frame.len();
+            if frame.len() == frame.capacity() {
+                frame.reserve_exact(left.min(frame.len()));
+            }
+            self.read(&mut (&mut frame).limit(left)).await?;
+        }
+        self.torn = false;
+        Ok(frame.into())
+    }
+
+    /// Receives one frame into the start of the buffer, and gives its size.
+    pub async fn receive_into(&mut self, buffer: &mut [u8]) -> Result<usize, NetError> {
+        let size = self.receive_length(buffer.len()).await?;
+        self.fill(&mut &mut buffer[..size]).await?;
+        self.torn = false;
+        Ok(size)
+    }
+
+    pub async fn receive_message<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, NetError> {
+        let frame = self.receive(limit).await?;
+        postcard::from_bytes(&frame).map_err(|error| Trouble::from(error).with(self.peer()))
+    }
+
+    /// For a server: the next request, or none once the caller has gone or has long been idle.
+    pub async fn next_request<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, NetError> {
+        self.watchdog.deadline = Instant::now() + IDLE;
+        match self.read_ahead().await {
+            Ok(()) => self.receive_message(limit).await.map(Some),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Ends when the peer hangs up or says anything, and has no deadline: use it beside another
+    /// wait, on a connection where nothing is due. It can be dropped without harm.
+    pub async fn hung_up(&mut self) {
+        if self.unread.is_empty() {
+            let _ = self.stream.peek(&mut [0]).await;
+        }
+    }
+
+    /// Waits until something has arrived.
+    pub async fn readable(&mut self) -> Result<(), NetError> {
+        self.watchdog.rewind();
+        self.read_ahead().await
+    }
+
+    /// Waits until the socket has room.
+    pub async fn writable(&mut self) -> Result<(), NetError> {
+        self.watchdog.rewind();
+        self.watchdog.guard(self.stream.writable()).await
+    }
+
+    /// Sends unframed bytes until they are gone or the peer stalls for `stall`, and says how many went.
+    pub async fn send_some(&mut self, bytes: &[u8], stall: Duration) -> Result<usize, NetError> {
+        let mut rest = bytes;
+        let patience = self.hurry(stall);
+        let sending = async {
+            while !rest.is_empty() {
+                let allowed = self.watchdog.allow(&mut self.sent, rest.len()).await;
+                rest =
+                    &rest[self.watchdog.step(&mut self.sent, self.stream.write(&rest[..allowed])).await?..];
+            }
+            Ok(())
+        };
+        let outcome = sending.await;
+        self.relax(patience, outcome).map(|()| bytes.len() - rest.len())
+    }
+
+    /// Receives unframed bytes until the buffer is full or the peer stalls for `stall`, and says how
+    /// many came.
+    pub async fn receive_some(&mut self, mut buffer: &mut [u8], stall: Duration) -> Result<usize, NetError> {
+        let size = buffer.len();
+        let patience = self.hurry(stall);
+        let outcome = self.fill(&mut buffer).await;
+        self.relax(patience, outcome).map(|()| size - buffer.len())
+    }
+
+    fn hurry(&mut self, stall: Duration) -> Duration {
+        let patience = std::mem::replace(&mut self.watchdog.patience, stall);
+        self.watchdog.rewind();
+        self.torn = true;
+        patience
+    }
+
+    fn relax(&mut self, patience: Duration, outcome: Result<(), NetError>) -> Result<(), NetError> {
+        match outcome {
+            Ok(()) | Err(NetError { trouble: Trouble::Silent(_), .. }) => {
+                (self.watchdog.patience, self.torn) = (patience, false);
+                Ok(())
+            }
+            failed => failed,
+        }
+    }
+
+    async fn receive_length(&mut self, limit: usize) -> Result<usize, NetError> {
+        let mut length = [0; 4];
+        self.torn = true;
+        self.watchdog.rewind();
+        self.read_ahead().await?;
+        self.fill(&mut &mut length[..]).await?;
+        match u32::from_le_bytes(length) as usize {
+            size if size > limit => Err(Trouble::Oversize { size, limit }.with(self.peer())),
+            size => Ok(size),
+        }
+    }
+
+    async fn fill(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
+        while buffer.has_remaining_mut() {
+            self.read(buffer).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads at least a byte: from those that were read ahead, or else straight from the socket.
+    async fn read(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
+        if self.unread.is_empty() {
+            let allowed = self.watchdog.allow(&mut self.received, buffer.remaining_mut()).await;
+            self.watchdog.step(&mut self.received, self.stream.read_buf(&mut buffer.limit(allowed))).await?;
+        } else {
+            let count = self.unread.len().min(buffer.remaining_mut());
+            buffer.put_slice(&self.ahead[self.unread.start..][..count]);
+            self.unread.start += count;
+        }
+        Ok(())
+    }
+
+    async fn read_ahead(&mut self) -> Result<(), NetError> {
+        if self.unread.is_empty() {
+            let allowed = self.watchdog.allow(&mut self.received, AHEAD_BYTES).await;
+            let reading = self.stream.read(&mut self.ahead[..allowed]);
+            self.unread = 0..self.watchdog.step(&mut self.received, reading).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,180 @@
+//! Making connections, and keeping some for the next call.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidewater_model::{ByteCount, WorkerId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::connection::IDLE;
+use crate::directory::{Directory, death};
+use crate::hello::Hello;
+use crate::pace::{Meter, Pace};
+use crate::socket::{self, Stream};
+use crate::{Connection, Identity, NOBODY, NetError, PATIENCE, Service, Trouble};
+
+/// Room for a worker's row and column of the largest grid, a few times over.
+const POOLED: usize = 256;
+
+/// Shorter than a server's wait, so that a pooled connection is seldom found closed.
+const POOLED_FOR: Duration = Duration::from_secs(IDLE.as_secs() / 2);
+
+/// This process's end of the network. Clones share everything.
+///
+/// A connection belongs to the runtime that made it, so [`Dialer::call`] and [`Dialer::release`]
+/// must all be used from one.
+#[derive(Clone, Debug)]
+pub struct Dialer(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    directory: watch::Sender<Directory>,
+    /// Oldest first.
+    pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
+    /// Out, then in.
+    paces: [Option<Arc<Pace>>; 2],
+}
+
+impl Dialer {
+    /// `rate` limits the bytes of data a second, each way. A client is [`Identity::UNKNOWN`].
+    pub fn new(me: Identity, rate: Option<ByteCount>) -> Self {
+        let directory = watch::Sender::new(Directory { me, addresses: HashMap::new(), dead: HashSet::new() });
+        Self(Arc::new(Shared {
+            directory,
+            pool: Mutex::default(),
+            paces: [(); 2].map(|()| rate.map(Pace::new)),
+        }))
+    }
+
+    pub fn me(&self) -> WorkerId {
+        self.identity().worker
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.0.directory.borrow().me
+    }
+
+    pub fn set_identity(&self, me: Identity) {
+        self.0.directory.send_modify(|directory| directory.me = me);
+        self.0.pool.lock().clear();
+    }
+
+    pub fn address(&self, worker: WorkerId) -> Option<String> {
+        self.0.directory.borrow().addresses.get(&worker).map(|address| address.to_string())
+    }
+
+    pub fn set_address(&self, worker: WorkerId, address: &str) {
+        // Nobody waits for an address, so nobody is woken.
+        self.0.directory.send_if_modified(|directory| {
+            directory.addresses.insert(worker, address.into());
+            false
+        });
+    }
+
+    pub fn is_dead(&self, worker: WorkerId) -> bool {
+        self.0.directory.borrow().dead.contains(&worker)
+    }
+
+    /// While a worker is dead, every data call to or from it fails at once, those under way included.
+    pub fn set_dead(&self, worker: WorkerId, dead: bool) {
+        let died = self.0.directory.send_if_modified(|directory| {
+            if !dead {
+                directory.dead.remove(&worker);
+            }
+            dead && directory.dead.insert(worker)
+        });
+        if died {
+            self.0.pool.lock().retain(|(_, connection)| connection.peer() != worker);
+        }
+    }
+
+    /// Sends a request on a pooled connection, or a new one, and waits until the answer begins.
+    ///
+    /// A pooled connection may have been closed unnoticed. The request is then sent again on a new
+    /// one, so it must be safe to repeat. Read the whole answer, and then [`Dialer::release`].
+    pub async fn call<T: Serialize + ?Sized>(
+        &self,
+        peer: WorkerId,
+        service: Service,
+        request: &T,
+    ) -> Result<Connection, NetError> {
+        let request = postcard::to_stdvec(request).map_err(|error| Trouble::from(error).with(peer))?;
+        if let Some(pooled) = self.take_pooled(peer, service) {
+            match ask(pooled, &request).await {
+                Err(NetError { trouble: Trouble::Closed | Trouble::Io(_), .. }) => {}
+                outcome => return outcome,
+            }
+        }
+        ask(self.connect(peer, service).await?, &request).await
+    }
+
+    /// Keeps a connection for a later call, unless it was left in the middle of a frame.
+    pub fn release(&self, mut connection: Connection) {
+        if connection.is_clean() {
+            connection.set_patience(PATIENCE);
+            let mut pool = self.0.pool.lock();
+            if pool.len() == POOLED {
+                pool.pop_front();
+            }
+            pool.push_back((Instant::now(), Box::new(connection)));
+        }
+    }
+
+    fn take_pooled(&self, peer: WorkerId, service: Service) -> Option<Connection> {
+        let mut pool = self.0.pool.lock();
+        while pool.pop_front_if(|(since, _)| since.elapsed() > POOLED_FOR).is_some() {}
+        let at = pool.iter().rposition(|(_, pooled)| (pooled.peer(), pooled.service()) == (peer, service))?;
+        pool.remove(at).map(|(_, connection)| *connection)
+    }
+
+    /// Makes a new connection to a worker in the directory.
+    pub async fn connect(&self, peer: WorkerId, service: Service) -> Result<Connection, NetError> {
+        let address = self.address(peer).ok_or(Trouble::Unknown.with(peer))?;
+        self.dial(&address, peer, service).await
+    }
+
+    /// Makes a new connection to whichever worker listens at `host:port`.
+    pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, NetError> {
+        self.dial(address, NOBODY, service).await
+    }
+
+    async fn dial(&self, address: &str, to: WorkerId, service: Service) -> Result<Connection, NetError> {
+        let hello = Hello { service, from: self.identity(), to };
+        let greeting = async {
+            let mut stream = Stream::connect(address).await?;
+            socket::tune(&stream, service)?;
+            hello.write(&mut stream).await?;
+            let listener = Hello::read(&mut stream).await?.from;
+            hello.check(listener)?;
+            Ok(self.wrap(stream, service, listener))
+        };
+        let mut directory = self.watch_for(service);
+        let outcome = tokio::select! {
+            biased;
+            () = death(&mut directory, to) => Err(Trouble::Dead),
+            greeted = greeting => greeted,
+            () = sleep(PATIENCE) => Err(Trouble::Silent(PATIENCE)),
+        };
+        outcome.map_err(|trouble| trouble.with(to))
+    }
+
+    pub(crate) fn wrap(&self, stream: Stream, service: Service, peer: Identity) -> Connection {
+        let meters = self.0.paces.clone().map(|pace| Meter::new(pace.filter(|_| service.is_data())));
+        Connection::new(stream, service, peer, self.watch_for(service), meters)
+    }
+
+    /// Control traffic still goes to the dead, because that is how they come back.
+    fn watch_for(&self, service: Service) -> Option<watch::Receiver<Directory>> {
+        service.is_data().then(|| self.0.directory.subscribe())
+    }
+}
+
+async fn ask(mut connection: Connection, request: &[u8]) -> Result<Connection, NetError> {
+    connection.send(&[request]).await?;
+    connection.readable().await?;
+    Ok(connection)
+}
