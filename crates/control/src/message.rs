@@ -1,0 +1,106 @@
+//! What workers say to each other.
+//!
+//! Besides consensus, the only conversation is between the leader and each worker, within a
+//! *session*. The leader opens one when it first hears from a worker in its term, when the worker has
+//! restarted, and when it returns from the dead. Opening voids all that was under way: the worker
+//! calls off its attempts and tells what it has sealed. Within a session, orders and news arrive once
+//! and in order, so nothing above this layer thinks about lost or repeated messages.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{AttemptId, FileId, JobId, Sealed, Task, TaskError, WorkerId};
+
+use crate::channel::Batch;
+use crate::event::Vitals;
+use crate::protocol::Version;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Orders(Orders),
+    Report(Report),
+    /// The receiver's id has been removed from the cluster.
+    Retired,
+}
+
+/// Later sessions compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SessionId {
+    pub term: u64,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    pub session: SessionId,
+    /// The life of the worker's process that they are meant for.
+    pub boot: u64,
+    pub batch: Batch<Order>,
+}
+
+/// A worker's news, and its heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The latest that the worker knows of.
+    pub session: SessionId,
+    /// Drawn when the worker's process starts.
+    pub boot: u64,
+    pub vitals: Vitals,
+    pub batch: Batch<News>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// First in each session: all the workers that are declared dead.
+    Open {
+        down: Arc<[WorkerId]>,
+    },
+    Liveness {
+        changes: Arc<[(WorkerId, bool)]>,
+    },
+    /// The worker's catalog may not have reached `accepted` yet.
+    Run {
+        task: Arc<Task>,
+        accepted: Version,
+    },
+    Cancel(JobId, AttemptId),
+    Drop(JobId, AttemptId),
+    /// Answers [`News::AskVersion`]: nothing later than `version` was committed when it was asked.
+    Current {
+        question: u64,
+        version: Version,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// Work from before this session.
+    Holds {
+        job: JobId,
+        accepted: Version,
+        sealed: Arc<Sealed>,
+    },
+    /// Everything has been told. The attempts listed were called off but still fill slots.
+    Ready {
+        stopping: Vec<(JobId, AttemptId)>,
+    },
+    /// Comes once for each [`Order::Run`], and for each attempt that was stopping.
+    Ended {
+        job: JobId,
+        attempt: AttemptId,
+        result: Result<Arc<Sealed>, TaskError>,
+    },
+    AskVersion {
+        question: u64,
+    },
+    /// It has fsynced the copy that the move planned at this version asked of it.
+    Received {
+        file: FileId,
+        planned: Version,
+    },
+    /// All the files that it should hold, does not, and has failed to fetch.
+    Lacks(Vec<FileId>),
+}
