@@ -1,0 +1,80 @@
+//! Where a file's bytes come from.
+
+use std::fs::Metadata;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_machine::DirectFile;
+use tidewater_model::{Failure, InputFile, Location, TaskError};
+
+/// An open file, on this machine or another.
+pub trait ReadAt: Send + Sync {
+    /// As [`DirectFile::read`]: `buffer` is aligned and at least [`DirectFile::room_for`] long, and
+    /// the answer says where in it the bytes are.
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError>;
+}
+
+pub trait Open: Send + Sync {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError>;
+}
+
+/// Opens files that were pinned by their path, and fails the job if one has changed since.
+#[derive(Clone, Copy, Debug)]
+pub struct Paths;
+
+impl Open for Paths {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        let Location::Path { path, modified_ns } = &file.location else {
+            return Err(Failure::internal(format!("{} has no path", file.name())).into());
+        };
+        let opened = DirectFile::open(Path::new(path)).map_err(|error| unreadable(path, &error))?;
+        let pinned =
+            Pinned { file: opened, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
+        pinned.check_unchanged()?;
+        Ok(Arc::new(pinned))
+    }
+}
+
+struct Pinned {
+    file: DirectFile,
+    path: String,
+    size: u64,
+    modified_ns: i64,
+}
+
+impl Pinned {
+    fn check_unchanged(&self) -> Result<(), TaskError> {
+        let now = self.file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
+        if (now.len(), modified_ns(&now)) != (self.size, self.modified_ns) {
+            return Err(Failure::data(format!("{} changed while the job was running", self.path)).into());
+        }
+        Ok(())
+    }
+}
+
+impl ReadAt for Pinned {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let read = self.file.read(bytes, buffer);
+        // Checked after each read, because a file may be rewritten in place while it is open.
+        self.check_unchanged()?;
+        read.map_err(|error| unreadable(&self.path, &error))
+    }
+}
+
+pub(crate) fn modified_ns(metadata: &Metadata) -> i64 {
+    metadata.mtime().wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec())
+}
+
+fn unreadable(path: &str, error: &io::Error) -> TaskError {
+    let message = format!("cannot read {path}: {error}");
+    match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => {
+            Failure::data(format!("{message}. Every worker must be able to read the input at this path"))
+                .into()
+        }
+        _ => TaskError::Local(message),
+    }
+}

@@ -1,0 +1,223 @@
+//! What each scan of a night holds.
+//!
+//! Rows are in time order. The day has eight *legs*, and each leg visits every shipment once, in an
+//! order of its own, so a shipment's scans lie in different files. A shipment keeps its customer and
+//! weight, changes depot every second leg and route every fourth. Customers and routes are drawn
+//! log-uniformly: a few are very large, and most are seen once or twice.
+
+use std::ops::Range;
+
+const SCANS_PER_SHIPMENT: u64 = 8;
+const MOST_CUSTOMERS: u64 = 50_000_000;
+pub(crate) const ROUTES: u32 = 200_000;
+/// The hub is the depot after these.
+pub(crate) const ORDINARY_DEPOTS: u32 = 2_000;
+
+const MIDNIGHT_MS: i64 = 1_798_761_600_000; // 2027-01-01
+const DAY_MS: f64 = 86_400_000.0;
+
+/// One night's scans.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Night {
+    pub seed: u64,
+    pub rows: u64,
+    /// The share of all scans that one depot makes.
+    pub hub: f64,
+    /// How the rows are dealt into files. It changes no row.
+    pub rows_per_file: u64,
+}
+
+/// The independent streams of random numbers.
+#[derive(Clone, Copy)]
+enum Draw {
+    ShipmentId,
+    Delay,
+    AtHub,
+    Depot,
+    Unrouted,
+    Route,
+    Customer,
+    Weight,
+    Charge,
+}
+
+impl Night {
+    pub fn new(seed: u64, rows: u64) -> Self {
+        Self { seed, rows, hub: 0.3, rows_per_file: 4_000_000 }
+    }
+
+    pub fn files(&self) -> u64 {
+        self.rows.div_ceil(self.rows_per_file)
+    }
+
+    /// The positions of a file's rows.
+    pub fn rows_of(&self, file: u64) -> Range<u64> {
+        let start = |file: u64| file.saturating_mul(self.rows_per_file).min(self.rows);
+        start(file)..start(file + 1)
+    }
+}
+
+/// A night, with the constants that its rows are made from.
+pub(crate) struct Model {
+    pub rows: u64,
+    pub shipments: u64,
+    pub customers: u32,
+    hub: f64,
+    keys: [u64; 9],
+    log_customers: f64,
+    ms_per_row: f64,
+    /// A leg steps through the shipments by this. It is coprime to their count, so it meets each once.
+    stride: u64,
+    inverse_stride: u64,
+}
+
+impl Model {
+    pub fn of(night: &Night) -> Self {
+        let shipments = (night.rows / SCANS_PER_SHIPMENT).max(1);
+        let customers = (night.rows / 50).clamp(2, MOST_CUSTOMERS) as u32;
+        let (stride, inverse_stride) = (2_654_435_761u64..)
+            .find_map(|stride| Some((stride % shipments, inverse(stride % shipments, shipments)?)))
+            .expect("some number is coprime to any other");
+        Self {
+            rows: night.rows,
+            shipments,
+            customers,
+            hub: night.hub,
+            keys: std::array::from_fn(|draw| mix(mix(night.seed).wrapping_add(draw as u64))),
+            log_customers: f64::from(customers).log2(),
+            ms_per_row: DAY_MS / night.rows as f64,
+            stride,
+            inverse_stride,
+        }
+    }
+
+    /// The leg and the shipment of each of these rows.
+    pub fn visits(&self, rows: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        let (mut leg, mut step) = (rows.start / self.shipments, rows.start % self.shipments);
+        let mut shipment = self.wrap(self.times(step, self.stride) + self.first_shipment(leg));
+        rows.map(move |_| {
+            let visit = (leg, shipment);
+            (step, shipment) = (step + 1, self.wrap(shipment + self.stride));
+            if step == self.shipments {
+                (leg, step, shipment) = (leg + 1, 0, self.first_shipment(leg + 1));
+            }
+            visit
+        })
+    }
+
+    /// The leg and the row of each of a shipment's scans: the inverse of [`Model::visits`].
+    pub fn journey(&self, shipment: u64) -> impl Iterator<Item = (u64, u64)> {
+        (0..self.rows.div_ceil(self.shipments)).filter_map(move |leg| {
+            let distance = self.wrap(shipment + self.shipments - self.first_shipment(leg));
+            let row = leg * self.shipments + self.times(distance, self.inverse_stride);
+            (row < self.rows).then_some((leg, row))
+        })
+    }
+
+    fn first_shipment(&self, leg: u64) -> u64 {
+        leg * 982_451_653 % self.shipments
+    }
+
+    fn wrap(&self, sum: u64) -> u64 {
+        if sum >= self.shipments { sum - self.shipments } else { sum }
+    }
+
+    fn times(&self, a: u64, b: u64) -> u64 {
+        (u128::from(a) * u128::from(b) % u128::from(self.shipments)) as u64
+    }
+
+    /// A number from 0 up to 1.
+    fn uniform(&self, draw: Draw, of: u64) -> f64 {
+        (mix(self.keys[draw as usize].wrapping_add(of.wrapping_mul(GOLDEN))) >> 11) as f64
+            / (1u64 << 53) as f64
+    }
+
+    pub fn shipment_id(&self, shipment: u64) -> i64 {
+        scatter(shipment.wrapping_add(self.keys[Draw::ShipmentId as usize]), 63) as i64
+    }
+
+    pub fn scanned_at_us(&self, row: u64) -> i64 {
+        let ms = row as f64 * self.ms_per_row + 60_000.0 * self.uniform(Draw::Delay, row);
+        (MIDNIGHT_MS + ms as i64) * 1000
+    }
+
+    pub fn depot(&self, shipment: u64, leg: u64) -> u32 {
+        let stay = shipment * 8 + leg / 2;
+        let place = self.uniform(Draw::Depot, stay);
+        let ordinary = (f64::from(ORDINARY_DEPOTS) * place * place) as u32;
+        if self.uniform(Draw::AtHub, stay) < self.hub { ORDINARY_DEPOTS } else { ordinary }
+    }
+
+    /// From 1 up to [`ROUTES`]. One scan in fifty has none.
+    pub fn route(&self, shipment: u64, leg: u64) -> Option<u32> {
+        let haul = shipment * 8 + leg / 4;
+        let route = two_to_the(LOG_ROUTES * self.uniform(Draw::Route, haul)) as u32;
+        (self.uniform(Draw::Unrouted, haul) >= 0.02).then_some(route.min(ROUTES - 1))
+    }
+
+    /// From 1 up to `customers`.
+    pub fn customer(&self, shipment: u64) -> u32 {
+        // Rounded, so that no platform's last bit of a logarithm can change a row.
+        let log_customers = (self.log_customers * 1024.0).round() / 1024.0;
+        (two_to_the(log_customers * self.uniform(Draw::Customer, shipment)) as u32).min(self.customers - 1)
+    }
+
+    pub fn weight_g(&self, shipment: u64) -> i32 {
+        50 + two_to_the(LOG_HEAVIEST_G * self.uniform(Draw::Weight, shipment)) as i32
+    }
+
+    pub fn charge_cents(&self, row: u64) -> i64 {
+        (5000.0 * self.uniform(Draw::Charge, row)) as i64
+    }
+}
+
+const LOG_ROUTES: f64 = 17.609_640;
+const LOG_HEAVIEST_G: f64 = 14.872_675;
+const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+
+pub(crate) fn depot_name(depot: u32) -> String {
+    if depot == ORDINARY_DEPOTS { "HUB-MEM".into() } else { format!("DEP-{depot:04}") }
+}
+
+pub(crate) fn route_id(route: u32) -> i32 {
+    scatter(route.into(), 30) as i32
+}
+
+pub(crate) fn customer_id(customer: u32) -> i64 {
+    scatter(customer.into(), 40) as i64
+}
+
+/// SplitMix64's finaliser.
+fn mix(x: u64) -> u64 {
+    let x = (x ^ (x >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let x = (x ^ (x >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+    x ^ (x >> 31)
+}
+
+/// A permutation of the numbers of so many bits. Ids look random, yet no two collide.
+fn scatter(x: u64, bits: u32) -> u64 {
+    let mask = (1 << bits) - 1;
+    let round = |x: u64, odd: u64| {
+        let x = x.wrapping_mul(odd) & mask;
+        x ^ (x >> (bits / 2))
+    };
+    round(round(round(x, GOLDEN), 0xBF58_476D_1CE4_E5B9), 0x94D0_49BB_1331_11EB)
+}
+
+/// `exp2` to about one part in 10,000. Unlike the library's, it gives the same bits on every machine.
+fn two_to_the(power: f64) -> f64 {
+    let whole = power as u32;
+    let part = power - f64::from(whole);
+    f64::from(1u32 << whole) * (1.0 + part * (0.695_4 + part * (0.226_4 + part * 0.078_2)))
+}
+
+/// The number that `a` must be multiplied by to give 1, if there is one.
+fn inverse(a: u64, modulus: u64) -> Option<u64> {
+    let (mut rest, mut factor) = ((i128::from(modulus), i128::from(a)), (0, 1));
+    while rest.1 != 0 {
+        let quotient = rest.0 / rest.1;
+        rest = (rest.1, rest.0 - quotient * rest.1);
+        factor = (factor.1, factor.0 - quotient * factor.1);
+    }
+    (rest.0 == 1).then(|| factor.0.rem_euclid(modulus.into()) as u64)
+}

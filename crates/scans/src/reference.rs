@@ -1,0 +1,174 @@
+//! The rollup's answer, by walking the night shipment by shipment.
+//!
+//! With all of a shipment's scans at hand, a distinct count is a plain count: the shipment adds one
+//! to each group that it touches. Groups are array slots, 48 bytes each, so the largest night
+//! needs 2.4 GB, and about 13 MB more for each thread.
+
+use std::num::NonZeroUsize;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
+use crate::Digest;
+use crate::night::{Model, Night, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name, route_id};
+
+const SHIPMENTS_PER_TURN: u64 = 1 << 14;
+/// Each thread totals the largest customers by itself. The rest are too many to copy, and too
+/// seldom seen for threads to meet at their locks.
+const LARGE_CUSTOMERS: u32 = 1 << 16;
+const CUSTOMERS_PER_LOCK: usize = 64;
+
+#[derive(Clone, Copy)]
+struct Totals {
+    scans: i64,
+    weight_g: i64,
+    charge_cents: i64,
+    first_scan_us: i64,
+    last_scan_us: i64,
+    shipments: i64,
+}
+
+impl Totals {
+    const NONE: Self = Self {
+        scans: 0,
+        weight_g: 0,
+        charge_cents: 0,
+        first_scan_us: i64::MAX,
+        last_scan_us: i64::MIN,
+        shipments: 0,
+    };
+
+    fn add(&mut self, other: &Self) {
+        self.scans += other.scans;
+        self.weight_g += other.weight_g;
+        self.charge_cents += other.charge_cents;
+        self.first_scan_us = self.first_scan_us.min(other.first_scan_us);
+        self.last_scan_us = self.last_scan_us.max(other.last_scan_us);
+        self.shipments += other.shipments;
+    }
+
+    fn digest(&self, route: Option<i32>, depot: Option<&str>, customer: Option<i64>, level: i64) -> Digest {
+        if self.scans == 0 {
+            return Digest::default();
+        }
+        let numbers = [
+            route.map(i64::from),
+            customer,
+            Some(level),
+            Some(self.scans),
+            Some(self.weight_g),
+            Some(self.charge_cents),
+            Some(self.first_scan_us),
+            Some(self.last_scan_us),
+            Some(self.shipments),
+        ];
+        Digest::of_row(depot, numbers.map(|number| number.map(i128::from)))
+    }
+}
+
+type SmallCustomers = [Mutex<[Totals; CUSTOMERS_PER_LOCK]>];
+
+/// One thread's totals. Route 0 stands for no route.
+struct Ledger {
+    routes: Vec<Totals>,
+    depots: Vec<Totals>,
+    large_customers: Vec<Totals>,
+}
+
+impl Ledger {
+    fn new() -> Self {
+        let none = |groups: u32| vec![Totals::NONE; groups as usize];
+        Self {
+            routes: none(ROUTES),
+            depots: none(ORDINARY_DEPOTS + 1),
+            large_customers: none(LARGE_CUSTOMERS),
+        }
+    }
+
+    fn add_shipment(&mut self, model: &Model, shipment: u64, small_customers: &SmallCustomers) {
+        let weight_g = model.weight_g(shipment).into();
+        let mut whole = Totals::NONE;
+        // A night that is not a multiple of eight rows has a few more legs, and never sixteen.
+        let (mut routes, mut depots) = ([u32::MAX; 16], [u32::MAX; 16]);
+        for (leg, row) in model.journey(shipment) {
+            let (at, charge_cents) = (model.scanned_at_us(row), model.charge_cents(row));
+            let scan = |is_first: bool| Totals {
+                scans: 1,
+                weight_g,
+                charge_cents,
+                first_scan_us: at,
+                last_scan_us: at,
+                shipments: is_first.into(),
+            };
+            let (route, depot) = (model.route(shipment, leg).unwrap_or(0), model.depot(shipment, leg));
+            self.routes[route as usize].add(&scan(!routes.contains(&route)));
+            self.depots[depot as usize].add(&scan(!depots.contains(&depot)));
+            whole.add(&scan(leg == 0));
+            (routes[leg as usize], depots[leg as usize]) = (route, depot);
+        }
+        let customer = model.customer(shipment) as usize;
+        match self.large_customers.get_mut(customer) {
+            Some(totals) => totals.add(&whole),
+            None => {
+                let mut some =
+                    small_customers[customer / CUSTOMERS_PER_LOCK].lock().expect("no thread panics");
+                some[customer % CUSTOMERS_PER_LOCK].add(&whole);
+            }
+        }
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        let mine = self.routes.iter_mut().chain(&mut self.depots).chain(&mut self.large_customers);
+        let theirs = other.routes.iter().chain(&other.depots).chain(&other.large_customers);
+        mine.zip(theirs).for_each(|(mine, theirs)| mine.add(theirs));
+        self
+    }
+}
+
+impl Night {
+    /// The digest of the rollup's result. It uses every core.
+    pub fn reference(&self) -> Digest {
+        let model = Model::of(self);
+        let locks = (model.customers as usize).div_ceil(CUSTOMERS_PER_LOCK);
+        let small: Vec<_> = (0..locks).map(|_| Mutex::new([Totals::NONE; CUSTOMERS_PER_LOCK])).collect();
+        let ledger = walk(&model, &small);
+
+        let route = |(route, totals): (u32, &Totals)| {
+            totals.digest((route > 0).then(|| route_id(route)), None, None, 0b011)
+        };
+        let depot =
+            |(depot, totals): (u32, &Totals)| totals.digest(None, Some(&depot_name(depot)), None, 0b101);
+        let customer =
+            |(one, totals): (u32, Totals)| totals.digest(None, None, Some(customer_id(one)), 0b110);
+        let small = small.into_iter().flat_map(|some| some.into_inner().expect("no thread panics"));
+        ((0..).zip(&ledger.routes).map(route))
+            .chain((0..).zip(&ledger.depots).map(depot))
+            .chain((0..).zip(ledger.large_customers).map(customer))
+            .chain((0..).zip(small).map(customer))
+            .sum()
+    }
+}
+
+fn walk(model: &Model, small_customers: &SmallCustomers) -> Ledger {
+    let next = AtomicU64::new(0);
+    let work = || {
+        let mut ledger = Ledger::new();
+        loop {
+            let start = next.fetch_add(SHIPMENTS_PER_TURN, Ordering::Relaxed);
+            if start >= model.shipments {
+                return ledger;
+            }
+            for shipment in start..model.shipments.min(start + SHIPMENTS_PER_TURN) {
+                ledger.add_shipment(model, shipment, small_customers);
+            }
+        }
+    };
+    // A thread is worth its ledger only if it gets a fair amount of work.
+    let useful = model.shipments.div_ceil(64 * SHIPMENTS_PER_TURN) as usize;
+    let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get).min(useful);
+    thread::scope(|scope| {
+        let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
+        let mine = work();
+        others.into_iter().map(|other| other.join().expect("no thread panics")).fold(mine, Ledger::merge)
+    })
+}
