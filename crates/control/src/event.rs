@@ -92,6 +92,7 @@ pub enum Action {
         worker: WorkerId,
         alive: bool,
     },
-    /// This worker is no longer a member: it has drained, or was removed or replaced.
-    Retired,
+    /// This worker is no longer a member. Unless it has drained, it was removed or replaced in its
+    /// absence, and may join again under a fresh id.
+    Retired { drained: bool },
 }

@@ -52,9 +52,9 @@ pub enum Request {
     Close { version: Version, reader: Reader },
     /// Lets go of a job's unnamed result, which otherwise expires. Gives [`Reply::Done`].
     Release(JobId),
-    /// Gives [`Reply::Done`], or [`Reply::NotFound`]. Like [`Request::Publish`], it is safe to repeat:
-    /// it drops only a version from before `as_of`, which comes from [`Cluster::as_of`].
-    DropTable { name: String, as_of: Version },
+    /// Gives [`Reply::Done`], or [`Reply::NotFound`]. `id` is drawn at random and `as_of` is as in
+    /// [`Submission::as_of`], so that a repeat cannot drop a newer table of the same name.
+    DropTable { id: JobId, name: String, as_of: Version },
     /// Begins or renews an upload, and gives [`Reply::Copysets`] for the files numbered from
     /// `first_file` on. Store no file under `id` before the first such reply.
     Upload(Upload),
