@@ -3,6 +3,7 @@
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -15,6 +16,20 @@ pub const fn align_down(offset: u64) -> u64 {
 
 pub const fn align_up(offset: u64) -> u64 {
     align_down(offset + ALIGN as u64 - 1)
+}
+
+/// The room that is left on the file system that holds this folder.
+pub fn free_disk_bytes(folder: &Path) -> io::Result<u64> {
+    let folder = File::open(folder)?;
+    let mut stats = std::mem::MaybeUninit::<libc::statvfs>::uninit();
+    // SAFETY: the descriptor is open, and `stats` is read only after the call has filled it.
+    unsafe {
+        if libc::fstatvfs(folder.as_raw_fd(), stats.as_mut_ptr()) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let stats = stats.assume_init();
+        Ok(stats.f_bavail * stats.f_frsize)
+    }
 }
 
 /// A file opened for direct I/O, or in the ordinary way on a file system that has none.

@@ -13,5 +13,5 @@ pub mod process;
 
 pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
-pub use file::{ALIGN, DirectFile, align_down, align_up};
+pub use file::{ALIGN, DirectFile, align_down, align_up, free_disk_bytes};
 pub use pages::Pages;

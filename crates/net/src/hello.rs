@@ -30,12 +30,10 @@ pub enum Service {
     Client,
     Shuffle,
     Store,
-    /// For a worker with an empty disk, to found a cluster or to find the one that there is.
-    Founding,
 }
 
 impl Service {
-    const ALL: [Self; 5] = [Self::Control, Self::Client, Self::Shuffle, Self::Store, Self::Founding];
+    const ALL: [Self; 4] = [Self::Control, Self::Client, Self::Shuffle, Self::Store];
 
     /// Data is held to the worker's rate, and is not sent to the dead.
     pub(crate) fn is_data(self) -> bool {

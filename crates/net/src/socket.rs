@@ -27,6 +27,6 @@ pub(crate) fn tune(stream: &Stream, service: Service) -> io::Result<()> {
     match service {
         Service::Control => socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_CONTROL)),
         Service::Shuffle | Service::Store => socket.set_tcp_notsent_lowat(UNSENT_BYTES),
-        Service::Client | Service::Founding => Ok(()),
+        Service::Client => Ok(()),
     }
 }

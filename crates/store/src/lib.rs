@@ -1,0 +1,24 @@
+//! A worker's copies of table files, and moving them between machines.
+//!
+//! A file is written once and never changed. This crate keeps copies and moves them; which copies
+//! should exist is the control plane's business.
+//!
+//! - A copy is listed, and its sender is told, only once it and its folder are fsynced.
+//! - Every page is checked whenever it is read, and every transfer is checked end to end.
+//! - Transfers share a few buffers, and none is held while waiting for a peer that has stalled.
+//!
+//! [`Store`] is a worker's side. [`Remote`] reads and writes copies on other machines, and is all
+//! that a client needs.
+
+mod buffers;
+mod copy;
+mod remote;
+mod shelf;
+mod store;
+mod transfer;
+mod writer;
+
+pub use remote::Remote;
+pub use shelf::{Held, Tag};
+pub use store::{Store, StoreConfig};
+pub use writer::FileWriter;

@@ -1,0 +1,162 @@
+//! The folder of copies, and the list of what is in it.
+//!
+//! A copy's name is all that is known about it, so the folder is the only record and a rename is
+//! the only commit. Whatever else is found there at the start was left by a crash, and is removed.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_machine::DirectFile;
+use tidewater_model::{ByteCount, FileId, JobId};
+
+use crate::copy::{CopyReader, CopyWriter};
+
+/// What every copy of a file carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag {
+    pub id: FileId,
+    /// The job or upload that wrote the file. While that lasts, the file may be in no manifest.
+    pub owner: JobId,
+    pub size: ByteCount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Held {
+    pub tag: Tag,
+    /// A damaged copy is still served, since its sound pages may be the only ones left.
+    pub damaged: bool,
+}
+
+impl Tag {
+    fn file_name(&self) -> String {
+        format!("{}-{}-{}", self.id, self.owner, self.size.0)
+    }
+
+    fn from_file_name(name: &str) -> Option<Self> {
+        let (id, rest) = name.split_once('-')?;
+        let (owner, size) = rest.split_once('-')?;
+        Some(Self { id: id.parse().ok()?, owner: owner.parse().ok()?, size: ByteCount(size.parse().ok()?) })
+    }
+}
+
+const DRAFT: &str = "draft";
+
+pub(crate) struct Shelf {
+    pub folder: PathBuf,
+    /// Never held across a call to the disk.
+    held: Mutex<BTreeMap<FileId, Held>>,
+    on_damage: Box<dyn Fn(FileId) + Send + Sync>,
+}
+
+impl Shelf {
+    pub fn open(folder: PathBuf, on_damage: Box<dyn Fn(FileId) + Send + Sync>) -> io::Result<Arc<Self>> {
+        fs::create_dir_all(&folder)?;
+        let mut held = BTreeMap::new();
+        for entry in fs::read_dir(&folder)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == DRAFT) {
+                fs::remove_file(&path)?;
+            } else if let Some(tag) = path.file_name().and_then(|name| Tag::from_file_name(name.to_str()?)) {
+                held.insert(tag.id, Held { tag, damaged: false });
+            }
+        }
+        // The last process may have died between a rename and its fsync.
+        if !held.is_empty() {
+            File::open(&folder)?.sync_all()?;
+        }
+        Ok(Arc::new(Self { folder, held: Mutex::new(held), on_damage }))
+    }
+
+    pub fn inventory(&self) -> Vec<Held> {
+        self.held.lock().values().copied().collect()
+    }
+
+    pub fn find(&self, id: FileId) -> Option<Held> {
+        self.held.lock().get(&id).copied()
+    }
+
+    pub fn delete(&self, id: FileId) -> io::Result<()> {
+        let Some(held) = self.held.lock().remove(&id) else { return Ok(()) };
+        match fs::remove_file(self.folder.join(held.tag.file_name())) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
+    /// Starts a copy, which nobody sees until it is committed.
+    pub fn draft(self: &Arc<Self>, id: FileId) -> io::Result<(Draft, CopyWriter)> {
+        let path = self.folder.join(format!("{:016x}.{DRAFT}", rand::random::<u64>()));
+        let file = Arc::new(DirectFile::create(&path)?);
+        Ok((Draft { shelf: self.clone(), path, file: file.clone() }, CopyWriter::new(file, id)))
+    }
+
+    /// See [`CopyReader::new`] for `cached`.
+    pub fn read(self: &Arc<Self>, tag: Tag, cached: usize) -> io::Result<Shelved> {
+        let file = DirectFile::open(&self.folder.join(tag.file_name()));
+        let file = file.inspect_err(|error| self.suspect(tag.id, error))?;
+        Ok(Shelved { shelf: self.clone(), tag, reader: CopyReader::new(Arc::new(file), tag.id, cached) })
+    }
+
+    fn suspect(&self, id: FileId, error: &io::Error) {
+        const EIO: i32 = 5;
+        let lasting =
+            matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::UnexpectedEof);
+        if !lasting && error.raw_os_error() != Some(EIO) {
+            return;
+        }
+        let news =
+            self.held.lock().get_mut(&id).is_some_and(|held| !std::mem::replace(&mut held.damaged, true));
+        if news {
+            tracing::warn!(file = %id, %error, "a copy is damaged");
+            (self.on_damage)(id);
+        }
+    }
+}
+
+/// A copy that is being written. It is removed if it is dropped uncommitted.
+pub(crate) struct Draft {
+    shelf: Arc<Shelf>,
+    path: PathBuf,
+    pub file: Arc<DirectFile>,
+}
+
+impl Draft {
+    /// Makes the finished copy durable and lists it, in place of any earlier copy of the same file.
+    pub fn commit(self, tag: Tag) -> io::Result<()> {
+        self.file.file().sync_all()?;
+        let path = self.shelf.folder.join(tag.file_name());
+        fs::rename(&self.path, &path)?;
+        File::open(&self.shelf.folder)?.sync_all()?;
+        self.shelf.held.lock().insert(tag.id, Held { tag, damaged: false });
+        Ok(())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+/// A listed copy, open for reading. Damage that a read finds is reported.
+pub(crate) struct Shelved {
+    shelf: Arc<Shelf>,
+    tag: Tag,
+    reader: CopyReader,
+}
+
+impl Shelved {
+    pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        if bytes.start > bytes.end || bytes.end > self.tag.size.0 {
+            let complaint = format!("bytes {bytes:?} are not within a file of {}", self.tag.size.0);
+            return Err(io::Error::new(ErrorKind::InvalidInput, complaint));
+        }
+        self.reader.read(bytes, buffer).inspect_err(|error| self.shelf.suspect(self.tag.id, error))
+    }
+}

@@ -1,0 +1,235 @@
+//! A worker's store: its own copies, served to others, read by its tasks, repaired and scrubbed.
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_format::{Open, ReadAt};
+use tidewater_machine::ALIGN;
+use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError};
+use tidewater_net::{Connection, Dialer, PATIENCE};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::buffers::{Buffers, on_disk};
+use crate::remote::{Candidates, Remote};
+use crate::shelf::{Held, Shelf, Shelved, Tag};
+use crate::transfer::{Answer, MESSAGE_BYTES, Request, TransferError, send_body, take_body};
+use crate::writer::FileWriter;
+
+/// What a transfer holds between blocks: a page of checksums, and less than a page of data.
+const TRANSFER_BYTES: usize = 2 * ALIGN;
+
+/// A scan jumps between the columns of a row group, which may span a few segments.
+const SUMS_CACHED_FOR_SCANS: usize = 4;
+
+const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
+/// The scrub rests this long before each pass, and ten times as long as the last one took.
+const SCRUB_REST: Duration = Duration::from_secs(20);
+
+pub struct StoreConfig {
+    pub folder: PathBuf,
+    /// For all transfers together.
+    pub memory: ByteCount,
+    pub dialer: Dialer,
+    /// The data runtime.
+    pub runtime: Handle,
+    /// Called once for each copy that is found corrupt or missing, on whichever thread found it.
+    pub on_damage: Box<dyn Fn(FileId) + Send + Sync>,
+}
+
+pub struct Store {
+    shelf: Arc<Shelf>,
+    remote: Remote,
+    /// Apart from `incoming`, so that taking a copy never waits for sending one.
+    outgoing: Arc<Buffers>,
+    incoming: Buffers,
+    /// Bounds the transfers being served. Callers hold none of these, so they form no cycle.
+    turns: Semaphore,
+}
+
+impl Store {
+    /// Lists the folder, which is made if need be. It blocks.
+    pub fn new(config: StoreConfig) -> io::Result<Arc<Self>> {
+        let eighth = config.memory.as_usize() / 8;
+        Ok(Arc::new(Self {
+            shelf: Shelf::open(config.folder, config.on_damage)?,
+            remote: Remote::new(config.dialer, config.runtime),
+            outgoing: Arc::new(Buffers::within(3 * eighth)),
+            incoming: Buffers::within(3 * eighth),
+            turns: Semaphore::new((2 * eighth / TRANSFER_BYTES).max(1)),
+        }))
+    }
+
+    /// Every durable copy, in order of id. It does not touch the disk.
+    pub fn inventory(&self) -> Vec<Held> {
+        self.shelf.inventory()
+    }
+
+    /// Removes a copy if there is one. Reads that have begun go on. It blocks.
+    pub fn delete(&self, id: FileId) -> io::Result<()> {
+        self.shelf.delete(id)
+    }
+
+    /// It blocks.
+    pub fn free_disk(&self) -> io::Result<ByteCount> {
+        tidewater_machine::free_disk_bytes(&self.shelf.folder).map(ByteCount)
+    }
+
+    /// Starts a new file of a job's result. It blocks.
+    pub fn create(&self, job: JobId) -> Result<FileWriter, TaskError> {
+        FileWriter::new(self.shelf.clone(), self.remote.clone(), self.outgoing.clone(), job)
+    }
+
+    /// Makes a durable copy here from one of the file's holders, unless a sound one is here already.
+    pub async fn fetch(&self, file: &StoredFile) -> Result<(), TaskError> {
+        if self.shelf.find(file.id).is_some_and(|held| !held.damaged) {
+            return Ok(());
+        }
+        let me = self.remote.dialer.me();
+        let others: Vec<_> = file.holders.iter().copied().filter(|&holder| holder != me).collect();
+        let mut candidates = Candidates::new(file.id, &others);
+        loop {
+            let (mut connection, tag) = self.remote.first_to_answer(&mut candidates, 0..file.size.0).await?;
+            let (shelf, tag) = (self.shelf.clone(), Tag { id: file.id, size: file.size, ..tag });
+            let taking = async {
+                let draft = on_disk(move || shelf.draft(tag.id)).await?;
+                take_body(&mut connection, &self.incoming, draft, tag).await
+            };
+            match taking.await {
+                Ok(()) => {
+                    self.remote.dialer.release(connection);
+                    return Ok(());
+                }
+                Err(TransferError::Disk(error)) => {
+                    break Err(TaskError::Local(format!(
+                        "could not keep a copy of file {}: {error}",
+                        file.id
+                    )));
+                }
+                Err(error) => candidates.strike(connection.peer(), &error),
+            }
+        }
+    }
+
+    /// Answers a connection for [`tidewater_net::Service::Store`] until it ends.
+    pub async fn serve(&self, mut connection: Connection) {
+        while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES).await {
+            let Ok(_turn) = timeout(PATIENCE, self.turns.acquire()).await else { return };
+            // Boxed, so that an idle connection does not carry the state of a transfer.
+            let served = match request {
+                Request::Read { file, bytes } => {
+                    Box::pin(self.serve_read(&mut connection, file, bytes)).await
+                }
+                Request::Put(tag) => Box::pin(self.serve_put(&mut connection, tag)).await,
+            };
+            if let Err(error) = served {
+                return tracing::debug!(peer = %connection.peer(), %error, "a transfer was given up");
+            }
+        }
+    }
+
+    async fn serve_read(
+        &self,
+        connection: &mut Connection,
+        id: FileId,
+        bytes: Range<u64>,
+    ) -> Result<(), TransferError> {
+        let (shelf, held) = (self.shelf.clone(), self.shelf.find(id));
+        let opened = match held {
+            Some(Held { tag, .. }) => on_disk(move || Ok((shelf.read(tag, 1)?, tag))).await,
+            None => Err(io::Error::other("it holds no copy")),
+        };
+        let (copy, tag) = or_refuse(connection, opened.map_err(TransferError::Disk)).await?;
+        let source = Arc::new(move |bytes, buffer: &mut [u8]| copy.read(bytes, buffer));
+        send_body(connection, &self.outgoing, source, bytes, Some(tag)).await
+    }
+
+    async fn serve_put(&self, connection: &mut Connection, tag: Tag) -> Result<(), TransferError> {
+        let shelf = self.shelf.clone();
+        let drafted = on_disk(move || {
+            if tidewater_machine::free_disk_bytes(&shelf.folder)? < tag.size.0 {
+                return Err(io::Error::new(io::ErrorKind::StorageFull, "its disk is full"));
+            }
+            shelf.draft(tag.id)
+        });
+        let draft = or_refuse(connection, drafted.await.map_err(TransferError::Disk)).await?;
+        connection.send_message(&Answer::Ok(())).await?;
+        let taken = take_body(connection, &self.incoming, draft, tag).await;
+        or_refuse(connection, taken).await?;
+        Ok(connection.send_message(&Answer::Ok(())).await?)
+    }
+
+    /// Reads every copy now and then, so that damage is found while other copies are still sound.
+    /// It runs until it is dropped.
+    pub async fn scrub(&self) {
+        let mut last_pass = Duration::ZERO;
+        loop {
+            sleep(SCRUB_REST + 10 * last_pass).await;
+            let started = Instant::now();
+            self.scrub_once().await;
+            last_pass = started.elapsed();
+        }
+    }
+
+    /// One slow pass over the copies that are not known to be damaged.
+    pub async fn scrub_once(&self) {
+        for held in self.inventory().into_iter().filter(|held| !held.damaged) {
+            // Reading reports the damage that it finds.
+            let _ = self.read_slowly(held.tag).await;
+        }
+    }
+
+    async fn read_slowly(&self, tag: Tag) -> io::Result<()> {
+        let shelf = self.shelf.clone();
+        let mut copy = on_disk(move || shelf.read(tag, 1)).await?;
+        let mut offset = 0;
+        while offset < tag.size.0 && self.shelf.find(tag.id).is_some() {
+            let mut buffer = self.outgoing.lend().await?;
+            let count = (tag.size.0 - offset).min(buffer.len() as u64);
+            copy = on_disk(move || copy.read(offset..offset + count, &mut buffer).map(|_| copy)).await?;
+            offset += count;
+            sleep(Duration::from_secs_f64(count as f64 / SCRUB_BYTES_PER_S)).await;
+        }
+        Ok(())
+    }
+}
+
+/// Tells the caller about trouble with the disk, before it is passed on.
+async fn or_refuse<T>(
+    connection: &mut Connection,
+    outcome: Result<T, TransferError>,
+) -> Result<T, TransferError> {
+    if let Err(TransferError::Disk(error)) = &outcome {
+        connection.send_message(&Answer::<()>::Err(error.to_string())).await?;
+    }
+    outcome
+}
+
+/// A copy on this worker's disk, with the holders to fall back on.
+struct NearFile {
+    copy: Shelved,
+    holders: Arc<dyn ReadAt>,
+}
+
+impl ReadAt for NearFile {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        self.copy.read(bytes.clone(), buffer).or_else(|_| self.holders.read(bytes, buffer))
+    }
+}
+
+impl Open for Store {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        let holders = self.remote.open(file)?;
+        if let Location::Stored { id, .. } = file.location
+            && let Some(held) = self.shelf.find(id)
+            && let Ok(copy) = self.shelf.read(held.tag, SUMS_CACHED_FOR_SCANS)
+        {
+            return Ok(Arc::new(NearFile { copy, holders }));
+        }
+        Ok(holders)
+    }
+}
