@@ -1,0 +1,129 @@
+//! From a [`Scalar`] to the DataFusion expression that evaluates it.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Schema};
+use datafusion_common::config::ConfigOptions;
+use datafusion_common::{
+    DataFusionError, Result, internal_datafusion_err, internal_err, not_impl_datafusion_err,
+};
+use datafusion_expr::{ColumnarValue, Operator, ScalarUDF, Volatility, create_udf};
+use datafusion_physical_expr::expressions::{
+    BinaryExpr, CaseExpr, Column, IsNullExpr, Literal, NotExpr, cast, in_list, try_cast,
+};
+use datafusion_physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+
+use crate::functions;
+use crate::scalar::{Operation, Scalar};
+
+pub(crate) type Compiled = Arc<dyn PhysicalExpr>;
+
+#[rustfmt::skip]
+const OPERATORS: &[Operator] = {
+    use Operator::*;
+    &[
+        Eq, NotEq, Lt, LtEq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, And, Or,
+        Plus, Minus, Multiply, Divide, Modulo, StringConcat,
+        LikeMatch, ILikeMatch, NotLikeMatch, NotILikeMatch, RegexMatch, RegexIMatch, RegexNotMatch, RegexNotIMatch,
+        BitwiseAnd, BitwiseOr, BitwiseXor, BitwiseShiftLeft, BitwiseShiftRight,
+    ]
+};
+
+pub(crate) fn compile(scalar: &Scalar, input: &Schema) -> Result<Compiled> {
+    match scalar {
+        Scalar::Column(position) => Ok(Arc::new(Column::new(input.field(*position).name(), *position))),
+        Scalar::Literal(literal) => Ok(Arc::new(Literal::new(literal.value()?))),
+        Scalar::Apply(operation, operands) => {
+            let operands = operands.iter().map(|operand| compile(operand, input));
+            apply(operation, &operands.collect::<Result<Vec<_>>>()?, input)
+        }
+    }
+}
+
+fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result<Compiled> {
+    Ok(match (operation, operands) {
+        (Operation::Binary(symbol), [left, right]) => {
+            let operator = OPERATORS.iter().find(|operator| operator.to_string() == *symbol);
+            let operator = operator.ok_or_else(|| not_impl_datafusion_err!("the operator {symbol}"))?;
+            Arc::new(BinaryExpr::new(left.clone(), *operator, right.clone()).with_fail_on_overflow(true))
+        }
+        (Operation::Not, [value]) => Arc::new(NotExpr::new(value.clone())),
+        (Operation::IsNull, [value]) => Arc::new(IsNullExpr::new(value.clone())),
+        (Operation::In, [value, list @ ..]) => in_list(value.clone(), list.to_vec(), &false, input)?,
+        (Operation::Case, _) => {
+            let (branches, otherwise) = operands.as_chunks();
+            let branches = branches.iter().map(|[when, then]| (when.clone(), then.clone())).collect();
+            Arc::new(CaseExpr::try_new(None, branches, otherwise.first().cloned())?)
+        }
+        (Operation::Cast(to), [value]) => cast(value.clone(), input, to.0.clone())?,
+        (Operation::TryCast(to), [value]) => try_cast(value.clone(), input, to.0.clone())?,
+        (Operation::Call(name), _) => {
+            let function = functions::named(name, &ConfigOptions::default());
+            call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
+        }
+        (Operation::Canonical, [value]) => call(same_type(canonical, value, input)?, operands, input)?,
+        (Operation::CheckPrecision, [value]) => {
+            call(same_type(check_precision, value, input)?, operands, input)?
+        }
+        _ => return internal_err!("{operation:?} cannot take {} operands", operands.len()),
+    })
+}
+
+fn call(function: Arc<ScalarUDF>, operands: &[Compiled], input: &Schema) -> Result<Compiled> {
+    Ok(Arc::new(ScalarFunctionExpr::try_new(function, operands.to_vec(), input, Arc::default())?))
+}
+
+/// Makes a function of a kernel that keeps its operand's type.
+fn same_type(
+    kernel: fn(&ArrayRef) -> Result<ArrayRef>,
+    value: &Compiled,
+    input: &Schema,
+) -> Result<Arc<ScalarUDF>> {
+    let data_type = value.data_type(input)?;
+    let body = move |operands: &[ColumnarValue]| match &operands[0] {
+        ColumnarValue::Array(array) => kernel(array).map(ColumnarValue::Array),
+        ColumnarValue::Scalar(value) => {
+            datafusion_common::ScalarValue::try_from_array(&kernel(&value.to_array()?)?, 0)
+                .map(ColumnarValue::Scalar)
+        }
+    };
+    Ok(Arc::new(create_udf(
+        "kernel",
+        vec![data_type.clone()],
+        data_type,
+        Volatility::Immutable,
+        Arc::new(body),
+    )))
+}
+
+/// Arrow orders floats by their bits. Adding 0 turns -0 into 0, and leaves all else as it is.
+fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match array.data_type() {
+        DataType::Float32 => {
+            let floats = array.as_primitive::<Float32Type>();
+            Arc::new(floats.unary::<_, Float32Type>(|x| if x.is_nan() { f32::NAN } else { x + 0.0 }))
+        }
+        _ => {
+            let floats = array.as_primitive::<Float64Type>();
+            Arc::new(floats.unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }))
+        }
+    })
+}
+
+fn check_precision(array: &ArrayRef) -> Result<ArrayRef> {
+    let decimals = array.as_primitive::<Decimal128Type>();
+    let check = decimals.validate_decimal_precision(decimals.precision());
+    check.map_err(|error| DataFusionError::Execution(format!("overflow: {error}")))?;
+    Ok(array.clone())
+}
+
+/// An error's own words, without the names of the layers that it came through.
+pub(crate) fn cause(error: &DataFusionError) -> String {
+    let message = match error.find_root() {
+        DataFusionError::ArrowError(error, _) => error.to_string(),
+        DataFusionError::NotImplemented(what) => format!("not supported: {what}"),
+        root => root.message().into_owned(),
+    };
+    message.lines().next().unwrap_or_default().to_owned()
+}

@@ -1,0 +1,24 @@
+//! SQL: everything in a query but the grouping and the aggregates themselves.
+//!
+//! The client turns text into a [`Query`] with [`plan`]. A query is small plain data, and it is all
+//! that a worker gets: program text counts against the cap, so workers never touch the parser or
+//! the planner. From it they build the two ends of the job:
+//!
+//! ```text
+//! columns -> RowEvaluator -> keys, arguments -> (the engine) -> keys, aggregates -> GroupEvaluator -> result
+//!            WHERE, FILTER                                                          HAVING, SELECT, ORDER BY
+//! ```
+//!
+//! Both are pure functions of the query and their input, so every attempt computes the same values.
+//! `docs/sql.md` describes the dialect.
+
+mod compile;
+mod evaluate;
+mod functions;
+mod plan;
+mod query;
+mod scalar;
+
+pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};
+pub use plan::{plan, table_name};
+pub use query::{Explain, Query, Statement};

@@ -1,0 +1,234 @@
+//! Cuts a SELECT where grouping happens: keys and arguments are computed for each row, and whatever
+//! is built on keys and aggregates is computed for each group.
+
+use std::collections::HashSet;
+
+use arrow::datatypes::{DataType, Schema};
+use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_expr::expr::AggregateFunction;
+use datafusion_expr::{Expr, cast, when};
+use tidewater_model::{Aggregate, Function};
+
+use super::context::aggregate_function;
+use super::lower::{Lowerer, coerced_type, text_of};
+use super::scope::{Item, Scope, column, item_named, unique};
+use super::select::Clauses;
+use super::types;
+use crate::Query;
+use crate::query::{Column, Expression, SortKey, schema_of};
+use crate::scalar::Type;
+
+/// GROUPING gives a bit for each argument, in a signed 64-bit integer.
+const MOST_GROUPING_ARGUMENTS: usize = 63;
+
+pub fn cut(scope: &Scope, clauses: Clauses) -> Result<Query> {
+    let mut cut = Cut::new(scope);
+    let sets = clauses.sets.into_iter().map(|keys| cut.set(keys)).collect::<Result<_>>()?;
+    let items = &clauses.items;
+    let select = items.iter().map(|item| cut.lift(&item.expr, &[])).collect::<Result<Vec<_>>>()?;
+    let having = clauses.having.as_ref().map(|having| cut.lift(having, items)).transpose()?;
+    let order = clauses.order.iter().map(|sort| cut.lift(&sort.expr, items)).collect::<Result<Vec<_>>>()?;
+
+    let columns = cut.columns();
+    let rows = Lowerer::new(scope.context, schema_of(&columns))?;
+    let lower_all = |parts: &[Part]| -> Result<Vec<_>> {
+        parts.iter().map(|part| rows.value(part.expr.clone(), part.text.clone())).collect()
+    };
+    let (keys, arguments) = (lower_all(&cut.keys)?, lower_all(&cut.arguments)?);
+    let group_columns = cut.group_columns(&keys, &arguments)?;
+    let groups = Lowerer::new(scope.context, schema_of(&group_columns))?;
+    let select = select.into_iter().zip(items).map(|(expr, item)| groups.value(expr, item.name.clone()));
+    let order = order.into_iter().zip(&clauses.order).map(|(expr, sort)| {
+        Ok(SortKey {
+            expression: groups.sort_key(expr)?,
+            descending: sort.descending,
+            nulls_first: sort.nulls_first,
+        })
+    });
+    Ok(Query {
+        filter: scope.filter.clone().map(|filter| rows.condition(filter, "WHERE")).transpose()?,
+        having: having.map(|having| groups.condition(having, "HAVING")).transpose()?,
+        select: select.collect::<Result<_>>()?,
+        order: order.collect::<Result<_>>()?,
+        aggregates: cut.aggregates.into_iter().map(|(aggregate, _)| aggregate).collect(),
+        groupings: cut.groupings.into_iter().map(|(keys, _)| keys).collect(),
+        limit: clauses.limit,
+        offset: clauses.offset,
+        columns,
+        keys,
+        arguments,
+        sets,
+        group_columns,
+    })
+}
+
+/// A key or an argument.
+struct Part {
+    /// Over the table.
+    expr: Expr,
+    text: String,
+}
+
+/// What has been found so far. Each key, aggregate and grouping has a name of its own, by which
+/// the expressions over groups read it.
+struct Cut<'a> {
+    scope: &'a Scope<'a>,
+    /// The keys as they were written, over the scope.
+    written_keys: Vec<Expr>,
+    keys: Vec<Part>,
+    arguments: Vec<Part>,
+    aggregates: Vec<(Aggregate, String)>,
+    groupings: Vec<(Vec<usize>, String)>,
+    names: HashSet<String>,
+}
+
+impl<'a> Cut<'a> {
+    fn new(scope: &'a Scope<'a>) -> Self {
+        Self {
+            scope,
+            written_keys: Vec::new(),
+            keys: Vec::new(),
+            arguments: Vec::new(),
+            aggregates: Vec::new(),
+            groupings: Vec::new(),
+            names: HashSet::new(),
+        }
+    }
+
+    fn set(&mut self, keys: Vec<Expr>) -> Result<Vec<usize>> {
+        let mut set = Vec::new();
+        for key in keys {
+            set.push(self.key_position(&key).unwrap_or(self.keys.len()));
+            if self.key_position(&key).is_none() {
+                let text = unique(text_of(&key), &mut self.names);
+                self.keys.push(Part { expr: self.scope.over_table(key.clone(), "GROUP BY")?, text });
+                self.written_keys.push(key);
+            }
+        }
+        set.sort_unstable();
+        set.dedup();
+        Ok(set)
+    }
+
+    fn key_position(&self, expr: &Expr) -> Option<usize> {
+        self.written_keys.iter().position(|key| key == expr)
+    }
+
+    /// Restates an expression over the groups. A column that is not grouped by gives way to the
+    /// alias of its name, as in `sum(charge) AS charge ... HAVING charge > 0`.
+    fn lift(&mut self, whole: &Expr, aliases: &[Item]) -> Result<Expr> {
+        let lifted = whole.clone().transform_down(|expr| {
+            // A constant inside a larger expression is just a constant, even if it is also a key.
+            let key = self.key_position(&expr).filter(|_| expr.any_column_refs() || expr == *whole);
+            let lifted = match (key, &expr) {
+                (Some(key), _) => column(&self.keys[key].text),
+                (None, Expr::AggregateFunction(call)) => match aggregate_function(call.func.name()) {
+                    Some(function) => column(&self.aggregate(function, call)?),
+                    None => column(&self.grouping(call)?),
+                },
+                (None, Expr::Column(loose)) => match item_named(aliases, &loose.name) {
+                    Some(item) => self.lift(&item.expr, &[])?,
+                    None => {
+                        return plan_err!("column \"{loose}\" must be in GROUP BY or inside an aggregate");
+                    }
+                },
+                _ => return Ok(Transformed::no(expr)),
+            };
+            Ok(Transformed::new(lifted, true, TreeNodeRecursion::Jump))
+        });
+        lifted.data()
+    }
+
+    fn aggregate(&mut self, function: Function, call: &AggregateFunction) -> Result<String> {
+        let (name, params) = (call.func.name(), &call.params);
+        let [written] = params.args.as_slice() else { return plan_err!("{name} takes one argument") };
+        let distinct = params.distinct && !matches!(function, Function::Min | Function::Max);
+        let counts_rows = function == Function::Count
+            && !distinct
+            && matches!(written, Expr::Literal(value, _) if !value.is_null());
+        let filter_text = params.filter.as_ref().map(|filter| format!(" FILTER (WHERE {})", text_of(filter)));
+        let filter_text = filter_text.unwrap_or_default();
+        let operand = if counts_rows { "*".into() } else { text_of(written) };
+        let text = format!("{name}({}{operand}){filter_text}", if distinct { "DISTINCT " } else { "" });
+
+        let mut expr = self.scope.over_table(written.clone(), "another aggregate")?;
+        let data_type = coerced_type(&expr, &self.scope.table)?;
+        types::result_of(function, &data_type)
+            .map_err(|_| plan_datafusion_err!("{text} needs a number, but {operand} is {data_type}"))?;
+        if data_type == DataType::Boolean && matches!(function, Function::Sum | Function::Avg) {
+            expr = cast(expr, DataType::UInt8);
+        }
+        if let Some(filter) = &params.filter {
+            expr = when(self.scope.over_table(*filter.clone(), "FILTER")?, expr).end()?;
+        }
+        let needs_argument = !counts_rows || params.filter.is_some();
+        let argument = needs_argument.then(|| self.argument(expr, operand + &filter_text));
+
+        let is_same = |known: &Aggregate| {
+            (known.function, known.argument, known.distinct) == (function, argument, distinct)
+        };
+        if let Some((_, name)) = self.aggregates.iter().find(|(known, _)| is_same(known)) {
+            return Ok(name.clone());
+        }
+        let name = unique(text.clone(), &mut self.names);
+        self.aggregates.push((Aggregate { function, argument, distinct, name: text }, name.clone()));
+        Ok(name)
+    }
+
+    fn argument(&mut self, expr: Expr, text: String) -> usize {
+        self.arguments.iter().position(|argument| argument.expr == expr).unwrap_or_else(|| {
+            self.arguments.push(Part { expr, text });
+            self.arguments.len() - 1
+        })
+    }
+
+    fn grouping(&mut self, call: &AggregateFunction) -> Result<String> {
+        let params = &call.params;
+        if params.distinct
+            || params.filter.is_some()
+            || !(1..=MOST_GROUPING_ARGUMENTS).contains(&params.args.len())
+        {
+            return not_impl_err!(
+                "GROUPING with DISTINCT, FILTER, no keys or more than {MOST_GROUPING_ARGUMENTS}"
+            );
+        }
+        let keys = params.args.iter().map(|key| {
+            self.key_position(key)
+                .ok_or_else(|| plan_datafusion_err!("GROUPING of {}, which is not in GROUP BY", text_of(key)))
+        });
+        let keys = keys.collect::<Result<Vec<_>>>()?;
+        if let Some((_, name)) = self.groupings.iter().find(|(known, _)| *known == keys) {
+            return Ok(name.clone());
+        }
+        let texts: Vec<_> = params.args.iter().map(text_of).collect();
+        let name = unique(format!("GROUPING({})", texts.join(", ")), &mut self.names);
+        self.groupings.push((keys, name.clone()));
+        Ok(name)
+    }
+
+    /// The table's columns that are read.
+    fn columns(&self) -> Vec<Column> {
+        let exprs = self.keys.iter().chain(&self.arguments).map(|part| &part.expr).chain(&self.scope.filter);
+        let used: HashSet<_> = exprs.flat_map(Expr::column_refs).map(|column| &column.name).collect();
+        let table: &Schema = self.scope.table.as_arrow();
+        let fields = table.fields().iter().filter(|field| used.contains(field.name()));
+        fields
+            .map(|field| Column { name: field.name().clone(), data_type: Type(field.data_type().clone()) })
+            .collect()
+    }
+
+    fn group_columns(&self, keys: &[Expression], arguments: &[Expression]) -> Result<Vec<Column>> {
+        let mut columns: Vec<_> = keys.iter().map(|key| key.column.clone()).collect();
+        for (aggregate, name) in &self.aggregates {
+            let argument = aggregate.argument.map_or(&DataType::Null, |at| &arguments[at].column.data_type.0);
+            columns.push(Column {
+                name: name.clone(),
+                data_type: Type(types::result_of(aggregate.function, argument)?),
+            });
+        }
+        let groupings = self.groupings.iter().map(|(_, name)| name.clone());
+        columns.extend(groupings.map(|name| Column { name, data_type: Type(DataType::Int64) }));
+        Ok(columns)
+    }
+}

@@ -1,0 +1,201 @@
+//! What DataFusion's planner asks about: functions, aggregates and the names of types.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion_common::config::ConfigOptions;
+use datafusion_common::{DFSchema, Result, TableReference, internal_err, not_impl_err, plan_err};
+use datafusion_expr::function::AccumulatorArgs;
+use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion_expr::simplify::SimplifyContext;
+use datafusion_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, HigherOrderUDF, ScalarUDF, Signature, TableSource,
+    Volatility, WindowUDF,
+};
+use datafusion_functions::core::planner::CoreFunctionPlanner;
+use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
+use datafusion_functions::unicode::planner::UnicodeFunctionPlanner;
+use datafusion_sql::planner::{ParserOptions, PlannerContext, SqlToRel};
+use datafusion_sql::sqlparser::ast;
+use tidewater_model::Function;
+
+use super::types;
+use crate::functions;
+
+/// GROUPING is written like an aggregate, but needs no function of the engine's.
+const AGGREGATES: [(&str, Option<Function>); 6] = [
+    ("count", Some(Function::Count)),
+    ("sum", Some(Function::Sum)),
+    ("min", Some(Function::Min)),
+    ("max", Some(Function::Max)),
+    ("avg", Some(Function::Avg)),
+    ("grouping", None),
+];
+
+/// Names from other dialects for functions that are here.
+const SYNONYMS: [(&str, &str); 5] = [
+    ("mean", "avg"),
+    ("grouping_id", "grouping"),
+    ("sign", "signum"),
+    ("ceiling", "ceil"),
+    ("regexp_matches", "regexp_like"),
+];
+
+fn own_name(name: &str) -> &str {
+    SYNONYMS.iter().find(|(synonym, _)| *synonym == name).map_or(name, |(_, own)| own)
+}
+
+pub fn aggregate_function(name: &str) -> Option<Function> {
+    AGGREGATES.iter().find(|(known, _)| *known == name)?.1
+}
+
+pub struct Context {
+    options: ConfigOptions,
+    functions: Vec<Arc<ScalarUDF>>,
+    planners: [Arc<dyn ExprPlanner>; 3],
+    /// Holds the one instant that `now()` gives throughout the query.
+    pub clock: SimplifyContext,
+}
+
+impl Context {
+    pub fn new() -> Self {
+        let options = ConfigOptions::default();
+        Self {
+            functions: functions::all(&options),
+            options,
+            planners: [
+                Arc::new(CoreFunctionPlanner::default()),
+                Arc::new(DatetimeFunctionPlanner),
+                Arc::new(UnicodeFunctionPlanner),
+            ],
+            clock: SimplifyContext::builder().with_current_time().build(),
+        }
+    }
+
+    pub fn plan(&self, expr: ast::Expr, schema: &DFSchema) -> Result<Expr> {
+        let options = ParserOptions {
+            parse_float_as_decimal: true,
+            map_string_types_to_utf8view: false,
+            ..ParserOptions::new()
+        };
+        SqlToRel::new_with_options(self, options).sql_to_expr(expr, schema, &mut PlannerContext::new())
+    }
+}
+
+impl ContextProvider for Context {
+    fn get_table_source(&self, _: TableReference) -> Result<Arc<dyn TableSource>> {
+        not_impl_err!("subqueries in expressions")
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &self.planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(TypeNames))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        let name = own_name(name);
+        let is_it = |function: &&Arc<ScalarUDF>| {
+            function.name() == name || function.aliases().iter().any(|alias| alias == name)
+        };
+        self.functions.iter().find(is_it).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        let (name, function) = *AGGREGATES.iter().find(|(known, _)| *known == own_name(name))?;
+        let signature = Signature::variadic_any(Volatility::Immutable);
+        Some(Arc::new(Declared { name, function, signature }.into()))
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_window_meta(&self, _: &str) -> Option<Arc<WindowUDF>> {
+        None
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        &self.options
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        self.functions.iter().map(|function| function.name().into()).collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        AGGREGATES.map(|(name, _)| name.into()).into()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+}
+
+/// An aggregate's name and type. The engine computes it.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Declared {
+    name: &'static str,
+    function: Option<Function>,
+    signature: Signature,
+}
+
+impl AggregateUDFImpl for Declared {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        match (self.function, arguments) {
+            (None, _) => Ok(DataType::Int64),
+            (Some(function), [argument]) => types::result_of(function, argument),
+            _ => plan_err!("{} takes one argument", self.name),
+        }
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        internal_err!("DataFusion does not compute {}", self.name)
+    }
+}
+
+/// The type names that DataFusion lacks or reads otherwise. Its TIMESTAMP, in nanoseconds, ends in 2262.
+#[derive(Debug)]
+struct TypeNames;
+
+impl TypePlanner for TypeNames {
+    fn plan_type_field(&self, name: &ast::DataType) -> Result<Option<FieldRef>> {
+        use ast::TimezoneInfo::{Tz, WithTimeZone};
+        let data_type = match name {
+            ast::DataType::Timestamp(None, Tz | WithTimeZone) => {
+                DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))
+            }
+            ast::DataType::Timestamp(None, _) | ast::DataType::Datetime(None) => {
+                DataType::Timestamp(TimeUnit::Microsecond, None)
+            }
+            ast::DataType::Time(None, ast::TimezoneInfo::None) => DataType::Time64(TimeUnit::Microsecond),
+            ast::DataType::Blob(None) | ast::DataType::Binary(None) | ast::DataType::Varbinary(None) => {
+                DataType::Binary
+            }
+            ast::DataType::HugeInt => DataType::Decimal128(38, 0),
+            ast::DataType::UTinyInt => DataType::UInt8,
+            ast::DataType::USmallInt => DataType::UInt16,
+            ast::DataType::UBigInt => DataType::UInt64,
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", data_type, true))))
+    }
+}

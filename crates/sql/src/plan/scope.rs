@@ -1,0 +1,279 @@
+//! Names: which column or alias each identifier means.
+//!
+//! A name matches its exact spelling first, and otherwise any case. A column wins over an alias.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion_common::{Column, DFSchema, DataFusionError, Result, not_impl_err, plan_err};
+use datafusion_expr::{Expr, when};
+use datafusion_sql::sqlparser::ast::{
+    self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, VisitMut, VisitorMut,
+};
+
+use super::context::Context;
+use super::lower::{check_size, coerced_type};
+use super::syntax::{Layer, number};
+
+/// Expressions are walked by recursion, on workers too.
+pub const MOST_DEPTH: usize = 128;
+
+/// The columns that one SELECT can see.
+pub struct Scope<'a> {
+    pub context: &'a Context,
+    pub table: DFSchema,
+    /// The WHERE clauses so far, over the table.
+    pub filter: Option<Expr>,
+    name: Option<Ident>,
+    schema: DFSchema,
+    /// Each column of `schema`, over the table.
+    definitions: Vec<Expr>,
+}
+
+/// An entry of a select list, over the scope's columns.
+pub struct Item {
+    /// No two in a list are the same, in any case.
+    pub name: String,
+    pub expr: Expr,
+    /// With aliases replaced, so that it can stand where this item's name is used.
+    syntax: ast::Expr,
+}
+
+impl<'a> Scope<'a> {
+    pub fn of_table(context: &'a Context, schema: &Schema) -> Result<Self> {
+        let table = DFSchema::try_from(schema.clone())?;
+        let definitions = table.columns().into_iter().map(Expr::Column).collect();
+        Ok(Self { context, schema: table.clone(), table, filter: None, name: None, definitions })
+    }
+
+    /// Takes in a SELECT's FROM and WHERE.
+    pub fn entered_by(mut self, layer: &Layer) -> Result<Self> {
+        self.name = layer.input_name.clone();
+        let Some(condition) = &layer.select.selection else { return Ok(self) };
+        let condition = self.plan(condition, &self.items(&layer.select)?)?;
+        let condition = self.over_table(condition, "WHERE")?;
+        // Unlike AND, CASE is sure to keep the rows that an inner filter drops from an outer one.
+        self.filter = Some(match self.filter {
+            Some(inner) => when(inner, condition).end()?,
+            None => condition,
+        });
+        Ok(self)
+    }
+
+    /// The scope of whatever reads a subquery.
+    pub fn through(self, layer: &Layer) -> Result<Self> {
+        let scope = self.entered_by(layer)?;
+        let (mut fields, mut definitions) = (Vec::new(), Vec::new());
+        for item in scope.items(&layer.select)? {
+            let definition = scope.over_table(item.expr, "a subquery")?;
+            fields.push(Field::new(item.name, coerced_type(&definition, &scope.table)?, true));
+            definitions.push(definition);
+        }
+        Ok(Self { schema: Schema::new(fields).try_into()?, definitions, ..scope })
+    }
+
+    /// Restates an expression that is computed for each row in terms of the table's own columns.
+    pub fn over_table(&self, expr: Expr, place: &str) -> Result<Expr> {
+        let restated = expr.transform_up(|expr| match &expr {
+            Expr::Column(column) => {
+                Ok(Transformed::yes(self.definitions[self.schema.index_of_column(column)?].clone()))
+            }
+            Expr::AggregateFunction(call) => {
+                not_impl_err!("the aggregate {} inside {place}", call.func.name())
+            }
+            _ => Ok(Transformed::no(expr)),
+        });
+        check_size(restated.data()?)
+    }
+
+    pub fn items(&self, select: &Select) -> Result<Vec<Item>> {
+        let mut written = Vec::new();
+        for item in &select.projection {
+            match item {
+                SelectItem::UnnamedExpr(expr) => written.push((expr.clone(), None)),
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    written.push((expr.clone(), Some(alias.value.clone())))
+                }
+                _ if self.is_plain_wildcard(item) => {
+                    written.extend(self.schema.fields().iter().map(|field| (quoted(field.name()), None)))
+                }
+                _ => return not_impl_err!("SELECT {item}"),
+            }
+        }
+        if written.is_empty() {
+            return plan_err!("the select list is empty");
+        }
+        let (mut items, mut taken) = (Vec::new(), HashSet::new());
+        for (expr, alias) in written {
+            let syntax = self.resolve(&expr, &items)?;
+            let name = alias.unwrap_or_else(|| match &syntax {
+                ast::Expr::Identifier(column) => column.value.clone(),
+                _ => expr.to_string(),
+            });
+            let expr = check_size(self.context.plan(syntax.clone(), &self.schema)?)?;
+            items.push(Item { name: unique(name, &mut taken), expr, syntax });
+        }
+        Ok(items)
+    }
+
+    pub fn plan(&self, expr: &ast::Expr, aliases: &[Item]) -> Result<Expr> {
+        check_size(self.context.plan(self.resolve(expr, aliases)?, &self.schema)?)
+    }
+
+    fn is_plain_wildcard(&self, item: &SelectItem) -> bool {
+        match item {
+            SelectItem::Wildcard(options) => options.to_string().is_empty(),
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
+                options.to_string().is_empty()
+                    && matches!(name.0.as_slice(), [part] if part.as_ident().is_some_and(|name| self.is_called(name)))
+            }
+            _ => false,
+        }
+    }
+
+    fn is_called(&self, name: &Ident) -> bool {
+        self.name.as_ref().is_some_and(|own| own.value.eq_ignore_ascii_case(&name.value))
+    }
+
+    fn resolve(&self, expr: &ast::Expr, aliases: &[Item]) -> Result<ast::Expr> {
+        let mut expr = expr.clone();
+        match expr.visit(&mut Resolver { scope: self, aliases, depth: 0 }) {
+            ControlFlow::Continue(()) => Ok(expr),
+            ControlFlow::Break(error) => Err(error),
+        }
+    }
+
+    fn meaning_of(&self, name: &str, aliases: &[Item]) -> Result<ast::Expr> {
+        let columns = || self.schema.fields().iter().map(|field| field.name().as_str());
+        let mut matches: Vec<_> = columns().filter(|column| *column == name).collect();
+        if matches.is_empty() {
+            matches.extend(columns().filter(|column| column.to_lowercase() == name.to_lowercase()));
+        }
+        match (matches.as_slice(), item_named(aliases, name)) {
+            ([column], _) => Ok(quoted(column)),
+            ([], Some(item)) => Ok(ast::Expr::Nested(Box::new(item.syntax.clone()))),
+            ([], None) => {
+                plan_err!(
+                    "unknown column \"{name}\"; the columns are {}",
+                    columns().collect::<Vec<_>>().join(", ")
+                )
+            }
+            _ => plan_err!("\"{name}\" could mean any of the columns {}", matches.join(", ")),
+        }
+    }
+}
+
+pub fn item_named<'a>(items: &'a [Item], name: &str) -> Option<&'a Item> {
+    items.iter().find(|item| item.name.to_lowercase() == name.to_lowercase())
+}
+
+pub fn column(name: &str) -> Expr {
+    Expr::Column(Column::new_unqualified(name))
+}
+
+/// Readers of Parquet cannot tell columns apart by position, and some not by case.
+pub fn unique(name: String, taken: &mut HashSet<String>) -> String {
+    let mut candidate = name.clone();
+    let mut repeats = 0;
+    while !taken.insert(candidate.to_lowercase()) {
+        repeats += 1;
+        candidate = format!("{name}_{repeats}");
+    }
+    candidate
+}
+
+fn quoted(name: &str) -> ast::Expr {
+    ast::Expr::Identifier(Ident::with_quote('"', name))
+}
+
+/// Spells each name exactly, and respells what DataFusion would misread.
+struct Resolver<'a> {
+    scope: &'a Scope<'a>,
+    aliases: &'a [Item],
+    depth: usize,
+}
+
+impl VisitorMut for Resolver<'_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
+        flow(not_impl_err!("subqueries in expressions"))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
+        self.depth += 1;
+        flow(match expr {
+            _ if self.depth > MOST_DEPTH => plan_err!("an expression is nested more than {MOST_DEPTH} deep"),
+            ast::Expr::Function(call) if call.over.is_some() => {
+                not_impl_err!("window functions, as in {call}")
+            }
+            _ => Ok(()),
+        })
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
+        self.depth -= 1;
+        flow(self.respell(expr))
+    }
+}
+
+impl Resolver<'_> {
+    fn respell(&self, expr: &mut ast::Expr) -> Result<()> {
+        match expr {
+            ast::Expr::Identifier(name) => *expr = self.scope.meaning_of(&name.value, self.aliases)?,
+            ast::Expr::CompoundIdentifier(parts) => match parts.as_slice() {
+                [table, name] if self.scope.is_called(table) => {
+                    *expr = self.scope.meaning_of(&name.value, &[])?
+                }
+                _ => return plan_err!("unknown column {expr}"),
+            },
+            // 1.5 is a decimal, but 1.5e0 is a double.
+            ast::Expr::Value(value) => {
+                if let ast::Value::Number(digits, _) = &value.value
+                    && digits.contains(['e', 'E'])
+                {
+                    *expr = ast::Expr::TypedString(ast::TypedString {
+                        data_type: ast::DataType::DoublePrecision,
+                        value: ast::Value::SingleQuotedString(digits.clone()).into(),
+                        uses_odbc_syntax: false,
+                    });
+                }
+            }
+            ast::Expr::BinaryOp { op: op @ ast::BinaryOperator::DuckIntegerDivide, .. } => {
+                *op = ast::BinaryOperator::Divide
+            }
+            ast::Expr::Function(call) => respell_call(call)?,
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn respell_call(call: &mut ast::Function) -> Result<()> {
+    let name = call.name.to_string().to_lowercase();
+    let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
+    let unnamed = |expr| FunctionArg::Unnamed(FunctionArgExpr::Expr(expr));
+    match (name.as_str(), list.args.as_slice()) {
+        ("count", [] | [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)])
+            if list.duplicate_treatment.is_none() =>
+        {
+            list.args = vec![unnamed(number("1"))]
+        }
+        (_, [FunctionArg::Unnamed(FunctionArgExpr::Wildcard | FunctionArgExpr::QualifiedWildcard(_))]) => {
+            return plan_err!("{call} needs a column or an expression in place of *");
+        }
+        ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute", [_]) => {
+            list.args.insert(0, unnamed(ast::Expr::value(ast::Value::SingleQuotedString(name))));
+            call.name = vec![Ident::new("date_part")].into();
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}

@@ -1,0 +1,123 @@
+//! A planned query, as it travels to the workers.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+use tidewater_model::Aggregate;
+
+use crate::scalar::{Scalar, Type};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Statement {
+    pub explain: Explain,
+    pub query: Query,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Explain {
+    No,
+    /// Show the plan, and run nothing.
+    Plan,
+    /// Run the query, and show the plan with what was measured.
+    Analyze,
+}
+
+/// One aggregation over one table.
+///
+/// `filter`, `keys` and `arguments` read `columns`. `having`, `select` and `order` read
+/// `group_columns`, which are the keys, then the aggregates, then the `groupings`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Query {
+    pub(crate) columns: Vec<Column>,
+    pub(crate) filter: Option<Expression>,
+    pub(crate) keys: Vec<Expression>,
+    pub(crate) arguments: Vec<Expression>,
+    pub(crate) sets: Vec<Vec<usize>>,
+    pub(crate) aggregates: Vec<Aggregate>,
+    /// For each call of GROUPING, its arguments as positions in `keys`.
+    pub(crate) groupings: Vec<Vec<usize>>,
+    pub(crate) group_columns: Vec<Column>,
+    pub(crate) having: Option<Expression>,
+    pub(crate) select: Vec<Expression>,
+    pub(crate) order: Vec<SortKey>,
+    pub(crate) limit: Option<u64>,
+    pub(crate) offset: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Column {
+    pub name: String,
+    pub data_type: Type,
+}
+
+/// A scalar, and the column that it makes. Messages call it by that column's name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Expression {
+    pub column: Column,
+    pub scalar: Scalar,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SortKey {
+    pub expression: Expression,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl Column {
+    pub fn field(&self) -> Field {
+        Field::new(&self.name, self.data_type.0.clone(), true)
+    }
+}
+
+pub(crate) fn schema_of<'a>(columns: impl IntoIterator<Item = &'a Column>) -> SchemaRef {
+    Arc::new(Schema::new(columns.into_iter().map(Column::field).collect::<Vec<_>>()))
+}
+
+impl Query {
+    /// The table's columns that must be read, in the table's order. There may be none.
+    pub fn columns(&self) -> SchemaRef {
+        schema_of(&self.columns)
+    }
+
+    /// The distinct expressions that are grouped by.
+    pub fn keys(&self) -> Vec<Field> {
+        self.keys.iter().map(|key| key.column.field()).collect()
+    }
+
+    /// The grouping sets, as sorted positions in [`Query::keys`]. A set may repeat.
+    /// With no GROUP BY there is one, and it is empty.
+    pub fn sets(&self) -> &[Vec<usize>] {
+        &self.sets
+    }
+
+    /// The distinct expressions that are aggregated. Each is NULL where its FILTER does not hold.
+    pub fn arguments(&self) -> Vec<Field> {
+        self.arguments.iter().map(|argument| argument.column.field()).collect()
+    }
+
+    /// No two are the same. `min` and `max` are never distinct, since it would change nothing.
+    pub fn aggregates(&self) -> &[Aggregate] {
+        &self.aggregates
+    }
+
+    pub fn result_schema(&self) -> SchemaRef {
+        schema_of(self.select.iter().map(|item| &item.column))
+    }
+
+    /// Whether the result's rows must be put in one order. LIMIT and OFFSET need that even without
+    /// ORDER BY, so that every run keeps the same rows.
+    pub fn is_ordered(&self) -> bool {
+        !self.order.is_empty() || self.limit.is_some() || self.offset > 0
+    }
+
+    /// At most `i64::MAX`, as is the offset, so that their sum cannot overflow.
+    pub fn limit(&self) -> Option<u64> {
+        self.limit
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+}

@@ -1,0 +1,90 @@
+//! Scalar expressions as plain data.
+//!
+//! Names are resolved, types coerced and constants folded already, and most of SQL's syntax is
+//! reduced to a few forms, so that a worker has little code to run before it can evaluate one.
+
+use arrow::array::{Array, ArrayData, make_array};
+use arrow::buffer::Buffer;
+use arrow::datatypes::DataType;
+use datafusion_common::{Result, ScalarValue};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Scalar {
+    Column(usize),
+    Literal(Literal),
+    Apply(Operation, Vec<Scalar>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    /// An operator, by its symbol. Arithmetic fails on overflow.
+    Binary(String),
+    Not,
+    IsNull,
+    /// Takes the value, then the list.
+    In,
+    /// Takes WHEN and THEN in pairs, then ELSE if there is one. Rows see only their own branch.
+    Case,
+    Cast(Type),
+    TryCast(Type),
+    /// A function of [`crate::functions`], by its name.
+    Call(String),
+    /// Turns -0 into 0 and every NaN into the greatest one, so that floats compare as SQL has it.
+    Canonical,
+    /// Fails on a decimal of more digits than its type allows. Arrow checks only for 128 bits.
+    CheckPrecision,
+}
+
+impl Scalar {
+    /// Marks the columns that this reads.
+    pub fn mark_columns(&self, used: &mut [bool]) {
+        match self {
+            Self::Column(position) => used[*position] = true,
+            Self::Literal(_) => {}
+            Self::Apply(_, operands) => operands.iter().for_each(|operand| operand.mark_columns(used)),
+        }
+    }
+}
+
+/// An Arrow type, which travels as its name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub(crate) struct Type(pub DataType);
+
+impl From<Type> for String {
+    fn from(data_type: Type) -> Self {
+        data_type.0.to_string()
+    }
+}
+
+impl TryFrom<String> for Type {
+    type Error = arrow::error::ArrowError;
+
+    fn try_from(name: String) -> Result<Self, Self::Error> {
+        name.parse().map(Self)
+    }
+}
+
+/// A value of any type that is not nested, as the buffers of an Arrow array of one row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Literal {
+    data_type: Type,
+    /// NULL has none.
+    buffers: Option<Vec<Vec<u8>>>,
+}
+
+impl Literal {
+    pub fn new(value: &ScalarValue) -> Result<Self> {
+        let data = value.to_array()?.to_data();
+        let buffers = (!value.is_null()).then(|| data.buffers().iter().map(|bytes| bytes.to_vec()).collect());
+        Ok(Self { data_type: Type(value.data_type()), buffers })
+    }
+
+    pub fn value(&self) -> Result<ScalarValue> {
+        let Some(buffers) = &self.buffers else { return ScalarValue::try_from(&self.data_type.0) };
+        let buffers = buffers.iter().map(Buffer::from_slice_ref).collect();
+        let data = ArrayData::builder(self.data_type.0.clone()).len(1).buffers(buffers).build()?;
+        ScalarValue::try_from_array(&make_array(data), 0)
+    }
+}
