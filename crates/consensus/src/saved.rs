@@ -1,0 +1,124 @@
+//! What a worker keeps on its disk: who it is, what it has promised, a snapshot and the log after it.
+
+use bytes::Bytes;
+use raft::eraftpb::{self, EntryType};
+use serde::{Deserialize, Serialize};
+use tidewater_model::WorkerId;
+
+use crate::Roster;
+
+/// Drawn by the founder, so that two clusters that reuse addresses never mix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClusterId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub cluster: ClusterId,
+    pub id: WorkerId,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+/// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub at: Position,
+    /// Whether `data` is a change to the roster. If not it is a command, or empty to open a term.
+    pub alters_roster: bool,
+    pub data: Bytes,
+}
+
+impl From<&eraftpb::Entry> for Entry {
+    fn from(entry: &eraftpb::Entry) -> Self {
+        let alters_roster = entry.entry_type != EntryType::EntryNormal;
+        let data = if alters_roster { &entry.context } else { &entry.data };
+        Self { at: Position { term: entry.term, index: entry.index }, alters_roster, data: data.clone() }
+    }
+}
+
+impl From<Entry> for eraftpb::Entry {
+    fn from(Entry { at, alters_roster, data }: Entry) -> Self {
+        let entry = Self { term: at.term, index: at.index, ..Self::default() };
+        match alters_roster {
+            true => Self { entry_type: EntryType::EntryConfChangeV2, context: data, ..entry },
+            false => Self { data, ..entry },
+        }
+    }
+}
+
+/// The roster and then the caller's state, in one buffer that the disk and every peer share.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub at: Position,
+    pub data: Bytes,
+}
+
+impl Snapshot {
+    pub fn pack(at: Position, roster: &Roster, state: &[u8]) -> Self {
+        let roster = postcard::to_stdvec(roster).expect("a roster is plain data");
+        Self { at, data: [&roster, state].concat().into() }
+    }
+
+    /// Gives nothing for the empty snapshot of a worker that has yet to be sent one.
+    pub fn unpack(&self) -> Option<(Roster, Bytes)> {
+        let (roster, state) = postcard::take_from_bytes::<Roster>(&self.data).ok()?;
+        roster.is_sound().then(|| (roster, self.data.slice_ref(state)))
+    }
+}
+
+/// One change to the disk, to be made whole or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub(crate) identity: Identity,
+    pub(crate) ballot: Ballot,
+    pub(crate) snapshot: Option<Snapshot>,
+    /// These replace any at or after the first one's index.
+    pub(crate) entries: Vec<Entry>,
+}
+
+impl Write {
+    /// Whether this write holds everything, so that all earlier ones can go. The first always does.
+    pub fn replaces_all(&self) -> bool {
+        self.snapshot.is_some()
+    }
+}
+
+/// The sum of a disk's writes. Any prefix of them will do: it is then an old disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Saved {
+    pub(crate) identity: Identity,
+    pub(crate) ballot: Ballot,
+    pub(crate) snapshot: Snapshot,
+    pub(crate) entries: Vec<Entry>,
+}
+
+impl Saved {
+    /// What a disk that held `before` holds after `write`.
+    pub fn after(before: Option<Self>, write: Write) -> Self {
+        let Write { identity, ballot, snapshot, entries: appended } = write;
+        let (snapshot, mut entries) = match (snapshot, before) {
+            (None, Some(before)) => (before.snapshot, before.entries),
+            (snapshot, _) => (snapshot.unwrap_or_default(), Vec::new()),
+        };
+        if let Some(first) = appended.first() {
+            entries.truncate(entries.partition_point(|entry| entry.at.index < first.at.index));
+        }
+        entries.extend(appended);
+        Self { identity, ballot, snapshot, entries }
+    }
+
+    pub fn id(&self) -> WorkerId {
+        self.identity.id
+    }
+}
