@@ -1,0 +1,80 @@
+//! Rows in memory: their bytes end to end, and an index that is sorted in their place.
+
+use tidewater_machine::Pages;
+
+use crate::row::Row;
+
+/// The index may be copied as it doubles, so each entry is charged three times over.
+const ENTRY_BYTES: usize = 3 * size_of::<Entry>();
+
+pub struct Buffer {
+    bytes: Pages,
+    filled: usize,
+    /// The most that was ever filled, and so is resident.
+    touched: usize,
+    entries: Vec<Entry>,
+    most_entries: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The key's first bytes, which settle most comparisons without a cache miss.
+    prefix: u64,
+    offset: usize,
+}
+
+impl Buffer {
+    pub fn new(memory: usize) -> Self {
+        Self { bytes: Pages::new(memory), filled: 0, touched: 0, entries: Vec::new(), most_entries: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn row(&self, position: usize) -> Option<Row<'_>> {
+        self.entries.get(position).map(|entry| Row::at(&self.bytes[entry.offset..]))
+    }
+
+    pub fn has_room_for(&self, row: Row) -> bool {
+        let index_bytes = self.most_entries.max(self.len() + 1) * ENTRY_BYTES;
+        self.touched.max(self.filled + row.bytes()) + index_bytes <= self.bytes.len()
+    }
+
+    /// There must be room.
+    pub fn push(&mut self, row: Row) {
+        let mut prefix = [0; 8];
+        let known = row.key.len().min(prefix.len());
+        prefix[..known].copy_from_slice(&row.key[..known]);
+        self.entries.push(Entry { prefix: u64::from_be_bytes(prefix), offset: self.filled });
+        for part in [&row.header(), row.key, row.payload] {
+            self.bytes[self.filled..][..part.len()].copy_from_slice(part);
+            self.filled += part.len();
+        }
+        self.touched = self.touched.max(self.filled);
+        self.most_entries = self.most_entries.max(self.len());
+    }
+
+    /// Sorts the rows, and keeps the first `limit`.
+    pub fn sort(&mut self, limit: usize) {
+        let row = |entry: &Entry| Row::at(&self.bytes[entry.offset..]);
+        let order = |a: &Entry, b: &Entry| a.prefix.cmp(&b.prefix).then_with(|| row(a).cmp(&row(b)));
+        if limit < self.entries.len() {
+            self.entries.select_nth_unstable_by(limit, order);
+            self.entries.truncate(limit);
+        }
+        self.entries.sort_unstable_by(order);
+    }
+
+    /// Makes the room of dropped rows usable again. The order is lost.
+    pub fn compact(&mut self) {
+        self.entries.sort_unstable_by_key(|entry| entry.offset);
+        self.filled = 0;
+        for entry in &mut self.entries {
+            let bytes = Row::at(&self.bytes[entry.offset..]).bytes();
+            self.bytes.copy_within(entry.offset..entry.offset + bytes, self.filled);
+            entry.offset = self.filled;
+            self.filled += bytes;
+        }
+    }
+}

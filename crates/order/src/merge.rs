@@ -1,0 +1,43 @@
+//! Several spills read as one, holding a block and a row of each.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::io;
+
+use crate::row::{OwnedRow, Row};
+use crate::spill::{Spill, SpillReader};
+
+pub struct Merge {
+    readers: Vec<SpillReader>,
+    /// The next row of each reader that has one.
+    heads: BinaryHeap<Reverse<(OwnedRow, usize)>>,
+}
+
+impl Merge {
+    pub fn new(spills: impl Iterator<Item = Spill>) -> io::Result<Self> {
+        let mut readers: Vec<_> = spills.map(SpillReader::new).collect();
+        let mut heads = BinaryHeap::new();
+        for (position, reader) in readers.iter_mut().enumerate() {
+            let mut row = OwnedRow::default();
+            if reader.read(&mut row)? {
+                heads.push(Reverse((row, position)));
+            }
+        }
+        Ok(Self { readers, heads })
+    }
+
+    pub fn first(&self) -> Option<Row<'_>> {
+        self.heads.peek().map(|Reverse((row, _))| row.row())
+    }
+
+    pub fn advance(&mut self) -> io::Result<()> {
+        if let Some(mut head) = self.heads.peek_mut() {
+            let Reverse((row, reader)) = &mut *head;
+            if !self.readers[*reader].read(row)? {
+                PeekMut::pop(head);
+            }
+        }
+        Ok(())
+    }
+}
