@@ -197,6 +197,11 @@ impl Consensus {
         self.replica().map(Replica::id)
     }
 
+    /// Drawn when the cluster was founded. It is known as soon as the id is.
+    pub fn cluster(&self) -> Option<u64> {
+        self.replica().map(Replica::cluster)
+    }
+
     pub fn term(&self) -> u64 {
         self.replica().map_or(0, |replica| replica.leadership().0)
     }

@@ -1,9 +1,11 @@
 //! What a worker's surroundings tell it, and what it asks of them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tidewater_consensus::{Roster, Write};
 use tidewater_model::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, Member, Sealed, StoredFile, Task, TaskError, WorkerId,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, Sealed, StoredFile, Task, TaskError, WorkerId,
 };
 
 use crate::message::Message;
@@ -22,12 +24,11 @@ pub struct Vitals {
 
 #[derive(Debug)]
 pub enum Event {
-    /// Due every [`crate::TICK`]. Ticks that were missed must not be made up.
-    Tick,
-    Message {
-        from: WorkerId,
-        message: Message,
-    },
+    /// The time that [`crate::Control::poll_timeout`] gave has come.
+    Timeout,
+    Message(Message),
+    /// The last [`Action::Write`] is fsynced.
+    Written,
     Request {
         ticket: Ticket,
         request: Request,
@@ -38,13 +39,15 @@ pub enum Event {
         attempt: AttemptId,
         result: Result<Sealed, TaskError>,
     },
-    /// A file is whole and fsynced on this disk. `owner` is the job or upload that made it, and is not
-    /// known for a file that was fetched, or found at the start.
+    /// A file is fsynced on this disk: found at the start, written, sent or fetched. `owner` is the job
+    /// or upload that made it.
     FileStored {
         file: FileId,
-        owner: Option<JobId>,
+        owner: JobId,
     },
-    /// A file has been deleted, or was found to be missing or corrupt.
+    /// A stored file has failed its checksums. It stays until it is fetched again or deleted.
+    FileDamaged(FileId),
+    /// A file has been deleted, or has vanished.
     FileGone(FileId),
     /// Owed once for each [`Action::Fetch`], after [`Event::FileStored`] if it worked.
     FetchEnded(FileId),
@@ -53,11 +56,13 @@ pub enum Event {
 
 #[derive(Debug)]
 pub enum Action {
-    /// Best effort: it may be lost, late or repeated.
+    /// To an address. Best effort: it may be lost, late or repeated.
     Send {
-        to: WorkerId,
+        to: String,
         message: Message,
     },
+    /// Make this durable in the log, and then give [`Event::Written`].
+    Write(Write),
     /// Comes once for each [`Event::Request`], in bounded time.
     Reply {
         ticket: Ticket,
@@ -82,10 +87,16 @@ pub enum Action {
     Fetch(StoredFile),
     /// Delete these stored files, and give [`Event::FileGone`] for each.
     DeleteFiles(Vec<FileId>),
-    /// A member to know the address of. It counts as alive.
-    MemberAdded(Member),
-    /// It is dead for good.
-    MemberRemoved(WorkerId),
+    /// Where the input files of this worker's jobs now are, for all that have moved since their job was
+    /// planned. The plan cannot be corrected instead, because its splits depend on its holders.
+    Relocated(BTreeMap<FileId, Vec<WorkerId>>),
+    /// This worker's id, and its cluster's. It comes once, before any task or fetch.
+    Joined {
+        id: WorkerId,
+        cluster: u64,
+    },
+    /// The members have changed. A worker that has left is dead for good.
+    Roster(Arc<Roster>),
     /// The leader has declared a worker dead, or has heard from it again. Data transfers with a dead
     /// worker should end at once, but [`Action::Send`] must still try to reach it.
     Liveness {
@@ -94,5 +105,7 @@ pub enum Action {
     },
     /// This worker is no longer a member. Unless it has drained, it was removed or replaced in its
     /// absence, and may join again under a fresh id.
-    Retired { drained: bool },
+    Retired {
+        drained: bool,
+    },
 }

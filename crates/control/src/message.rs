@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{AttemptId, FileId, JobId, Sealed, Task, TaskError, WorkerId};
 
@@ -15,15 +16,51 @@ use crate::channel::Batch;
 use crate::event::Vitals;
 use crate::protocol::Version;
 
+#[derive(Clone, Debug)]
+pub struct Message(pub(crate) Kind);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Kind {
+    Consensus(tidewater_consensus::Message),
+    Session(Envelope),
+}
+
+const CONSENSUS: &[u8] = b"c";
+const SESSION: &[u8] = b"s";
+
+impl Message {
+    /// The parts of one frame. Large ones are shared with the same message to other peers.
+    pub fn encode(&self) -> Vec<Bytes> {
+        match &self.0 {
+            Kind::Consensus(message) => [CONSENSUS.into()].into_iter().chain(message.encode()).collect(),
+            Kind::Session(envelope) => vec![SESSION.into(), crate::encode(envelope)],
+        }
+    }
+
+    pub fn decode(frame: Bytes) -> Option<Self> {
+        let kind = match frame.get(..1)? {
+            CONSENSUS => Kind::Consensus(tidewater_consensus::Message::decode(frame.slice(1..)).ok()?),
+            SESSION => Kind::Session(postcard::from_bytes(&frame[1..]).ok()?),
+            _ => return None,
+        };
+        Some(Self(kind))
+    }
+}
+
+/// It is ignored unless the receiver is `to`, and agrees on the cluster and the term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Body);
+pub(crate) struct Envelope {
+    pub cluster: u64,
+    pub from: WorkerId,
+    pub to: WorkerId,
+    pub term: u64,
+    pub body: Body,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Orders(Orders),
     Report(Report),
-    /// The receiver's id has been removed from the cluster.
-    Retired,
 }
 
 /// Later sessions compare greater.

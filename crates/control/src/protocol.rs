@@ -16,7 +16,7 @@ pub const LEASE: Duration = Duration::from_secs(15);
 /// The longest that [`Request::Watch`] is held while its job goes on.
 pub const WATCH_WAIT: Duration = Duration::from_millis(200);
 
-/// No request, reply or log entry is larger than this when encoded.
+/// No request or reply is larger than this when encoded.
 pub const MOST_MESSAGE_BYTES: usize = 4 << 20;
 
 /// A position in the replicated log. It names the version of a table that was published there.
@@ -62,8 +62,6 @@ pub enum Request {
     Publish { id: JobId, name: String, manifest: Manifest },
     /// Gives up an upload early. Gives [`Reply::Done`].
     Abandon(JobId),
-    /// From a worker with an empty disk. Gives [`Reply::Joined`].
-    Join(Applicant),
     /// Moves a worker's copies away, lets its tasks end, and then removes it. Gives [`Reply::Done`]
     /// once that has begun; it is over when the worker is no longer in [`Cluster::workers`].
     Drain(WorkerId),
@@ -93,11 +91,6 @@ pub enum Reply {
         manifest: Manifest,
     },
     Copysets(Vec<Vec<WorkerId>>),
-    /// The applicant's id, and whom it may hear from before it has the catalog.
-    Joined {
-        id: WorkerId,
-        members: Vec<Member>,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,17 +126,6 @@ pub struct Upload {
     pub first_file: u64,
     /// How many copysets to give: at most 4,096, and none for a mere renewal.
     pub files: u32,
-}
-
-/// A worker that has no id yet. A member at the same address is replaced by it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Applicant {
-    /// Drawn at random when the process starts, so that asking again gives the same id.
-    pub token: u64,
-    pub address: String,
-    pub label: String,
-    pub memory: ByteCount,
-    pub cores: u32,
 }
 
 /// The cluster as its leader sees it.

@@ -130,6 +130,10 @@ impl Replica {
         self.identity.id
     }
 
+    pub fn cluster(&self) -> u64 {
+        self.identity.cluster.0
+    }
+
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
     }

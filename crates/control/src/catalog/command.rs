@@ -1,0 +1,71 @@
+//! The log's entries.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::{ByteCount, Destination, FailureKind, FileId, JobId, Manifest, WorkerId};
+
+use super::Move;
+use crate::protocol::Version;
+
+/// Clients repeat themselves, so each of these must be harmless the second time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Drain(WorkerId),
+    Accept(NewJob),
+    End {
+        id: JobId,
+        ending: Ending,
+    },
+    BeginUpload {
+        id: JobId,
+        as_of: Version,
+        copies: u8,
+    },
+    Publish {
+        id: JobId,
+        name: String,
+        manifest: Manifest,
+    },
+    Abandon(JobId),
+    Drop {
+        id: JobId,
+        name: String,
+        as_of: Version,
+    },
+    /// Retires a job's unnamed result.
+    Release(JobId),
+    /// Lets the files of retired versions be deleted, unless a job has pinned them meanwhile.
+    Forget(Vec<Version>),
+    PlanMoves(Vec<Move>),
+    /// Each file has reached the target of the move that was planned at that version.
+    FinishMoves(Vec<(FileId, Version)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NewJob {
+    pub id: JobId,
+    pub named: bool,
+    pub as_of: Version,
+    pub reads: Option<Version>,
+    /// The start of its text, for lists.
+    pub sql: String,
+    pub destination: Destination,
+    pub disk: ByteCount,
+    /// Left encoded, which is several times smaller, until a worker has a task of it.
+    pub plan: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    pub result: Result<Manifest, FailureKind>,
+    pub progress: f64,
+    pub seconds: f64,
+    /// Encoded: about 300 bytes, and 20 for each worker that took part.
+    pub report: Bytes,
+}
+
+impl Command {
+    pub(super) fn touches_files(&self) -> bool {
+        !matches!(self, Self::Accept(_) | Self::BeginUpload { .. })
+    }
+}

@@ -1,0 +1,202 @@
+//! Jobs and uploads: those that are open, and a bounded memory of those that have ended.
+//!
+//! An id that is open or remembered is never accepted again. The outcomes of the last
+//! [`NAMED_REMEMBERED`] jobs with a request id are remembered, however long ago they ran, and apart
+//! from them those of the last [`OTHERS_REMEMBERED`] other jobs, uploads and drops. A retry is safe
+//! even beyond that, because it says when its first try began, and is refused if anything accepted
+//! since has been forgotten.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Failure, FailureKind, JobId, JobPlan};
+
+use super::{Ending, NewJob, refusal};
+use crate::protocol::{LEASE, MOST_MESSAGE_BYTES, Version};
+
+const NAMED_REMEMBERED: usize = 8192;
+const OTHERS_REMEMBERED: usize = 4096;
+const MOST_REPORTS: usize = 256;
+const MOST_REPORT_BYTES: usize = 256 << 10;
+const MOST_OPEN_JOBS: usize = 256;
+const MOST_OPEN_UPLOADS: usize = 256;
+const MOST_OPEN_PLAN_BYTES: usize = MOST_MESSAGE_BYTES;
+
+pub(crate) type Outcome = Result<(), FailureKind>;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Jobs {
+    open: BTreeMap<JobId, OpenJob>,
+    uploads: BTreeMap<JobId, OpenUpload>,
+    /// Oldest first, as are the two below.
+    reports: VecDeque<EndedJob>,
+    named: VecDeque<Remembered>,
+    others: VecDeque<Remembered>,
+    /// The latest acceptance of anything that has been forgotten.
+    forgotten: Version,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OpenJob {
+    pub accepted: Version,
+    pub job: NewJob,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct OpenUpload {
+    accepted: Version,
+    copies: u8,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EndedJob {
+    pub id: JobId,
+    pub outcome: Outcome,
+    pub progress: f64,
+    pub seconds: f64,
+    pub sql: String,
+    pub report: Bytes,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Remembered {
+    id: JobId,
+    accepted: Version,
+    outcome: Outcome,
+}
+
+impl OpenJob {
+    pub fn plan(&self) -> Arc<JobPlan> {
+        Arc::new(crate::decode_from_log(&self.job.plan))
+    }
+}
+
+impl Jobs {
+    pub fn open(&self, id: JobId) -> Option<&OpenJob> {
+        self.open.get(&id)
+    }
+
+    pub fn all_open(&self) -> impl Iterator<Item = &OpenJob> {
+        self.open.values()
+    }
+
+    pub fn uploads(&self) -> impl Iterator<Item = JobId> {
+        self.uploads.keys().copied()
+    }
+
+    /// The copies wanted by an upload that is open.
+    pub fn upload_copies(&self, id: JobId) -> Option<u8> {
+        self.uploads.get(&id).map(|upload| upload.copies)
+    }
+
+    pub fn ended(&self) -> impl DoubleEndedIterator<Item = &EndedJob> {
+        self.reports.iter()
+    }
+
+    pub fn outcome(&self, id: JobId) -> Option<Outcome> {
+        let mut remembered = self.others.iter().rev().chain(self.named.iter().rev());
+        remembered.find(|entry| entry.id == id).map(|entry| entry.outcome)
+    }
+
+    /// Whether this job or upload may yet publish files.
+    pub fn is_open(&self, id: JobId) -> bool {
+        self.open.contains_key(&id) || self.uploads.contains_key(&id)
+    }
+
+    pub fn oldest_upload(&self) -> Option<Version> {
+        self.uploads.values().map(|upload| upload.accepted).min()
+    }
+
+    pub fn knows(&self, id: JobId) -> bool {
+        self.is_open(id) || self.outcome(id).is_some()
+    }
+
+    pub fn pins(&self, version: Version) -> bool {
+        self.open.values().any(|open| open.job.reads == Some(version))
+    }
+
+    /// Checks that an id which is not known has truly not been accepted since `as_of`.
+    pub(super) fn check_memory(&self, id: JobId, as_of: Version) -> Result<(), Failure> {
+        if as_of < self.forgotten {
+            let message = format!(
+                "thousands of jobs have ended since {id} was first sent, so the cluster can no longer tell \
+                 whether it ran, and will not risk running it twice"
+            );
+            return Err(Failure::new(FailureKind::Faults, message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn accept(&mut self, job: NewJob, at: Version) -> Result<(), Failure> {
+        self.check_memory(job.id, job.as_of)?;
+        let plan_bytes: usize = self.open.values().map(|open| open.job.plan.len()).sum();
+        if self.open.len() >= MOST_OPEN_JOBS || plan_bytes + job.plan.len() > MOST_OPEN_PLAN_BYTES {
+            let count = self.open.len();
+            return Err(refusal(format!(
+                "the queue is full, with {count} jobs: try again when some have ended"
+            )));
+        }
+        self.open.insert(job.id, OpenJob { accepted: at, job });
+        Ok(())
+    }
+
+    /// Gives the job, if it was open.
+    pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
+        let OpenJob { accepted, job } = self.open.remove(&id)?;
+        let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
+        self.remember(id, job.named, accepted, outcome);
+        let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
+        self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql: job.sql.clone(), report });
+        let mut bytes: usize = self.reports.iter().map(|ended| ended.report.len()).sum();
+        while self.reports.len() > MOST_REPORTS || (bytes > MOST_REPORT_BYTES && self.reports.len() > 1) {
+            bytes -= self.reports.pop_front().map_or(0, |oldest| oldest.report.len());
+        }
+        Some(job)
+    }
+
+    pub(super) fn begin_upload(
+        &mut self,
+        id: JobId,
+        as_of: Version,
+        copies: u8,
+        at: Version,
+    ) -> Result<(), Failure> {
+        if self.uploads.contains_key(&id) {
+            return Ok(());
+        }
+        if self.knows(id) {
+            return Err(upload_ended(id));
+        }
+        self.check_memory(id, as_of)?;
+        if self.uploads.len() >= MOST_OPEN_UPLOADS {
+            return Err(refusal(format!("{MOST_OPEN_UPLOADS} uploads are under way: try again later")));
+        }
+        self.uploads.insert(id, OpenUpload { accepted: at, copies });
+        Ok(())
+    }
+
+    pub(super) fn end_upload(&mut self, id: JobId, outcome: Outcome) {
+        if let Some(upload) = self.uploads.remove(&id) {
+            self.remember(id, false, upload.accepted, outcome);
+        }
+    }
+
+    pub(super) fn remember(&mut self, id: JobId, named: bool, accepted: Version, outcome: Outcome) {
+        let (entries, limit) =
+            if named { (&mut self.named, NAMED_REMEMBERED) } else { (&mut self.others, OTHERS_REMEMBERED) };
+        if entries.len() == limit
+            && let Some(oldest) = entries.pop_front()
+        {
+            self.forgotten = self.forgotten.max(oldest.accepted);
+        }
+        entries.push_back(Remembered { id, accepted, outcome });
+    }
+}
+
+pub(super) fn upload_ended(id: JobId) -> Failure {
+    let message =
+        format!("upload {id} was given up, or went {LEASE:?} without word from its client: start it again");
+    Failure::new(FailureKind::Faults, message)
+}

@@ -1,0 +1,84 @@
+//! Who belongs to the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_consensus::Roster;
+use tidewater_model::{Failure, FailureKind, Member, StoredFile, WorkerId};
+
+use crate::protocol::Version;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Members {
+    /// Consensus keeps this in its own part of a snapshot.
+    #[serde(skip)]
+    roster: Option<Arc<Roster>>,
+    /// With when each began to.
+    draining: BTreeMap<WorkerId, Version>,
+}
+
+impl Members {
+    pub fn get(&self, id: WorkerId) -> Option<&Member> {
+        self.roster.as_ref()?.member(id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Member> {
+        self.roster.iter().flat_map(|roster| roster.members())
+    }
+
+    pub fn count(&self) -> usize {
+        self.roster.as_ref().map_or(0, |roster| roster.len())
+    }
+
+    pub fn is_voter(&self, id: WorkerId) -> bool {
+        self.roster.as_ref().is_some_and(|roster| roster.is_voter(id))
+    }
+
+    pub fn is_draining(&self, id: WorkerId) -> bool {
+        self.draining.contains_key(&id)
+    }
+
+    pub fn draining(&self) -> impl Iterator<Item = (WorkerId, Version)> {
+        self.draining.iter().map(|(&id, &since)| (id, since))
+    }
+
+    /// Those that are not on their way out.
+    pub fn staying(&self) -> impl Iterator<Item = &Member> {
+        self.iter().filter(|member| !self.is_draining(member.id))
+    }
+
+    /// Checks that each file is on members in two failure domains, or in one where that is all there
+    /// is, or all that was asked for.
+    pub fn check_copies(&self, files: &[StoredFile], copies: u8) -> Result<(), Failure> {
+        let needed = domains(self.staying()).min(copies.into()).clamp(1, 2);
+        let reached = |file: &StoredFile| domains(file.holders.iter().filter_map(|&id| self.get(id)));
+        let Some(file) = files.iter().find(|file| reached(file) < needed) else { return Ok(()) };
+        let message = format!(
+            "file {} has copies in {} failure domains, and is not saved with fewer than {needed}",
+            file.id,
+            reached(file)
+        );
+        Err(Failure::new(FailureKind::Faults, message))
+    }
+
+    pub(super) fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.draining.retain(|&id, _| roster.member(id).is_some());
+        self.roster = Some(roster);
+    }
+
+    pub(super) fn drain(&mut self, id: WorkerId, at: Version) -> Result<(), Failure> {
+        if self.get(id).is_none() {
+            return Err(Failure::invalid(format!("{id} is not a member of the cluster")));
+        }
+        if self.staying().all(|member| member.id == id) {
+            return Err(Failure::invalid(format!("{id} is the last worker: add another before draining it")));
+        }
+        self.draining.entry(id).or_insert(at);
+        Ok(())
+    }
+}
+
+fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
+    members.map(|member| &member.label).collect::<BTreeSet<_>>().len()
+}

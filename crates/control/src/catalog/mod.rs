@@ -1,0 +1,185 @@
+//! The replicated state: members, jobs and tables.
+//!
+//! Every worker holds the whole catalog and changes it only by applying the log's [`Command`]s in
+//! order. What a command does depends on nothing but the catalog, so the leader's checks before it
+//! proposes are a courtesy; the checks that keep promises are the ones here. A job costs two entries,
+//! and its tasks none.
+
+mod command;
+mod jobs;
+mod members;
+mod tables;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_consensus::Roster;
+use tidewater_model::{
+    ByteCount, Failure, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, WorkerId,
+};
+
+pub(crate) use self::command::{Command, Ending, NewJob};
+pub(crate) use self::jobs::{Jobs, OpenJob};
+pub(crate) use self::members::Members;
+pub(crate) use self::tables::{File, FileAt, MOST_COPIES, Move, Standing, Table, Tables};
+use crate::protocol::{Reply, Version};
+
+/// The tables may take this share of the smallest worker's cap: about 70,000 files at 64 MiB.
+const TABLES_SHARE_OF_CAP: u64 = 24;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Catalog {
+    /// The position of the last command applied.
+    pub version: Version,
+    pub members: Members,
+    pub jobs: Jobs,
+    pub tables: Tables,
+}
+
+/// What a command did, for the roles that act on it.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Change {
+    Draining(WorkerId),
+    JobAccepted(JobId),
+    JobEnded(JobId),
+    /// Some file has gained or lost a holder, an owner or its last reference.
+    Files,
+    FileMoved {
+        file: FileId,
+        holders: Vec<WorkerId>,
+    },
+}
+
+impl Catalog {
+    /// Applies the command at log position `at`, and gives the reply for whoever asked for it.
+    pub fn apply(&mut self, at: Version, command: Command, changes: &mut Vec<Change>) -> Reply {
+        self.version = at;
+        if command.touches_files() {
+            changes.push(Change::Files);
+        }
+        let applied = match command {
+            Command::Drain(id) => self.members.drain(id, at).map(|()| changes.push(Change::Draining(id))),
+            Command::Accept(job) => self.accept(job, changes),
+            Command::End { id, ending } => {
+                self.end(id, ending, changes);
+                Ok(())
+            }
+            Command::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),
+            Command::Publish { id, name, manifest } => self.publish(id, name, manifest),
+            Command::Abandon(id) => {
+                self.jobs.end_upload(id, Err(FailureKind::Cancelled));
+                Ok(())
+            }
+            Command::Drop { id, name, as_of } => return self.drop_table(id, &name, as_of),
+            Command::Release(job) => {
+                self.tables.release(job);
+                Ok(())
+            }
+            Command::Forget(versions) => {
+                let unpinned = versions.into_iter().filter(|&version| !self.jobs.pins(version));
+                unpinned.for_each(|version| self.tables.forget(version));
+                Ok(())
+            }
+            Command::PlanMoves(moves) => {
+                let possible = moves.into_iter().filter(|planned| self.members.get(planned.to).is_some());
+                possible.for_each(|planned| self.tables.plan_move(Move { planned: at, ..planned }));
+                Ok(())
+            }
+            Command::FinishMoves(moves) => {
+                for (file, planned) in moves {
+                    let holders = self.tables.finish_move(file, planned);
+                    changes.extend(holders.map(|holders| Change::FileMoved { file, holders }));
+                }
+                Ok(())
+            }
+        };
+        applied.map_or_else(Reply::Refused, |()| Reply::Done)
+    }
+
+    /// Consensus decides who the members are, and says so in the order of the log.
+    pub fn set_roster(&mut self, roster: Arc<Roster>) {
+        let someone_left = self.members.iter().any(|member| roster.member(member.id).is_none());
+        self.members.set_roster(roster);
+        if someone_left {
+            self.tables.keep_holders(|holder| self.members.get(holder).is_some());
+        }
+    }
+
+    /// The files of an open job's input whose holders are no longer the ones in its plan.
+    pub fn moved_input(&self, job: JobId, plan: &JobPlan) -> Vec<(FileId, Vec<WorkerId>)> {
+        let Some(table) = self.jobs.open(job).and_then(|open| self.tables.get(open.job.reads?)) else {
+            return Vec::new();
+        };
+        let mut files: Vec<&File> = table.files.iter().collect();
+        files.sort_unstable_by_key(|file| file.id);
+        let moved = |input: &InputFile| {
+            let Location::Stored { id, holders } = &input.location else { return None };
+            let file = files[files.binary_search_by_key(id, |file| file.id).ok()?];
+            file.holders().any(|holder| !holders.contains(&holder)).then(|| (*id, file.holders().collect()))
+        };
+        plan.input.files.iter().filter_map(moved).collect()
+    }
+
+    /// Refuses when the tables have used up their share of the smallest worker's memory.
+    pub fn check_room(&self, more_files: usize) -> Result<(), Failure> {
+        let cap = self.members.iter().map(|member| member.memory).min().unwrap_or_default();
+        let room = ByteCount(cap.0 / TABLES_SHARE_OF_CAP);
+        if self.tables.footprint(more_files) > room {
+            return Err(refusal(format!(
+                "the list of tables and their files would outgrow the {room} that a worker of {cap} keeps \
+                 for it: drop a table, or give the workers more memory"
+            )));
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, job: NewJob, changes: &mut Vec<Change>) -> Result<(), Failure> {
+        if self.jobs.knows(job.id) {
+            return Ok(());
+        }
+        if job.reads.is_some_and(|version| self.tables.get(version).is_none()) {
+            return Err(refusal("the table was dropped or replaced while the job was planned: run it again"));
+        }
+        let id = job.id;
+        self.jobs.accept(job, self.version)?;
+        changes.push(Change::JobAccepted(id));
+        Ok(())
+    }
+
+    /// The first ending of a job is its only one, so nothing is published twice, or after a cancel.
+    fn end(&mut self, id: JobId, ending: Ending, changes: &mut Vec<Change>) {
+        let Some(job) = self.jobs.end(id, &ending) else { return };
+        if let Ok(manifest) = ending.result {
+            let table = Table::new(id, job.destination.copies, manifest, &self.members);
+            self.tables.publish(self.version, job.destination.table, table);
+        }
+        changes.push(Change::JobEnded(id));
+    }
+
+    fn publish(&mut self, id: JobId, name: String, manifest: Manifest) -> Result<(), Failure> {
+        if self.jobs.outcome(id) == Some(Ok(())) {
+            return Ok(());
+        }
+        let Some(copies) = self.jobs.upload_copies(id) else { return Err(jobs::upload_ended(id)) };
+        self.check_room(manifest.files.len())?;
+        self.members.check_copies(&manifest.files, copies)?;
+        self.jobs.end_upload(id, Ok(()));
+        self.tables.publish(self.version, Some(name), Table::new(id, copies, manifest, &self.members));
+        Ok(())
+    }
+
+    fn drop_table(&mut self, id: JobId, name: &str, as_of: Version) -> Reply {
+        if !self.jobs.knows(id) {
+            if let Err(failure) = self.jobs.check_memory(id, as_of) {
+                return Reply::Refused(failure);
+            }
+            let outcome = if self.tables.drop_name(name) { Ok(()) } else { Err(FailureKind::Invalid) };
+            self.jobs.remember(id, false, self.version, outcome);
+        }
+        if self.jobs.outcome(id) == Some(Ok(())) { Reply::Done } else { Reply::NotFound }
+    }
+}
+
+pub(crate) fn refusal(message: impl Into<String>) -> Failure {
+    Failure::new(FailureKind::Refused, message)
+}

@@ -1,0 +1,306 @@
+//! Which jobs run, whose task a free slot gets, and when a job is over.
+//!
+//! Each running job has a [`Schedule`], which knows its tasks and nothing of other jobs. A free slot
+//! goes to the job with the fewest attempts under way, so a small job waits for one task of a rollup
+//! to end, and never for the rollup.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_consensus::MAX_COMMAND;
+use tidewater_model::{
+    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobReport, JobState, Sealed, TaskError,
+    WorkerId,
+};
+use tidewater_schedule::{Finished, Order as Wish, Schedule};
+
+use super::links::{Link, Links};
+use super::reports;
+use crate::catalog::{Command, OpenJob, refusal};
+use crate::context::Context;
+use crate::message::Order;
+use crate::protocol::Version;
+
+const MOST_RUNNING: usize = 32;
+/// A job that has been queued this long fails.
+const LONGEST_QUEUED: Duration = Duration::from_secs(3600);
+/// From this many members on, the leader's memory and core are kept for leading.
+const LEADER_RESTS_FROM: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Jobs {
+    running: BTreeMap<JobId, Running>,
+    /// Their ends have been proposed.
+    ending: BTreeSet<JobId>,
+    /// Workers that may have room for a task, and a task to fill it.
+    offers: BTreeSet<WorkerId>,
+    queue_has_changed: bool,
+}
+
+struct Running {
+    schedule: Schedule,
+    accepted: Version,
+    disk: ByteCount,
+    attempts: usize,
+}
+
+impl Jobs {
+    pub fn look_at_queue(&mut self) {
+        self.queue_has_changed = true;
+    }
+
+    pub fn offer(&mut self, worker: WorkerId) {
+        self.offers.insert(worker);
+    }
+
+    pub fn worker_up(&mut self, cx: &Context, worker: WorkerId) {
+        let Some(member) = cx.catalog.members.get(worker) else { return };
+        for job in self.running.values_mut() {
+            job.schedule.worker_up(member, cx.awake);
+        }
+        if takes_no_tasks(cx, worker) {
+            self.worker_draining(cx, worker);
+        }
+    }
+
+    pub fn worker_draining(&mut self, cx: &Context, worker: WorkerId) {
+        self.running.values_mut().for_each(|job| job.schedule.worker_draining(worker, cx.awake));
+    }
+
+    pub fn worker_lost(&mut self, cx: &Context, worker: WorkerId, link: &Link) {
+        for (id, job) in &mut self.running {
+            job.attempts =
+                job.attempts.saturating_sub(link.attempts.iter().filter(|(of, _)| of == id).count());
+            job.schedule.worker_lost(worker, cx.awake);
+        }
+    }
+
+    pub fn file_moved(&mut self, cx: &Context, file: FileId, holders: &[WorkerId]) {
+        self.running.values_mut().for_each(|job| job.schedule.file_moved(file, holders, cx.awake));
+    }
+
+    /// A job with sealed work was admitted by an earlier leader, and does not queue again.
+    pub fn adopt(&mut self, cx: &Context, links: &Links, worker: WorkerId, id: JobId, sealed: Sealed) {
+        if let Some(open) = cx.catalog.jobs.open(id) {
+            self.start(cx, links, open).schedule.adopt(worker, sealed, cx.awake);
+        }
+    }
+
+    pub fn attempt_ended(
+        &mut self,
+        cx: &Context,
+        worker: WorkerId,
+        id: JobId,
+        attempt: AttemptId,
+        result: Result<Sealed, TaskError>,
+    ) {
+        let Some(job) = self.running.get_mut(&id) else { return };
+        job.attempts = job.attempts.saturating_sub(1);
+        match result {
+            Ok(sealed) => job.schedule.sealed(worker, sealed, cx.awake),
+            Err(error) => {
+                if error != TaskError::Cancelled {
+                    tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
+                }
+                job.schedule.failed(worker, attempt, error, cx.awake);
+            }
+        }
+    }
+
+    pub fn ended(&mut self, id: JobId) {
+        self.running.remove(&id);
+        self.ending.remove(&id);
+        self.queue_has_changed = true;
+    }
+
+    /// Whether any job could miss this worker if it left now.
+    pub fn need(&self, worker: WorkerId) -> bool {
+        !self.ending.is_empty() || self.running.values().any(|job| job.schedule.uses(worker))
+    }
+
+    /// Refuses a job that would not fit even after the running ones have given their disk back.
+    pub fn check_disk(&self, cx: &Context, links: &Links, needed: ByteCount) -> Result<(), Failure> {
+        let in_use: f64 = self.running.values().map(|job| job.disk.0 as f64 * job.schedule.progress()).sum();
+        let room = ByteCount(links.free_disk(cx).0.saturating_add(in_use as u64));
+        if needed > room {
+            return Err(refusal(format!(
+                "this needs about {needed} of disk, and the workers have {room} free: drop a table or add workers"
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn progress(&self, id: JobId) -> (JobState, f64) {
+        self.running
+            .get(&id)
+            .map_or((JobState::Queued, 0.0), |job| (JobState::Running, job.schedule.progress()))
+    }
+
+    /// The report of a job that is open.
+    pub fn report(&self, cx: &Context, links: &Links, id: JobId) -> JobReport {
+        let mut report = self.running.get(&id).map(|job| job.schedule.report()).unwrap_or_default();
+        (report.state, report.progress) = self.progress(id);
+        (report.id, report.seconds) = (id.to_string(), cx.age(id).as_secs_f64());
+        for worker in &mut report.workers {
+            let link = worker.id.parse().ok().and_then(|id| links.get(id));
+            worker.peak_rss_bytes = link.map(|link| link.vitals.peak_rss).unwrap_or_default();
+        }
+        report
+    }
+
+    /// Proposes the end of an open job. Says whether an end, this or an earlier one, is on its way.
+    pub fn end(
+        &mut self,
+        cx: &mut Context,
+        links: &Links,
+        id: JobId,
+        outcome: Result<Finished, Failure>,
+    ) -> bool {
+        if self.ending.contains(&id) {
+            return true;
+        }
+        let outcome = outcome.and_then(fits_in_log);
+        if let Err(failure) = &outcome {
+            tracing::warn!(job = %id, %failure, "job failed");
+        }
+        let ending = reports::ending(self.report(cx, links, id), outcome);
+        cx.propose(&Command::End { id, ending }).is_some() && self.ending.insert(id)
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, links: &Links) {
+        self.running.values_mut().for_each(|job| job.schedule.tick(cx.awake));
+        let overdue =
+            cx.catalog.jobs.all_open().filter_map(|open| Some((open.job.id, self.overdue(cx, open)?)));
+        for (id, failure) in overdue.collect::<Vec<_>>() {
+            self.end(cx, links, id, Err(failure));
+        }
+        self.queue_has_changed = true;
+    }
+
+    /// Does all that the latest events have made possible.
+    pub fn advance(&mut self, cx: &mut Context, links: &mut Links) {
+        if mem::take(&mut self.queue_has_changed) {
+            self.admit(cx, links);
+        }
+        self.grant_wishes(links);
+        while let Some(worker) = self.offers.pop_first() {
+            self.fill(cx, links, worker);
+            if self.offers.is_empty() {
+                self.grant_wishes(links);
+            }
+        }
+        let undecided = self.running.iter().filter(|(id, _)| !self.ending.contains(id));
+        let done: Vec<_> =
+            undecided.filter_map(|(&id, job)| Some((id, job.schedule.outcome()?.clone()))).collect();
+        for (id, outcome) in done {
+            self.end(cx, links, id, outcome);
+        }
+    }
+
+    /// Starts the queued jobs that fit beside the running ones. A small job may pass a large one, but
+    /// the oldest always runs, so none is passed for ever.
+    fn admit(&mut self, cx: &Context, links: &Links) {
+        let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
+        if open.len() == self.running.len() {
+            return;
+        }
+        open.sort_by_key(|open| open.accepted);
+        let promised = self.running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
+        let mut free = links.free_disk(cx).0.saturating_sub(promised.sum::<f64>() as u64);
+        for (place, open) in open.into_iter().enumerate() {
+            let fits = place == 0 || (open.job.disk.0 <= free && self.running.len() < MOST_RUNNING);
+            if fits && !self.running.contains_key(&open.job.id) {
+                free = free.saturating_sub(open.job.disk.0);
+                self.start(cx, links, open);
+            }
+        }
+    }
+
+    fn start(&mut self, cx: &Context, links: &Links, open: &OpenJob) -> &mut Running {
+        let id = open.job.id;
+        self.running.entry(id).or_insert_with(|| {
+            let plan = open.plan();
+            let mut schedule =
+                Schedule::new(id, cx.term as u32, plan.clone(), cx.catalog.members.iter(), cx.awake);
+            for (file, holders) in cx.catalog.moved_input(id, &plan) {
+                schedule.file_moved(file, &holders, cx.awake);
+            }
+            for worker in cx.catalog.members.iter().map(|member| member.id) {
+                if !links.get(worker).is_some_and(Link::is_up) {
+                    schedule.worker_lost(worker, cx.awake);
+                } else if takes_no_tasks(cx, worker) {
+                    schedule.worker_draining(worker, cx.awake);
+                } else {
+                    self.offers.insert(worker);
+                }
+            }
+            Running { schedule, accepted: open.accepted, disk: open.job.disk, attempts: 0 }
+        })
+    }
+
+    fn grant_wishes(&mut self, links: &mut Links) {
+        for (&id, job) in &mut self.running {
+            while let Some(wish) = job.schedule.poll_order() {
+                match wish {
+                    Wish::Wake(worker) => drop(self.offers.insert(worker)),
+                    Wish::Cancel(worker, attempt) => links.order(worker, Order::Cancel(id, attempt)),
+                    Wish::Drop(worker, attempt) => links.order(worker, Order::Drop(id, attempt)),
+                }
+            }
+        }
+    }
+
+    /// Fills a worker's slots. A job that runs alone also keeps one task waiting there, to hide the round
+    /// trip; with several, that task would stand between a small job and the next free slot.
+    fn fill(&mut self, cx: &Context, links: &mut Links, worker: WorkerId) {
+        let Some(slots) = cx.catalog.members.get(worker).map(|member| member.slots() as usize) else {
+            return;
+        };
+        let room = slots + usize::from(self.running.len() == 1);
+        let mut jobs: Vec<_> = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id)).collect();
+        while let Some(link) = links.get_mut(worker).filter(|link| link.is_ready())
+            && let busy = link.attempts.len() + link.stopping.len()
+            && busy < room
+            && let Some(next) =
+                (0..jobs.len()).min_by_key(|&at| (jobs[at].1.attempts, Reverse(jobs[at].1.accepted)))
+        {
+            let job = &mut *jobs[next].1;
+            let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.awake) else {
+                jobs.swap_remove(next);
+                continue;
+            };
+            job.attempts += 1;
+            link.attempts.insert((task.job, task.attempt));
+            links.order(worker, Order::Run { task: Arc::new(task), accepted: job.accepted });
+        }
+    }
+
+    /// A schedule bounds a job under one leader. This bounds it under any number of them.
+    fn overdue(&self, cx: &Context, open: &OpenJob) -> Option<Failure> {
+        let age = cx.age(open.job.id);
+        let Some(job) = self.running.get(&open.job.id) else {
+            let message = || format!("the job waited {} s for {} of free disk", age.as_secs(), open.job.disk);
+            return (age > LONGEST_QUEUED).then(|| refusal(message()));
+        };
+        let bound = job.schedule.time_bound().saturating_mul(2).saturating_add(LONGEST_QUEUED);
+        let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
+        (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
+    }
+}
+
+fn takes_no_tasks(cx: &Context, worker: WorkerId) -> bool {
+    let members = &cx.catalog.members;
+    members.is_draining(worker) || (worker == cx.me && members.count() >= LEADER_RESTS_FROM)
+}
+
+/// Half an entry is left for the report.
+fn fits_in_log(finished: Finished) -> Result<Finished, Failure> {
+    if crate::encode(&finished.manifest).len() > MAX_COMMAND / 2 {
+        let files = finished.manifest.files.len();
+        return Err(Failure::data(format!("the result has {files} files, too many for one table")));
+    }
+    Ok(finished)
+}

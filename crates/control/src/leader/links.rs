@@ -1,0 +1,265 @@
+//! The leader's session with each worker, and the one opinion on who is dead.
+//!
+//! Every member either has a session, or has not been heard from yet, or is down. Only this module
+//! moves a worker between those, and it tells every other worker, in at most one order a tick.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, WorkerId};
+
+use crate::channel::Channel;
+use crate::context::Context;
+use crate::event::Vitals;
+use crate::message::{Body, News, Order, Orders, Report, SessionId};
+
+/// A worker is dead when it has sent nothing, or acknowledged nothing, for this long.
+const DEAD_AFTER: Duration = Duration::from_secs(3);
+/// The election has already taken most of [`DEAD_AFTER`], so a new leader allows less.
+const DEAD_AFTER_ELECTION: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(super) struct Links {
+    sessions: BTreeMap<WorkerId, Link>,
+    /// With when to declare each dead.
+    unheard: BTreeMap<WorkerId, Duration>,
+    /// With when each was declared dead.
+    down: BTreeMap<WorkerId, Duration>,
+    /// Workers that are down and have spoken. They return at the next tick, together.
+    returning: BTreeMap<WorkerId, u64>,
+    /// Those with something to send.
+    due: BTreeSet<WorkerId>,
+    sessions_opened: u64,
+    ready: usize,
+}
+
+pub(super) struct Link {
+    pub session: SessionId,
+    boot: u64,
+    /// That of the worker's life before, whose last words may still be on their way.
+    earlier_boot: Option<u64>,
+    channel: Channel<Order>,
+    heard_at: Duration,
+    phase: Phase,
+    pub vitals: Vitals,
+    /// Ordered in this session, and not yet ended.
+    pub attempts: BTreeSet<(JobId, AttemptId)>,
+    /// From an earlier session, and still filling slots.
+    pub stopping: BTreeSet<(JobId, AttemptId)>,
+    /// In order.
+    lacks: Vec<FileId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    /// It has been heard, but may not be able to hear.
+    Opening,
+    /// It is telling what it holds.
+    Telling,
+    Ready,
+}
+
+pub(super) enum Heard {
+    Nothing,
+    /// The worker's process is a new one. This was the old one's session.
+    Restarted(Box<Link>),
+    News {
+        is_first: bool,
+        news: Vec<News>,
+    },
+}
+
+impl Link {
+    pub fn is_up(&self) -> bool {
+        self.phase > Phase::Opening
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.phase == Phase::Ready
+    }
+
+    pub fn lacks(&self, file: FileId) -> bool {
+        self.lacks.binary_search(&file).is_ok()
+    }
+}
+
+impl Links {
+    pub fn new(cx: &Context) -> Self {
+        let unheard = cx.catalog.members.iter().map(|member| (member.id, cx.awake + DEAD_AFTER_ELECTION));
+        Self { unheard: unheard.collect(), ..Self::default() }
+    }
+
+    pub fn get(&self, worker: WorkerId) -> Option<&Link> {
+        self.sessions.get(&worker)
+    }
+
+    pub fn get_mut(&mut self, worker: WorkerId) -> Option<&mut Link> {
+        self.sessions.get_mut(&worker)
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = (WorkerId, &Link)> {
+        self.sessions.iter().filter(|(_, link)| link.is_up()).map(|(&worker, link)| (worker, link))
+    }
+
+    pub fn down_since(&self, worker: WorkerId) -> Option<Duration> {
+        self.down.get(&worker).copied()
+    }
+
+    /// Whether a holder's copy is believed to be there to read.
+    pub fn has_copy(&self, holder: WorkerId, file: FileId) -> bool {
+        !self.down.contains_key(&holder) && self.get(holder).is_none_or(|link| !link.lacks(file))
+    }
+
+    pub fn are_all_ready(&self) -> bool {
+        self.unheard.is_empty() && self.ready == self.sessions.len()
+    }
+
+    pub fn free_disk(&self, cx: &Context) -> ByteCount {
+        let staying = self.up().filter(|&(worker, _)| !cx.catalog.members.is_draining(worker));
+        ByteCount(staying.fold(0, |sum: u64, (_, link)| sum.saturating_add(link.vitals.free_disk.0)))
+    }
+
+    pub fn order(&mut self, worker: WorkerId, order: Order) {
+        if let Some(link) = self.sessions.get_mut(&worker) {
+            link.channel.push(order);
+            self.due.insert(worker);
+        }
+    }
+
+    pub fn set_ready(&mut self, worker: WorkerId, stopping: Vec<(JobId, AttemptId)>) {
+        if let Some(link) = self.sessions.get_mut(&worker).filter(|link| !link.is_ready()) {
+            (link.phase, link.stopping) = (Phase::Ready, stopping.into_iter().collect());
+            self.ready += 1;
+        }
+    }
+
+    pub fn set_lacks(&mut self, worker: WorkerId, files: Vec<FileId>) {
+        if let Some(link) = self.sessions.get_mut(&worker) {
+            link.lacks = files;
+        }
+    }
+
+    pub fn hear(&mut self, cx: &Context, worker: WorkerId, report: Report) -> Heard {
+        let Some(link) = self.sessions.get_mut(&worker) else {
+            if self.unheard.remove(&worker).is_some() {
+                self.open(cx, worker, report.boot, None);
+            } else if self.down.contains_key(&worker) {
+                self.returning.insert(worker, report.boot);
+            }
+            return Heard::Nothing;
+        };
+        if link.boot != report.boot {
+            if link.earlier_boot == Some(report.boot) && link.is_up() {
+                return Heard::Nothing;
+            }
+            tracing::warn!(%worker, "restarted");
+            let earlier_boot = Some(link.boot);
+            let ended = self.close(worker);
+            self.open(cx, worker, report.boot, earlier_boot);
+            return ended.map_or(Heard::Nothing, |link| Heard::Restarted(Box::new(link)));
+        }
+        (link.heard_at, link.vitals) = (cx.awake, report.vitals);
+        if report.session != link.session {
+            return Heard::Nothing;
+        }
+        let is_first = link.phase == Phase::Opening;
+        link.phase = link.phase.max(Phase::Telling);
+        let news = link.channel.receive(report.batch);
+        // A worker with much to tell cannot go on until it is acknowledged.
+        if link.channel.has_unsent() || (!link.is_ready() && !news.is_empty()) {
+            self.due.insert(worker);
+        }
+        Heard::News { is_first, news }
+    }
+
+    /// Gives the sessions of the workers that have left.
+    pub fn follow_roster(&mut self, cx: &Context) -> Vec<(WorkerId, Link)> {
+        let members = &cx.catalog.members;
+        self.unheard.retain(|&worker, _| members.get(worker).is_some());
+        self.down.retain(|&worker, _| members.get(worker).is_some());
+        self.returning.retain(|&worker, _| members.get(worker).is_some());
+        for id in members.iter().map(|member| member.id) {
+            if !self.sessions.contains_key(&id) && !self.down.contains_key(&id) {
+                self.unheard.entry(id).or_insert(cx.awake + DEAD_AFTER);
+            }
+        }
+        let left: Vec<_> = self.sessions.keys().copied().filter(|&id| members.get(id).is_none()).collect();
+        left.into_iter().filter_map(|worker| Some((worker, self.close(worker)?))).collect()
+    }
+
+    /// Declares deaths and returns. Gives the sessions that have ended.
+    pub fn tick(&mut self, cx: &Context, elapsed: Duration) -> Vec<(WorkerId, Link)> {
+        let mut dead: Vec<_> =
+            self.unheard.extract_if(.., |_, at| cx.awake >= *at).map(|(id, _)| id).collect();
+        for (&worker, link) in &mut self.sessions {
+            if link.channel.tick(elapsed) {
+                self.due.insert(worker);
+            }
+            if (cx.awake - link.heard_at).max(link.channel.stalled()) >= DEAD_AFTER {
+                dead.push(worker);
+            }
+        }
+        let ended = dead.iter().filter_map(|&worker| Some((worker, self.close(worker)?))).collect();
+        let returning = mem::take(&mut self.returning);
+        let deaths = dead.into_iter().map(|worker| (worker, false));
+        self.declare(cx, deaths.chain(returning.keys().map(|&worker| (worker, true))).collect());
+        for (worker, boot) in returning {
+            self.open(cx, worker, boot, None);
+        }
+        ended
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        while let Some(worker) = self.due.pop_first() {
+            let Some(link) = self.sessions.get_mut(&worker) else { continue };
+            let orders = Orders { session: link.session, boot: link.boot, batch: link.channel.next_batch() };
+            cx.send(worker, Body::Orders(orders));
+            if link.channel.has_unsent() {
+                self.due.insert(worker);
+            }
+        }
+    }
+
+    fn declare(&mut self, cx: &Context, changes: Arc<[(WorkerId, bool)]>) {
+        if changes.is_empty() {
+            return;
+        }
+        for &(worker, alive) in changes.iter() {
+            if alive {
+                tracing::info!(%worker, "heard from again");
+                self.down.remove(&worker);
+            } else {
+                tracing::warn!(%worker, "declared dead");
+                self.down.insert(worker, cx.awake);
+            }
+        }
+        for (&worker, link) in &mut self.sessions {
+            link.channel.push(Order::Liveness { changes: changes.clone() });
+            self.due.insert(worker);
+        }
+    }
+
+    fn open(&mut self, cx: &Context, worker: WorkerId, boot: u64, earlier_boot: Option<u64>) {
+        self.sessions_opened += 1;
+        let link = Link {
+            session: SessionId { term: cx.term, serial: self.sessions_opened },
+            boot,
+            earlier_boot,
+            channel: Channel::new(),
+            heard_at: cx.awake,
+            phase: Phase::Opening,
+            vitals: Vitals::default(),
+            attempts: BTreeSet::new(),
+            stopping: BTreeSet::new(),
+            lacks: Vec::new(),
+        };
+        self.sessions.insert(worker, link);
+        self.order(worker, Order::Open { down: self.down.keys().copied().collect() });
+    }
+
+    fn close(&mut self, worker: WorkerId) -> Option<Link> {
+        self.sessions.remove(&worker).inspect(|link| self.ready -= usize::from(link.is_ready()))
+    }
+}

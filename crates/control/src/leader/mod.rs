@@ -1,0 +1,198 @@
+//! The role that one process also has, for one term.
+//!
+//! A new leader knows only the catalog. It first *gathers*: every live worker reports as soon as it
+//! hears of the election, and tells what it has sealed. Gathering ends when all have, or after a moment
+//! if some have not, so the dead are not waited for. Those that report late are taken in as they come.
+//!
+//! An event costs the leader work for the workers that it concerns, never for all of them. Only a tick,
+//! the start of a job and a change of members look at every worker.
+
+mod jobs;
+mod leases;
+mod links;
+mod repair;
+mod reports;
+mod requests;
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_consensus::ReadId;
+use tidewater_model::WorkerId;
+use tidewater_schedule::Placement;
+
+use self::jobs::Jobs;
+use self::leases::Leases;
+use self::links::{Heard, Links};
+use self::repair::Repair;
+use self::requests::Waiting;
+use crate::catalog::Change;
+use crate::context::Context;
+use crate::message::{News, Order, Report, SessionId};
+
+const GATHER: Duration = Duration::from_millis(300);
+const GATHER_PER_MEMBER: Duration = Duration::from_millis(1);
+const BETWEEN_CHORES: Duration = Duration::from_millis(500);
+
+pub(crate) struct Leader {
+    gathering_until: Option<Duration>,
+    links: Links,
+    jobs: Jobs,
+    leases: Leases,
+    repair: Repair,
+    waiting: Waiting,
+    /// Workers' questions about the current version: those that wait for a round of confirmation to
+    /// begin, and those of the round under way. All the workers share one.
+    questions: Vec<Question>,
+    confirming: Option<(ReadId, Vec<Question>)>,
+    /// Made when first needed after a change of members.
+    placement: Option<Placement>,
+    next_chores: Duration,
+}
+
+struct Question {
+    worker: WorkerId,
+    session: SessionId,
+    question: u64,
+}
+
+impl Leader {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            gathering_until: Some(cx.awake + GATHER + GATHER_PER_MEMBER * cx.catalog.members.count() as u32),
+            links: Links::new(cx),
+            jobs: Jobs::default(),
+            leases: Leases::new(cx),
+            repair: Repair::new(),
+            waiting: Waiting::default(),
+            questions: Vec::new(),
+            confirming: None,
+            placement: None,
+            next_chores: cx.awake,
+        }
+    }
+
+    pub fn handle_report(&mut self, cx: &mut Context, worker: WorkerId, report: Report) {
+        let session = report.session;
+        match self.links.hear(cx, worker, report) {
+            Heard::Nothing => {}
+            Heard::Restarted(link) => self.lose(cx, worker, &link),
+            Heard::News { is_first, news } => {
+                if is_first {
+                    self.jobs.worker_up(cx, worker);
+                    self.repair.look_again();
+                }
+                news.into_iter().for_each(|news| self.handle_news(cx, worker, session, news));
+            }
+        }
+    }
+
+    pub fn catalog_changed(&mut self, cx: &mut Context, change: &Change) {
+        match change {
+            Change::JobAccepted(_) => self.jobs.look_at_queue(),
+            Change::JobEnded(id) => {
+                self.jobs.ended(*id);
+                self.job_ended(cx, *id);
+            }
+            Change::Draining(worker) => {
+                self.placement = None;
+                self.jobs.worker_draining(cx, *worker);
+            }
+            Change::Files => self.repair.look_again(),
+            Change::FileMoved { file, holders } => self.jobs.file_moved(cx, *file, holders),
+        }
+    }
+
+    pub fn roster_changed(&mut self, cx: &mut Context) {
+        self.placement = None;
+        self.repair.look_again();
+        for (worker, link) in self.links.follow_roster(cx) {
+            self.lose(cx, worker, &link);
+        }
+        self.answer_removals(cx);
+    }
+
+    /// A majority has confirmed, since `read` was asked for, that this worker leads.
+    pub fn confirmed(&mut self, cx: &mut Context, read: ReadId) {
+        let answerable = self.confirming.take_if(|(round, _)| *round <= read);
+        for Question { worker, session, question } in answerable.into_iter().flat_map(|(_, asked)| asked) {
+            if self.links.get(worker).is_some_and(|link| link.session == session) {
+                self.links.order(worker, Order::Current { question, version: cx.catalog.version });
+            }
+        }
+        self.answer_reads(cx, read);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, elapsed: Duration) {
+        for (worker, link) in self.links.tick(cx, elapsed) {
+            self.lose(cx, worker, &link);
+        }
+        if self.confirming.is_none() && !self.questions.is_empty() {
+            self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.questions)));
+        }
+        self.answer_overdue(cx);
+        if self.gathering_until.is_some() {
+            return;
+        }
+        self.jobs.tick(cx, &self.links);
+        if cx.awake >= self.next_chores {
+            self.next_chores = cx.awake + BETWEEN_CHORES;
+            self.leases.expire(cx);
+            let placement = placement(&mut self.placement, cx);
+            self.repair.survey(cx, &self.links, placement);
+            repair::finish_a_drain(cx, &self.links, &self.jobs, placement);
+        }
+    }
+
+    /// Hands out tasks, ends the jobs that are done, and sends what is to be sent.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
+            self.jobs.look_at_queue();
+            self.serve_deferred(cx);
+        }
+        if self.gathering_until.is_none() {
+            self.jobs.advance(cx, &mut self.links);
+        }
+        self.links.flush(cx);
+    }
+
+    fn handle_news(&mut self, cx: &mut Context, worker: WorkerId, session: SessionId, news: News) {
+        match news {
+            News::Holds { job, accepted, sealed } => {
+                if cx.catalog.jobs.open(job).is_some_and(|open| open.accepted == accepted) {
+                    self.jobs.adopt(cx, &self.links, worker, job, Arc::unwrap_or_clone(sealed));
+                }
+            }
+            News::Ready { stopping } => {
+                self.links.set_ready(worker, stopping);
+                self.jobs.offer(worker);
+            }
+            News::Ended { job, attempt, result } => {
+                let Some(link) = self.links.get_mut(worker) else { return };
+                if !link.stopping.remove(&(job, attempt)) && link.attempts.remove(&(job, attempt)) {
+                    self.jobs.attempt_ended(cx, worker, job, attempt, result.map(Arc::unwrap_or_clone));
+                }
+                self.jobs.offer(worker);
+            }
+            News::AskVersion { question } => self.questions.push(Question { worker, session, question }),
+            News::Received { file, planned } => self.repair.received(file, planned),
+            News::Lacks(files) => {
+                self.links.set_lacks(worker, files);
+                self.repair.look_again();
+            }
+        }
+    }
+
+    /// A worker's session is over, and with it everything that the worker ran or held for a job.
+    fn lose(&mut self, cx: &Context, worker: WorkerId, link: &links::Link) {
+        self.repair.look_again();
+        if link.is_up() {
+            self.jobs.worker_lost(cx, worker, link);
+        }
+    }
+}
+
+fn placement<'a>(cache: &'a mut Option<Placement>, cx: &Context) -> &'a Placement {
+    cache.get_or_insert_with(|| Placement::new(cx.catalog.members.staying()))
+}

@@ -1,0 +1,113 @@
+//! What the leader can say about jobs, tables and workers.
+
+use tidewater_model::{Failure, JobId, JobReport, JobState};
+use tidewater_schedule::Finished;
+
+use super::jobs::Jobs;
+use super::links::Links;
+use crate::catalog::{Catalog, Ending, File};
+use crate::context::Context;
+use crate::protocol::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStatus};
+
+/// A failure may quote a value from the input, and goes to every worker.
+const MOST_FAILURE_BYTES: usize = 4096;
+
+/// Completes a job's report, and packs it for the log with the result.
+pub(super) fn ending(mut report: JobReport, outcome: Result<Finished, Failure>) -> Ending {
+    let result = match outcome {
+        Ok(Finished { manifest, receipt }) => {
+            (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
+            Ok(manifest)
+        }
+        Err(Failure { kind, mut message }) => {
+            message.truncate(message.floor_char_boundary(MOST_FAILURE_BYTES));
+            (report.state, report.error) = (JobState::Failed, Some(Failure { kind, message }));
+            (report.output, report.coverage) = Default::default();
+            Err(kind)
+        }
+    };
+    Ending { result, progress: report.progress, seconds: report.seconds, report: crate::encode(&report) }
+}
+
+/// The report of a job that has ended, or just its outcome once the report is forgotten.
+pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
+    if catalog.jobs.is_open(id) {
+        return None;
+    }
+    if let Some(ended) = catalog.jobs.ended().rev().find(|ended| ended.id == id) {
+        return Some(crate::decode_from_log(&ended.report));
+    }
+    let outcome = catalog.jobs.outcome(id)?;
+    Some(JobReport {
+        id: id.to_string(),
+        state: final_state(outcome.is_ok()),
+        progress: f64::from(outcome.is_ok()),
+        error: outcome
+            .err()
+            .map(|kind| Failure::new(kind, "it failed too long ago for the cause to be kept")),
+        ..JobReport::default()
+    })
+}
+
+pub(super) fn jobs(cx: &Context, jobs: &Jobs) -> Vec<JobSummary> {
+    let ended = cx.catalog.jobs.ended().map(|ended| JobSummary {
+        id: ended.id,
+        state: final_state(ended.outcome.is_ok()),
+        progress: ended.progress,
+        seconds: ended.seconds,
+        sql: ended.sql.clone(),
+    });
+    let mut open: Vec<_> = cx.catalog.jobs.all_open().collect();
+    open.sort_by_key(|open| open.accepted);
+    let open = open.into_iter().map(|open| {
+        let (id, sql) = (open.job.id, open.job.sql.clone());
+        let (state, progress) = jobs.progress(id);
+        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql }
+    });
+    ended.chain(open).collect()
+}
+
+pub(super) fn tables(cx: &Context, links: &Links) -> Vec<TableSummary> {
+    let copies =
+        |file: &File| file.holders().filter(|&holder| links.has_copy(holder, file.id)).count() as u32;
+    let summary = |(name, version): (&str, _)| {
+        let table = cx.catalog.tables.get(version)?;
+        Some(TableSummary {
+            name: name.into(),
+            version,
+            rows: table.files.iter().map(|file| file.rows).sum(),
+            bytes: table.files.iter().map(|file| file.size).sum(),
+            files: table.files.len() as u32,
+            copies: table.files.iter().map(copies).min().unwrap_or(table.copies.into()),
+        })
+    };
+    cx.catalog.tables.names().filter_map(summary).collect()
+}
+
+pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
+    let members = &cx.catalog.members;
+    let workers = members.iter().map(|member| {
+        let link = links.get(member.id);
+        let state = if links.down_since(member.id).is_some() {
+            WorkerState::Down
+        } else if link.is_some_and(|link| link.is_ready()) && members.is_voter(member.id) {
+            WorkerState::Up
+        } else {
+            WorkerState::Joining
+        };
+        let vitals = link.map(|link| link.vitals).unwrap_or_default();
+        let draining = members.is_draining(member.id);
+        WorkerStatus {
+            member: member.clone(),
+            state,
+            draining,
+            free_disk: vitals.free_disk,
+            peak_rss: vitals.peak_rss,
+        }
+    });
+    Cluster { leader: cx.me, term: cx.term, as_of: cx.catalog.version, workers: workers.collect() }
+}
+
+fn final_state(succeeded: bool) -> JobState {
+    if succeeded { JobState::Succeeded } else { JobState::Failed }
+}

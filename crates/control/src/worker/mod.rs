@@ -1,0 +1,143 @@
+//! The role that every process has: do as the leader says, and tell it what happened.
+
+mod attempts;
+mod keeper;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_model::{AttemptId, JobId, Sealed, TaskError, WorkerId};
+
+use self::attempts::Attempts;
+use self::keeper::Keeper;
+use crate::catalog::Change;
+use crate::channel::{Batch, Channel};
+use crate::context::Context;
+use crate::event::{Action, Vitals};
+use crate::message::{Body, News, Order, Orders, Report, SessionId};
+
+/// A worker with no news reports this often, so six reports in a row must be lost for it to die.
+const HEARTBEAT: Duration = Duration::from_millis(500);
+
+pub(crate) struct Worker {
+    boot: u64,
+    session: SessionId,
+    channel: Channel<News>,
+    next_report: Duration,
+    /// As the latest leader has it.
+    down: BTreeSet<WorkerId>,
+    attempts: Attempts,
+    pub keeper: Keeper,
+    pub vitals: Vitals,
+}
+
+impl Worker {
+    pub fn new(boot: u64, slots: u32) -> Self {
+        Self {
+            boot,
+            session: SessionId::default(),
+            channel: Channel::new(),
+            next_report: Duration::ZERO,
+            down: BTreeSet::new(),
+            attempts: Attempts::new(slots),
+            keeper: Keeper::default(),
+            vitals: Vitals::default(),
+        }
+    }
+
+    pub fn handle_orders(&mut self, cx: &mut Context, orders: Orders) {
+        if orders.boot != self.boot || orders.session < self.session {
+            return;
+        }
+        if orders.session > self.session {
+            (self.session, self.channel) = (orders.session, Channel::new());
+            self.attempts.begin_session(cx, &mut self.channel);
+            self.keeper.begin_session();
+        }
+        for order in self.channel.receive(orders.batch) {
+            match order {
+                Order::Open { down } => {
+                    let revived: Vec<_> = self.down.iter().filter(|id| !down.contains(id)).copied().collect();
+                    revived.into_iter().for_each(|worker| self.set_alive(cx, worker, true));
+                    down.iter().for_each(|&worker| self.set_alive(cx, worker, false));
+                }
+                Order::Liveness { changes } => {
+                    changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
+                }
+                Order::Run { task, accepted } => self.attempts.enqueue(task, accepted),
+                Order::Cancel(job, attempt) => self.attempts.call_off(cx, &mut self.channel, job, attempt),
+                Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
+                Order::Current { question, version } => self.keeper.answered(question, version),
+            }
+        }
+    }
+
+    pub fn attempt_ended(
+        &mut self,
+        cx: &mut Context,
+        job: JobId,
+        attempt: AttemptId,
+        result: Result<Sealed, TaskError>,
+    ) {
+        self.attempts.ended(cx, &mut self.channel, job, attempt, result);
+    }
+
+    pub fn catalog_changed(&mut self, cx: &mut Context, change: &Change) {
+        match change {
+            Change::JobEnded(_) => self.attempts.drop_ended_jobs(cx),
+            Change::FileMoved { .. } => self.attempts.files_moved(),
+            Change::Files => self.keeper.look_again(),
+            Change::Draining(_) | Change::JobAccepted(_) => {}
+        }
+    }
+
+    pub fn catalog_replaced(&mut self, cx: &mut Context) {
+        self.attempts.drop_ended_jobs(cx);
+        self.attempts.files_moved();
+        self.keeper.look_again();
+    }
+
+    pub fn leader_changed(&mut self) {
+        self.next_report = Duration::ZERO;
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, elapsed: Duration) {
+        if !self.is_in_session(cx) {
+            // The leader waits only briefly for its workers, so ask for a session at every tick.
+            self.next_report = Duration::ZERO;
+            return;
+        }
+        self.keeper.tick(cx, &mut self.channel, &self.down);
+        if self.channel.tick(elapsed) {
+            self.next_report = Duration::ZERO;
+        }
+    }
+
+    /// Starts what can be started, and reports if there is news or it is time.
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.attempts.start(cx, &mut self.channel);
+        self.keeper.fetch_next(cx, &self.down);
+        // A worker whose disk hangs falls silent, so that its work is given to others.
+        let is_fit = cx.consensus.is_caught_up() && !cx.consensus.is_disk_stalled(cx.now);
+        let Some(leader) = cx.leader.filter(|_| is_fit) else { return };
+        let in_session = self.is_in_session(cx);
+        while cx.now >= self.next_report || (in_session && self.channel.has_unsent()) {
+            self.next_report = cx.now + HEARTBEAT;
+            let batch = if in_session { self.channel.next_batch() } else { Batch::default() };
+            let report = Report { session: self.session, boot: self.boot, vitals: self.vitals, batch };
+            cx.send(leader, Body::Report(report));
+        }
+    }
+
+    fn is_in_session(&self, cx: &Context) -> bool {
+        cx.leader.is_some() && self.session.term == cx.term
+    }
+
+    fn set_alive(&mut self, cx: &mut Context, worker: WorkerId, alive: bool) {
+        let changed =
+            worker != cx.me && if alive { self.down.remove(&worker) } else { self.down.insert(worker) };
+        if changed {
+            cx.act(Action::Liveness { worker, alive });
+        }
+    }
+}
