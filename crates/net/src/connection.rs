@@ -9,13 +9,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_model::WorkerId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::directory::{Directory, death};
 use crate::pace::Meter;
 use crate::socket::Stream;
-use crate::{Identity, NetError, Service, Trouble};
+use crate::{NetError, Service, Trouble};
 
 /// How long a call waits for progress, unless told otherwise. A dead worker is declared so sooner,
 /// so this runs out only for a link that is cut between two living workers, or for a hung disk.
@@ -33,11 +33,13 @@ const AHEAD_BYTES: usize = 128;
 /// A frame's buffer starts no larger than this, and grows only as its bytes really arrive.
 const TRUSTED_BYTES: usize = 256 << 10;
 
+/// Frames this small never wait for room, so that heartbeats get past large ones.
+const SMALL_FRAME_BYTES: usize = 2 << 10;
+
 #[derive(Debug)]
 pub struct Connection {
     stream: Stream,
     service: Service,
-    peer: Identity,
     watchdog: Watchdog,
     sent: Meter,
     received: Meter,
@@ -103,23 +105,18 @@ impl Connection {
     pub(crate) fn new(
         stream: Stream,
         service: Service,
-        peer: Identity,
+        peer: WorkerId,
         directory: Option<watch::Receiver<Directory>>,
         [sent, received]: [Meter; 2],
     ) -> Self {
-        let watchdog =
-            Watchdog { peer: peer.worker, directory, patience: PATIENCE, deadline: Instant::now(), moved: 0 };
+        let watchdog = Watchdog { peer, directory, patience: PATIENCE, deadline: Instant::now(), moved: 0 };
         let ahead = [0; AHEAD_BYTES];
-        Self { stream, service, peer, watchdog, sent, received, ahead, unread: 0..0, torn: false }
+        Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, torn: false }
     }
 
     /// The worker at the other end, or [`crate::NOBODY`] for a client.
     pub fn peer(&self) -> WorkerId {
-        self.peer.worker
-    }
-
-    pub fn peer_identity(&self) -> Identity {
-        self.peer
+        self.watchdog.peer
     }
 
     pub fn service(&self) -> Service {
@@ -168,6 +165,10 @@ impl Connection {
     /// Receives one frame of at most `limit` bytes.
     pub async fn receive(&mut self, limit: usize) -> Result<Bytes, NetError> {
         let size = self.receive_length(limit).await?;
+        self.receive_rest(size).await
+    }
+
+    async fn receive_rest(&mut self, size: usize) -> Result<Bytes, NetError> {
         let mut frame = Vec::with_capacity(size.min(TRUSTED_BYTES));
         while frame.len() < size {
             let left = size - frame.len();
@@ -195,11 +196,30 @@ impl Connection {
 
     /// For a server: the next request, or none once the caller has gone or has long been idle.
     pub async fn next_request<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, NetError> {
-        self.watchdog.deadline = Instant::now() + IDLE;
-        match self.read_ahead().await {
-            Ok(()) => self.receive_message(limit).await.map(Some),
-            Err(_) => Ok(None),
+        if self.is_asked().await { self.receive_message(limit).await.map(Some) } else { Ok(None) }
+    }
+
+    /// As [`Connection::next_request`], where frames may be large and callers many. `room` has a
+    /// permit for each byte that their large frames may take together, and at least `limit`.
+    pub async fn next_frame<'a>(
+        &mut self,
+        limit: usize,
+        room: &'a Semaphore,
+    ) -> Result<Option<(Bytes, SemaphorePermit<'a>)>, NetError> {
+        if !self.is_asked().await {
+            return Ok(None);
         }
+        let size = self.receive_length(limit).await?;
+        let permits = if size > SMALL_FRAME_BYTES { size as u32 } else { 0 };
+        let taking = async { room.acquire_many(permits).await.map_err(io::Error::other) };
+        let taken = self.watchdog.guard(taking).await?;
+        self.watchdog.rewind();
+        Ok(Some((self.receive_rest(size).await?, taken)))
+    }
+
+    async fn is_asked(&mut self) -> bool {
+        self.watchdog.deadline = Instant::now() + IDLE;
+        self.read_ahead().await.is_ok()
     }
 
     /// Ends when the peer hangs up or says anything, and has no deadline: use it beside another

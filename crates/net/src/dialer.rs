@@ -150,7 +150,7 @@ impl Dialer {
             hello.write(&mut stream).await?;
             let listener = Hello::read(&mut stream).await?.from;
             hello.check(listener)?;
-            Ok(self.wrap(stream, service, listener))
+            Ok(self.wrap(stream, service, listener.worker))
         };
         let mut directory = self.watch_for(service);
         let outcome = tokio::select! {
@@ -162,7 +162,7 @@ impl Dialer {
         outcome.map_err(|trouble| trouble.with(to))
     }
 
-    pub(crate) fn wrap(&self, stream: Stream, service: Service, peer: Identity) -> Connection {
+    pub(crate) fn wrap(&self, stream: Stream, service: Service, peer: WorkerId) -> Connection {
         let meters = self.0.paces.clone().map(|pace| Meter::new(pace.filter(|_| service.is_data())));
         Connection::new(stream, service, peer, self.watch_for(service), meters)
     }

@@ -110,6 +110,6 @@ impl Arrival {
 
     /// Ties the connection to the runtime that this is called on.
     pub fn open(self) -> io::Result<Connection> {
-        Ok(self.dialer.wrap(Stream::from_std(self.stream)?, self.hello.service, self.hello.from))
+        Ok(self.dialer.wrap(Stream::from_std(self.stream)?, self.hello.service, self.hello.from.worker))
     }
 }

@@ -19,6 +19,6 @@ mod transfer;
 mod writer;
 
 pub use remote::Remote;
-pub use shelf::{Held, Tag};
+pub use shelf::{Change, Held, Tag};
 pub use store::{Store, StoreConfig};
 pub use writer::FileWriter;

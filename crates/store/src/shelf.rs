@@ -33,6 +33,15 @@ pub struct Held {
     pub damaged: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// A sound copy is now durable here.
+    Stored(Tag),
+    /// A copy was found to be corrupt or missing.
+    Damaged(FileId),
+    Deleted(FileId),
+}
+
 impl Tag {
     fn file_name(&self) -> String {
         format!("{}-{}-{}", self.id, self.owner, self.size.0)
@@ -49,13 +58,13 @@ const DRAFT: &str = "draft";
 
 pub(crate) struct Shelf {
     pub folder: PathBuf,
-    /// Never held across a call to the disk.
+    /// Never held across a call to the disk, and always while a change is told, to keep their order.
     held: Mutex<BTreeMap<FileId, Held>>,
-    on_damage: Box<dyn Fn(FileId) + Send + Sync>,
+    on_change: Box<dyn Fn(Change) + Send + Sync>,
 }
 
 impl Shelf {
-    pub fn open(folder: PathBuf, on_damage: Box<dyn Fn(FileId) + Send + Sync>) -> io::Result<Arc<Self>> {
+    pub fn open(folder: PathBuf, on_change: Box<dyn Fn(Change) + Send + Sync>) -> io::Result<Arc<Self>> {
         fs::create_dir_all(&folder)?;
         let mut held = BTreeMap::new();
         for entry in fs::read_dir(&folder)? {
@@ -70,7 +79,7 @@ impl Shelf {
         if !held.is_empty() {
             File::open(&folder)?.sync_all()?;
         }
-        Ok(Arc::new(Self { folder, held: Mutex::new(held), on_damage }))
+        Ok(Arc::new(Self { folder, held: Mutex::new(held), on_change }))
     }
 
     pub fn inventory(&self) -> Vec<Held> {
@@ -82,7 +91,12 @@ impl Shelf {
     }
 
     pub fn delete(&self, id: FileId) -> io::Result<()> {
-        let Some(held) = self.held.lock().remove(&id) else { return Ok(()) };
+        let unlisted = {
+            let mut held = self.held.lock();
+            (self.on_change)(Change::Deleted(id));
+            held.remove(&id)
+        };
+        let Some(held) = unlisted else { return Ok(()) };
         match fs::remove_file(self.folder.join(held.tag.file_name())) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
@@ -110,11 +124,11 @@ impl Shelf {
         if !lasting && error.raw_os_error() != Some(EIO) {
             return;
         }
-        let news =
-            self.held.lock().get_mut(&id).is_some_and(|held| !std::mem::replace(&mut held.damaged, true));
-        if news {
+        let mut held = self.held.lock();
+        if let Some(copy) = held.get_mut(&id).filter(|copy| !copy.damaged) {
+            copy.damaged = true;
             tracing::warn!(file = %id, %error, "a copy is damaged");
-            (self.on_damage)(id);
+            (self.on_change)(Change::Damaged(id));
         }
     }
 }
@@ -133,7 +147,9 @@ impl Draft {
         let path = self.shelf.folder.join(tag.file_name());
         fs::rename(&self.path, &path)?;
         File::open(&self.shelf.folder)?.sync_all()?;
-        self.shelf.held.lock().insert(tag.id, Held { tag, damaged: false });
+        let mut held = self.shelf.held.lock();
+        held.insert(tag.id, Held { tag, damaged: false });
+        (self.shelf.on_change)(Change::Stored(tag));
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::buffers::{Buffers, on_disk};
 use crate::remote::{Candidates, Remote};
-use crate::shelf::{Held, Shelf, Shelved, Tag};
+use crate::shelf::{Change, Held, Shelf, Shelved, Tag};
 use crate::transfer::{Answer, MESSAGE_BYTES, Request, TransferError, send_body, take_body};
 use crate::writer::FileWriter;
 
@@ -37,8 +37,8 @@ pub struct StoreConfig {
     pub dialer: Dialer,
     /// The data runtime.
     pub runtime: Handle,
-    /// Called once for each copy that is found corrupt or missing, on whichever thread found it.
-    pub on_damage: Box<dyn Fn(FileId) + Send + Sync>,
+    /// Told of each change in order, and before any peer is. It must not block or use the store.
+    pub on_change: Box<dyn Fn(Change) + Send + Sync>,
 }
 
 pub struct Store {
@@ -56,7 +56,7 @@ impl Store {
     pub fn new(config: StoreConfig) -> io::Result<Arc<Self>> {
         let eighth = config.memory.as_usize() / 8;
         Ok(Arc::new(Self {
-            shelf: Shelf::open(config.folder, config.on_damage)?,
+            shelf: Shelf::open(config.folder, config.on_change)?,
             remote: Remote::new(config.dialer, config.runtime),
             outgoing: Arc::new(Buffers::within(3 * eighth)),
             incoming: Buffers::within(3 * eighth),

@@ -12,7 +12,7 @@ use tidewater_format::Open;
 use tidewater_machine::{Cancel, DirectFile, Pages};
 use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
 use tidewater_net::{ClusterId, Dialer, Identity, Listener, Service};
-use tidewater_store::{Remote, Store, StoreConfig};
+use tidewater_store::{Change, Remote, Store, StoreConfig};
 use tokio::runtime::Runtime;
 
 const JOB: JobId = JobId(5);
@@ -52,7 +52,11 @@ impl Cluster {
                 memory: ByteCount::mib(1),
                 dialer: dialer.clone(),
                 runtime: runtime.handle().clone(),
-                on_damage: Box::new(move |file| report.send((worker, file)).unwrap()),
+                on_change: Box::new(move |change| {
+                    if let Change::Damaged(file) = change {
+                        report.send((worker, file)).unwrap();
+                    }
+                }),
             });
             let (store, served) = store.map(|store| (store.clone(), store)).unwrap();
             runtime.spawn(listener.serve(dialer, move |arrival| {
@@ -142,7 +146,7 @@ fn an_upload_is_found_after_a_restart_and_a_draft_is_not() {
         memory: ByteCount::mib(1),
         dialer: Dialer::new(Identity::UNKNOWN, None),
         runtime: cluster.runtime.handle().clone(),
-        on_damage: Box::new(|_| panic!("nothing is damaged")),
+        on_change: Box::new(|change| assert!(!matches!(change, Change::Damaged(_)))),
     });
     let restarted = restarted.unwrap();
     assert_eq!(restarted.inventory(), cluster.stores[0].inventory());
