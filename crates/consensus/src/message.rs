@@ -87,6 +87,7 @@ pub(crate) enum Says {
     /// With `invite`, whoever needs a survey may ask the sender for one.
     Survey {
         round: u64,
+        commit: Position,
         invite: bool,
     },
     Report {

@@ -5,9 +5,10 @@
 //! worker at a member's address is that member without its disk, so the old id is removed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use raft::{Progress, StateRole};
-use rand::seq::IndexedRandom;
+use rand::seq::IteratorRandom;
 use tidewater_model::{Member, WorkerId};
 
 use super::{LEASE, Replica};
@@ -38,8 +39,7 @@ impl Replica {
             if cluster != self.identity.cluster {
                 return;
             } else if self.roster.has_removed(id) {
-                self.strangers.insert(id, address);
-                return self.dismiss(id);
+                return self.dismiss(id, address);
             }
         }
         if self.role() != StateRole::Leader {
@@ -73,10 +73,9 @@ impl Replica {
     }
 
     /// Tells a worker that it is out, once this disk could not forget it.
-    pub(super) fn dismiss(&mut self, id: WorkerId) {
-        if let Some(transmit) = self.address(id, Says::Removed) {
-            self.disk.send_when_durable(transmit, &mut self.outbox);
-        }
+    pub(super) fn dismiss(&mut self, id: WorkerId, address: String) {
+        let transmit = self.transmit(address, self.body(id, Says::Removed));
+        self.disk.send_when_durable(transmit, &mut self.outbox);
     }
 
     pub(super) fn welcome_joiners(&mut self) {
@@ -114,8 +113,7 @@ impl Replica {
         let seat = self.seat_applicants(applicants, &mut remove);
         let promote = self.ready_for_a_vote(&remove);
         if !self.could_do_without(&remove) {
-            // Those that are silent can always go, since that never costs a majority.
-            remove.retain(|id| !self.is_active(*id) || seat.iter().any(|seat| self.displaces(seat, *id)));
+            remove.retain(|id| seat.iter().any(|seat| self.displaces(seat, *id)));
         }
         if !(seat.is_empty() && promote.is_empty() && remove.is_empty()) {
             self.propose_change(&Change::Alter { seat, promote, remove: remove.into_iter().collect() });
@@ -186,16 +184,15 @@ impl Replica {
 
     /// A worker may restart with another cap, label or address. One with no roster yet keeps
     /// knocking too, in case it was removed before it ever heard from a leader.
+    pub(super) fn knock_timeout(&self) -> Option<Duration> {
+        (self.roster.member(self.id()) != Some(&self.config.me)).then_some(self.knock_at)
+    }
+
     pub(super) fn correct_roster(&mut self) {
-        if self.now < self.knock_at {
-            return;
-        }
-        self.knock_at = self.now + LEASE / 2;
-        let me = Member { id: self.id(), ..self.config.me.clone() };
-        if self.roster.member(self.id()) != Some(&me) {
+        if self.knock_timeout().is_some_and(|at| at <= self.now) {
+            self.knock_at = self.now + LEASE / 2;
             let seated = self.roster.members().map(|member| &member.address);
-            let known: Vec<&String> = seated.chain(&self.config.peers).collect();
-            if let Some(&door) = known.choose(&mut self.random) {
+            if let Some(door) = seated.chain(&self.config.peers).choose(&mut self.random) {
                 self.hear_challenge(door.clone(), None);
             }
         }

@@ -81,8 +81,9 @@ impl Replica {
         Self::new(config, saved, trust, now, output)
     }
 
-    fn new(config: Config, saved: Saved, trust: Trust, now: Duration, output: &mut Output) -> Self {
+    fn new(mut config: Config, saved: Saved, trust: Trust, now: Duration, output: &mut Output) -> Self {
         let Saved { identity, ballot, snapshot, entries } = saved;
+        config.me.id = identity.id;
         let settings = raft::Config {
             id: identity.id.0,
             heartbeat_tick: HEARTBEAT_TICKS as usize,
@@ -152,7 +153,7 @@ impl Replica {
 
     pub fn poll_timeout(&self) -> Duration {
         let role = self.leadership.as_ref().map_or_else(|| self.election_timeout(), Leadership::poll_timeout);
-        self.surveys.poll_timeout().map_or(role, |survey| survey.min(role))
+        self.surveys.poll_timeout().into_iter().chain(self.knock_timeout()).fold(role, Duration::min)
     }
 
     /// Runs before every input, so that nothing expired is acted on even after a long pause.
@@ -178,6 +179,9 @@ impl Replica {
             Body::Welcome { .. } => {}
             Body::Vacant { round, seat } => self.hear_report(seat, round, None),
             Body::Peer { cluster, .. } if cluster != self.identity.cluster => {}
+            Body::Peer { from, says, .. } if self.roster.has_removed(from) && says != Says::Removed => {
+                self.dismiss(from, reply_to);
+            }
             Body::Peer { from, to, says, .. } if to == self.id() && from != to => {
                 self.hear(from, reply_to, says)
             }
@@ -201,7 +205,7 @@ impl Replica {
                 self.events.push(Event::Removed);
             }
             Says::Removed => {}
-            _ if self.roster.has_removed(from) => self.dismiss(from),
+
             Says::Raft(message) => {
                 if let Some(message) = message.into_raft(from, self.id()) {
                     self.hear_raft(message);
@@ -210,7 +214,7 @@ impl Replica {
             Says::Forgot { term } => self.hear_forgot(from, term),
             Says::Stand => self.hear_stand(),
             Says::Ask(asker) => self.hear_ask(from, asker),
-            Says::Survey { round, invite } => self.hear_survey(from, round, invite),
+            Says::Survey { round, commit, invite } => self.hear_survey(from, round, commit, invite),
             Says::Report { round, report } => self.hear_report(from, round, Some(report)),
             Says::Verdict { boot, term, floor } => self.hear_verdict(boot, term, floor),
         }
@@ -391,15 +395,15 @@ impl Replica {
     }
 
     fn send(&mut self, to: WorkerId, says: Says) {
-        if let Some(transmit) = self.address(to, says) {
-            self.post(transmit);
+        if let Some(address) =
+            self.roster.seat(to).map(|seat| &seat.member.address).or(self.strangers.get(&to))
+        {
+            self.send_to(address.clone(), self.body(to, says));
         }
     }
 
-    fn address(&self, to: WorkerId, says: Says) -> Option<Transmit> {
-        let address = self.roster.seat(to).map(|seat| &seat.member.address).or(self.strangers.get(&to))?;
-        let body = Body::Peer { cluster: self.identity.cluster, from: self.id(), to, says };
-        Some(self.transmit(address.clone(), body))
+    fn body(&self, to: WorkerId, says: Says) -> Body {
+        Body::Peer { cluster: self.identity.cluster, from: self.id(), to, says }
     }
 
     fn send_to(&mut self, address: String, body: Body) {

@@ -24,8 +24,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use raft::INVALID_ID;
 use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 use tidewater_model::WorkerId;
 
@@ -142,9 +142,9 @@ impl Replica {
         let answers = [(self.id(), Some(self.report()))].into();
         self.surveys.round =
             Some(Round { id, began: self.now, review_at: self.now + ROUND, askers, answers });
-        let (roster, me) = (self.roster.clone(), self.id());
+        let (roster, me, commit) = (self.roster.clone(), self.id(), self.applied);
         for peer in roster.seats().map(|seat| seat.member.id).filter(|peer| *peer != me) {
-            self.send(peer, Says::Survey { round: id, invite });
+            self.send(peer, Says::Survey { round: id, commit, invite });
         }
     }
 
@@ -152,7 +152,11 @@ impl Replica {
         Report { term: self.term(), last: self.last(), roster_version: self.roster.version() }
     }
 
-    pub(super) fn hear_survey(&mut self, surveyor: WorkerId, round: u64, invite: bool) {
+    pub(super) fn hear_survey(&mut self, surveyor: WorkerId, round: u64, commit: Position, invite: bool) {
+        // The longest log may belong to a worker that has yet to hear that its promotion was committed.
+        if self.role() == StateRole::Follower && commit.term != 0 {
+            self.node.raft.raft_log.maybe_commit(commit.index, commit.term);
+        }
         self.send(surveyor, Says::Report { round, report: self.report() });
         if !self.has_leader() && !self.trust.admits(self.last()) {
             self.wait_a_turn();
@@ -209,7 +213,11 @@ impl Replica {
             return self.send(id, Says::Stand);
         }
         let term = reports().map(|(_, report)| report.term).max().unwrap_or(0);
-        let floor = reports().map(|(_, report)| report.last).max().unwrap_or_default();
+        // A log that could not stand for election must not be one that candidates have to match.
+        let voters =
+            || reports().filter(|(id, _)| self.roster.electorates().any(|voters| voters.contains(id)));
+        let floor = voters().map(|(_, report)| report.last).max().unwrap_or_default();
+        let longest = voters().max_by_key(|(id, report)| (report.last, *id == self.id())).map(|(id, _)| id);
         let served: Vec<_> = round.askers.iter().filter(|(_, asker)| is_complete || asker.aged).collect();
         for &(&id, &Asker { boot, .. }) in &served {
             match id == self.id() {
@@ -219,8 +227,7 @@ impl Replica {
         }
         // With no leader, the longest log should stand as soon as nobody is left waiting.
         if !served.is_empty() && !self.has_leader() && self.surveys.waiting.is_empty() {
-            let longest = reports().filter(|(id, report)| report.last == floor && self.roster.is_voter(*id));
-            match longest.map(|(id, _)| id).max_by_key(|id| *id == self.id()) {
+            match longest {
                 Some(id) if id != self.id() => self.send(id, Says::Stand),
                 _ => self.hear_stand(),
             }

@@ -1,0 +1,129 @@
+//! Workers that come back with their own disk, an old copy of it, or none.
+
+use crate::cluster::{Cluster, ms};
+
+fn cut_power(cluster: &mut Cluster) {
+    (0..cluster.machines.len()).for_each(|at| cluster.kill(at));
+    cluster.run(ms(1000));
+}
+
+#[test]
+fn a_cluster_comes_back_from_a_power_cut_by_itself() {
+    for size in [1, 2, 3, 8, 200] {
+        let mut cluster = Cluster::found(size, 1);
+        cluster.commit(ms(100));
+        cut_power(&mut cluster);
+        let before = cluster.messages;
+        (0..size).for_each(|at| cluster.start(at));
+        let time = cluster.commit(ms(3000));
+        let each = (cluster.messages - before) / size as u64;
+        println!("{size} workers: {time:?} and {each} messages each");
+        assert!(each < 40);
+    }
+}
+
+#[test]
+fn it_needs_a_majority_and_one_more() {
+    for (size, needed) in [(3, 3), (4, 3), (5, 4), (15, 9)] {
+        let mut cluster = Cluster::found(size, 1);
+        cut_power(&mut cluster);
+        (1..needed).for_each(|at| cluster.start(at));
+        assert_eq!(cluster.try_commit(ms(60_000)), None);
+        cut_power(&mut cluster);
+        (0..needed).for_each(|at| cluster.start(at));
+        cluster.commit(ms(15_000));
+    }
+}
+
+#[test]
+fn three_survive_a_power_cut_that_takes_a_disk_with_it() {
+    let mut cluster = Cluster::found(3, 1);
+    cluster.commit(ms(100));
+    cut_power(&mut cluster);
+    cluster.machines[0].disk = None;
+    (0..3).for_each(|at| cluster.start(at));
+    cluster.commit(ms(3000));
+    cluster.until("whole", ms(3000), Cluster::is_whole);
+}
+
+#[test]
+fn an_old_disk_catches_up_from_a_leader_that_thinks_it_holds_more() {
+    for commands in [1, 100] {
+        let mut cluster = Cluster::found(3, 1);
+        let old = cluster.machines[1].disk.clone();
+        for _ in 0..commands {
+            cluster.commit(ms(100));
+        }
+        cluster.restart_with(1, old);
+        cluster.until("whole", ms(2000), Cluster::is_whole);
+    }
+}
+
+/// The leader and worker 1 commit a command that worker 2 never sees. Then the leader is cut off,
+/// and worker 1 comes back with a disk from before.
+fn old_disk_as_the_only_link(trust_disks: bool) -> Cluster {
+    let mut cluster = Cluster::found(3, 1);
+    let old = cluster.machines[1].disk.clone();
+    cluster.isolate(2);
+    cluster.commit(ms(100));
+    cluster.cuts.clear();
+    cluster.isolate(0);
+    cluster.trust_disks = trust_disks;
+    cluster.restart_with(1, old);
+    cluster
+}
+
+#[test]
+fn an_old_disk_does_not_vote_a_commit_away() {
+    let mut cluster = old_disk_as_the_only_link(false);
+    assert_eq!(cluster.try_commit(ms(60_000)), None);
+    cluster.cuts.clear();
+    cluster.commit(ms(5000));
+}
+
+#[test]
+#[should_panic(expected = "disagrees with the log")]
+fn an_old_disk_that_is_trusted_does() {
+    old_disk_as_the_only_link(true).try_commit(ms(60_000));
+}
+
+#[test]
+fn an_old_disk_does_not_help_a_deposed_leader() {
+    let mut cluster = Cluster::found(3, 1);
+    let old = cluster.machines[1].disk.clone();
+    cluster.machines[0].frozen_until = cluster.now + ms(5000);
+    cluster.isolate(0);
+    cluster.commit(ms(4000));
+    cluster.cuts.clear();
+    cluster.isolate(2);
+    cluster.restart_with(1, old);
+    cluster.until("awake", ms(5000), |cluster| cluster.now >= cluster.machines[0].frozen_until);
+    cluster.read(0);
+    cluster.propose(0);
+    assert_eq!(cluster.try_commit(ms(30_000)), None);
+    assert_eq!(cluster.reads_answered, 0);
+}
+
+#[test]
+fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
+    let mut cluster = Cluster::found(3, 1);
+    let old = cluster.machines[0].disk.clone();
+    for at in 0..3 {
+        cluster.restart_with(at, None);
+        cluster.until("whole", ms(5000), Cluster::is_whole);
+    }
+    cluster.restart_with(0, old);
+    cluster.until("told", ms(2000), |cluster| cluster.machines[0].removed);
+}
+
+#[test]
+fn a_rolling_restart_goes_on_while_a_minority_is_down() {
+    let mut cluster = Cluster::found(7, 1);
+    cluster.kill(5);
+    cluster.kill(6);
+    for at in 0..5 {
+        cluster.start(at);
+        cluster.commit(ms(5000));
+        cluster.until("caught up", ms(12_000), |cluster| cluster.process(at).is_caught_up());
+    }
+}
