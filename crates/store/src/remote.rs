@@ -230,6 +230,10 @@ impl Remote {
         holders
     }
 
+    pub(crate) fn file(&self, id: FileId, holders: &[WorkerId]) -> Arc<dyn ReadAt> {
+        Arc::new(RemoteFile { remote: self.clone(), id, holders: holders.to_vec() })
+    }
+
     /// As [`ReadAt::read`]. It blocks, so it must not be called on the runtime.
     fn read_at(
         &self,
@@ -280,9 +284,7 @@ impl Open for Remote {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         match &file.location {
             Location::Path { .. } => Paths.open(file),
-            Location::Stored { id, holders } => {
-                Ok(Arc::new(RemoteFile { remote: self.clone(), id: *id, holders: holders.clone() }))
-            }
+            Location::Stored { id, holders } => Ok(self.file(*id, holders)),
         }
     }
 }

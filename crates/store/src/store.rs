@@ -1,14 +1,16 @@
 //! A worker's store: its own copies, served to others, read by its tasks, repaired and scrubbed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_format::{Open, ReadAt};
 use tidewater_machine::ALIGN;
-use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError};
+use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
 use tidewater_net::{Connection, Dialer, PATIENCE};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -49,6 +51,7 @@ pub struct Store {
     incoming: Buffers,
     /// Bounds the transfers being served. Callers hold none of these, so they form no cycle.
     turns: Semaphore,
+    relocated: Mutex<BTreeMap<FileId, Vec<WorkerId>>>,
 }
 
 impl Store {
@@ -61,6 +64,7 @@ impl Store {
             outgoing: Arc::new(Buffers::within(3 * eighth)),
             incoming: Buffers::within(3 * eighth),
             turns: Semaphore::new((2 * eighth / TRANSFER_BYTES).max(1)),
+            relocated: Mutex::default(),
         }))
     }
 
@@ -77,6 +81,12 @@ impl Store {
     /// It blocks.
     pub fn free_disk(&self) -> io::Result<ByteCount> {
         tidewater_machine::free_disk_bytes(&self.shelf.folder).map(ByteCount)
+    }
+
+    /// Says where files now are that have moved since the plans that name them were made. It replaces
+    /// what the last call said.
+    pub fn relocate(&self, holders: BTreeMap<FileId, Vec<WorkerId>>) {
+        *self.relocated.lock() = holders;
     }
 
     /// Starts a new file of a job's result. It blocks.
@@ -223,13 +233,11 @@ impl ReadAt for NearFile {
 
 impl Open for Store {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        let holders = self.remote.open(file)?;
-        if let Location::Stored { id, .. } = file.location
-            && let Some(held) = self.shelf.find(id)
-            && let Ok(copy) = self.shelf.read(held.tag, SUMS_CACHED_FOR_SCANS)
-        {
-            return Ok(Arc::new(NearFile { copy, holders }));
+        let Location::Stored { id, holders } = &file.location else { return self.remote.open(file) };
+        let holders = self.remote.file(*id, self.relocated.lock().get(id).unwrap_or(holders));
+        match self.shelf.find(*id).map(|held| self.shelf.read(held.tag, SUMS_CACHED_FOR_SCANS)) {
+            Some(Ok(copy)) => Ok(Arc::new(NearFile { copy, holders })),
+            _ => Ok(holders),
         }
-        Ok(holders)
     }
 }

@@ -1,0 +1,218 @@
+//! The threads that do the control plane's blocking work.
+//!
+//! Giving them work never waits, and each tells of its outcome with an [`Event`]. Their queues need
+//! no limits of their own, because the control plane starts one write at a time and one attempt for
+//! each slot, and asks only for the removal of things that exist.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::engine::Engine;
+use parking_lot::Mutex;
+use tidewater_consensus::Write;
+use tidewater_control::{Event, Vitals};
+use tidewater_machine::{Cancel, process};
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, StoredFile, Task, TaskError};
+use tidewater_store::Store;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::log_file::LogFile;
+
+const VITALS_EVERY: Duration = Duration::from_secs(1);
+const LOG_RETRY: Duration = Duration::from_millis(200);
+/// Expressions are decoded and evaluated by recursion. Only the pages that are touched count.
+const TASK_STACK_BYTES: usize = 16 << 20;
+
+pub(crate) type Events = UnboundedSender<Box<Event>>;
+
+pub(crate) fn tell(events: &Events, event: Event) {
+    // The driver is gone only when the process is ending.
+    let _ = events.send(Box::new(event));
+}
+
+pub(crate) enum Chore {
+    DropRun(JobId, AttemptId),
+    DropJob(JobId),
+    DeleteFiles(Vec<FileId>),
+    /// Gives up every run, since runs can be made again and the log cannot go on without room.
+    MakeRoom,
+}
+
+struct Attempt {
+    plan: Arc<JobPlan>,
+    task: Task,
+    cancel: Cancel,
+}
+
+struct Shared {
+    engine: Arc<Engine>,
+    store: Arc<Store>,
+    events: Events,
+    running: Mutex<HashMap<(JobId, AttemptId), Cancel>>,
+    /// The jobs that may have runs here.
+    jobs: Mutex<BTreeSet<JobId>>,
+}
+
+pub(crate) struct Hands {
+    shared: Arc<Shared>,
+    attempts: Sender<Attempt>,
+    chores: Sender<Chore>,
+    writes: Sender<Write>,
+    data_runtime: Handle,
+}
+
+impl Hands {
+    pub fn start(
+        slots: u32,
+        engine: Arc<Engine>,
+        store: Arc<Store>,
+        log: LogFile,
+        data_runtime: Handle,
+        events: Events,
+    ) -> io::Result<Self> {
+        let shared =
+            Arc::new(Shared { engine, store, events, running: Mutex::default(), jobs: Mutex::default() });
+        shared.tell_vitals();
+        let named = |name: &str| thread::Builder::new().name(name.into());
+
+        let (attempts, waiting) = mpsc::channel();
+        let waiting = Arc::new(Mutex::new(waiting));
+        for _ in 0..slots {
+            let (shared, waiting) = (shared.clone(), waiting.clone());
+            named("task").stack_size(TASK_STACK_BYTES).spawn(move || shared.run_attempts(&waiting))?;
+        }
+
+        let ((chores, waiting), doer) = (mpsc::channel(), shared.clone());
+        named("chores").spawn(move || doer.do_chores(&waiting))?;
+
+        let ((writes, waiting), helper, events) = (mpsc::channel(), chores.clone(), shared.events.clone());
+        named("log").spawn(move || write_log(log, &waiting, &helper, &events))?;
+
+        Ok(Self { shared, attempts, chores, writes, data_runtime })
+    }
+
+    pub fn run(&self, plan: Arc<JobPlan>, task: Task) {
+        let cancel = Cancel::default();
+        self.shared.running.lock().insert((task.job, task.attempt), cancel.clone());
+        self.attempts.send(Attempt { plan, task, cancel }).expect("task threads outlive their queue");
+    }
+
+    pub fn cancel(&self, job: JobId, attempt: AttemptId) {
+        if let Some(cancel) = self.shared.running.lock().get(&(job, attempt)) {
+            cancel.cancel();
+        }
+    }
+
+    pub fn chore(&self, chore: Chore) {
+        self.chores.send(chore).expect("the thread outlives its queue");
+    }
+
+    pub fn write(&self, write: Write) {
+        self.writes.send(write).expect("the thread outlives its queue");
+    }
+
+    pub fn fetch(&self, file: StoredFile) {
+        let shared = self.shared.clone();
+        self.data_runtime.spawn(async move {
+            match shared.store.fetch(&file).await {
+                Ok(()) => tracing::info!(file = %file.id, "fetched a copy"),
+                Err(error) => tracing::warn!(file = %file.id, %error, "could not fetch a copy"),
+            }
+            tell(&shared.events, Event::FetchEnded(file.id));
+        });
+    }
+}
+
+impl Shared {
+    fn run_attempts(&self, waiting: &Mutex<Receiver<Attempt>>) {
+        process::yield_to_control();
+        let next = || waiting.lock().recv();
+        while let Ok(Attempt { plan, task, cancel }) = next() {
+            let (job, attempt, started) = (task.job, task.attempt, Instant::now());
+            let result = self.engine.run(&plan, &task, &cancel);
+            match &result {
+                Ok(_) => {
+                    tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")
+                }
+                Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was called off"),
+                Err(error) => tracing::warn!(%job, %attempt, %error, "an attempt failed"),
+            }
+            self.running.lock().remove(&(job, attempt));
+            self.jobs.lock().insert(job);
+            self.tell_vitals();
+            tell(&self.events, Event::AttemptEnded { job, attempt, result });
+        }
+    }
+
+    fn do_chores(&self, waiting: &Receiver<Chore>) {
+        let mut vitals_due = Instant::now() + VITALS_EVERY;
+        loop {
+            match waiting.recv_timeout(vitals_due.saturating_duration_since(Instant::now())) {
+                Ok(chore) => self.do_chore(chore),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if Instant::now() >= vitals_due {
+                self.tell_vitals();
+                vitals_due = Instant::now() + VITALS_EVERY;
+            }
+        }
+    }
+
+    fn do_chore(&self, chore: Chore) {
+        match chore {
+            Chore::DropRun(job, attempt) => self.engine.drop_run(job, attempt),
+            Chore::DropJob(job) => {
+                self.jobs.lock().remove(&job);
+                self.engine.drop_job(job);
+                process::release_free_memory();
+            }
+            Chore::DeleteFiles(files) => {
+                for file in files {
+                    if let Err(error) = self.store.delete(file) {
+                        tracing::warn!(%file, %error, "could not delete a copy");
+                    }
+                }
+            }
+            Chore::MakeRoom => {
+                let jobs = std::mem::take(&mut *self.jobs.lock());
+                for job in jobs {
+                    tracing::warn!(%job, "the disk is full: giving up this job's runs");
+                    self.engine.drop_job(job);
+                }
+            }
+        }
+    }
+
+    /// A disk that cannot say how much room it has is taken to have none.
+    fn tell_vitals(&self) {
+        let free_disk = self.store.free_disk().unwrap_or_default();
+        let peak_rss = ByteCount(process::peak_rss_bytes());
+        tell(&self.events, Event::Vitals(Vitals { free_disk, peak_rss }));
+    }
+}
+
+/// A write that fails is tried until it works. Meanwhile consensus sees a stalled disk, and the
+/// cluster goes on without this worker.
+fn write_log(mut log: LogFile, writes: &Receiver<Write>, chores: &Sender<Chore>, events: &Events) {
+    for write in writes {
+        let mut failures = 0u64;
+        while let Err(error) = log.write(&write) {
+            failures += 1;
+            if failures.is_power_of_two() {
+                tracing::error!(%error, failures, "could not write the log");
+            }
+            // The first failure only gives up the log's ballast, which is usually enough.
+            if failures > 1 && error.kind() == io::ErrorKind::StorageFull {
+                let _ = chores.send(Chore::MakeRoom);
+            }
+            thread::sleep(LOG_RETRY);
+        }
+        tell(events, Event::Written);
+    }
+}

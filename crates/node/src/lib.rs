@@ -1,0 +1,187 @@
+//! The worker process, which gives the control plane its clock, network, disk and threads.
+//!
+//! Every decision is the control plane's. This crate only carries them out, on these threads:
+//!
+//! | Thread       | Does                                                      | May wait for     |
+//! |--------------|-----------------------------------------------------------|------------------|
+//! | the caller's | the control plane, the port, peers' messages, clients     | nothing          |
+//! | `log`        | the replicated log's writes                               | the disk         |
+//! | `chores`     | removing runs and files, measuring free disk              | the disk         |
+//! | `data`       | serving runs and files, with a small pool for disk calls  | nothing          |
+//! | `task`       | one attempt at a time for each slot, at a lower priority  | disk and network |
+//! | `stderr`     | log lines                                                 | their reader     |
+//!
+//! So a worker that is busy, or whose disk is slow, still sends its heartbeats on time.
+//!
+//! There is no orderly shutdown. Whatever matters is durable before anyone is told of it, so
+//! stopping is the same as crashing, and there is one way to start.
+
+mod callers;
+mod config;
+mod driver;
+mod engine;
+mod folder;
+mod hands;
+mod log_file;
+mod outbox;
+mod stderr;
+
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::engine::{Engine, EngineConfig};
+use tidewater_control::{Control, Event};
+use tidewater_machine::process;
+use tidewater_model::{Member, MemoryPlan};
+use tidewater_net::{Dialer, Identity, Listener};
+use tidewater_store::{Change, Store, StoreConfig};
+use tokio::runtime::{self, Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+use crate::callers::Callers;
+pub use crate::config::{Config, NodeError};
+use crate::driver::{Driver, Ending};
+use crate::folder::DataFolder;
+use crate::hands::{Events, Hands, tell};
+use crate::log_file::LogFile;
+pub use crate::stderr::QueuedStderr;
+
+/// One data thread moves about as much as this many tasks make and read.
+const SLOTS_PER_DATA_THREAD: u32 = 4;
+const DISK_THREADS_PER_SLOT: usize = 8;
+/// The control thread's pool only looks up host names.
+const LOOKUP_THREADS: usize = 4;
+
+/// Runs a worker until it is stopped by a signal or drained. Call it before any thread is started,
+/// and end the process when it returns.
+///
+/// A worker that finds its id removed starts the program afresh, to join under a new one.
+pub fn run(config: Config) -> Result<(), NodeError> {
+    MemoryPlan::check_cap(config.memory)?;
+    process::tame_allocator(MemoryPlan::divide(config.memory, config.cores).slots);
+    process::raise_open_file_limit();
+    abort_on_panic();
+
+    let folder = DataFolder::take(&config.data)?;
+    let unbound = |source| NodeError::Listen { address: config.listen, source };
+    let listener = Listener::bind(config.listen).map_err(unbound)?;
+    let me = config.member(listener.address()?)?;
+    tracing::info!(address = me.address, label = me.label, memory = %me.memory, slots = me.slots(), "starting");
+
+    let data = data_runtime(me.slots())?;
+    let control =
+        runtime::Builder::new_current_thread().enable_all().max_blocking_threads(LOOKUP_THREADS).build()?;
+    let ending = control.block_on(live(&config, me, &folder, listener, data.handle()));
+    // Threads may be in a call to a hung disk, or may still use a runtime: neither is shut down.
+    std::mem::forget((data, control));
+    let outcome = ending.and_then(|ending| conclude(ending, &config, &folder));
+    QueuedStderr.flush()?;
+    outcome
+}
+
+/// A panic means a broken invariant, whichever thread it is on and whichever way this was built.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn data_runtime(slots: u32) -> io::Result<Runtime> {
+    runtime::Builder::new_multi_thread()
+        .thread_name("data")
+        .worker_threads(slots.div_ceil(SLOTS_PER_DATA_THREAD) as usize)
+        .max_blocking_threads(slots as usize * DISK_THREADS_PER_SLOT)
+        .enable_all()
+        .build()
+}
+
+async fn live(
+    config: &Config,
+    me: Member,
+    folder: &DataFolder,
+    listener: Listener,
+    data: &Handle,
+) -> Result<Ending, NodeError> {
+    let memory = MemoryPlan::divide(me.memory, me.cores);
+    let dialer = Dialer::new(Identity::UNKNOWN, config.network_rate);
+    let (events, told) = mpsc::unbounded_channel();
+    let unusable = |source| folder.unusable(source);
+
+    // The store and the engine clear away what a crash left, which on a full disk the log needs.
+    let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
+    let (runs, runtime) = (folder.runs(), data.clone());
+    let engine = EngineConfig { folder: runs, memory, store: store.clone(), dialer: dialer.clone(), runtime };
+    let engine = Engine::new(engine).map_err(unusable)?;
+    let (log, saved) = LogFile::open(&folder.log()).map_err(unusable)?;
+
+    let hands = Hands::start(memory.slots, engine.clone(), store.clone(), log, data.clone(), events)?;
+    let (callers, calls) = Callers::new(me.memory, engine, store.clone(), data.clone());
+    let scrubbed = store.clone();
+    data.spawn(async move { scrubbed.scrub().await });
+    let mut seat = tidewater_consensus::Config::new(me, config.peers.clone(), rand::random());
+    seat.trust_disk = config.trust_disk;
+    let driver = Driver::new(Control::new(seat, saved, Duration::ZERO), dialer.clone(), store, hands);
+
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let listening = tokio::spawn(listener.serve(dialer, move |arrival| callers.admit(arrival)));
+    tokio::select! {
+        ending = driver.run(told, calls) => Ok(ending),
+        Ok(Err(error)) = listening => Err(error.into()),
+        _ = terminate.recv() => Ok(Ending::Stopped),
+        _ = interrupt.recv() => Ok(Ending::Stopped),
+    }
+}
+
+/// Opens the store, and tells the control plane what is in it now and of every later change.
+fn open_store(
+    folder: &DataFolder,
+    memory: MemoryPlan,
+    dialer: &Dialer,
+    data: &Handle,
+    events: &Events,
+) -> io::Result<Arc<Store>> {
+    let events = events.clone();
+    let on_change = move |change| match change {
+        Change::Stored(tag) => tell(&events, Event::FileStored { file: tag.id, owner: tag.owner }),
+        Change::Damaged(file) => tell(&events, Event::FileDamaged(file)),
+        Change::Deleted(file) => tell(&events, Event::FileGone(file)),
+    };
+    let store = Store::new(StoreConfig {
+        folder: folder.files(),
+        memory: memory.store,
+        dialer: dialer.clone(),
+        runtime: data.clone(),
+        on_change: Box::new(on_change.clone()),
+    })?;
+    store.inventory().into_iter().for_each(|held| on_change(Change::Stored(held.tag)));
+    Ok(store)
+}
+
+fn conclude(ending: Ending, config: &Config, folder: &DataFolder) -> Result<(), NodeError> {
+    match ending {
+        Ending::Stopped => {
+            tracing::info!("stopping");
+            folder.discard_runs();
+            Ok(())
+        }
+        Ending::Drained => {
+            tracing::info!("this worker has been drained, and has left the cluster");
+            folder.discard_runs();
+            folder.forget_identity()
+        }
+        // With no peers it would found a second cluster.
+        Ending::Removed if config.peers.is_empty() => Err(NodeError::Removed),
+        Ending::Removed => {
+            tracing::warn!("this worker was removed in its absence, and will join again as a new one");
+            folder.forget_identity()?;
+            QueuedStderr.flush()?;
+            Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Control messages on their way to peers.
+//!
+//! Sending never waits. Each address has a queue and a task that drains it into one connection,
+//! made when it is first needed and closed when it has long been idle. Any message may be lost, so
+//! a peer that is frozen or gone costs only the last moments' messages.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_control::Message;
+use tidewater_net::{Connection, Dialer, Identity, NOBODY, NetError, Service, Trouble};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+const MOST_QUEUED: usize = 256;
+/// By this age a message has been sent again, or is of no more use.
+const STALE: Duration = Duration::from_secs(2);
+/// Long enough for heartbeats. An election's thousand connections go soon after it.
+const IDLE: Duration = Duration::from_secs(10);
+/// A lost SYN is sent again after 1, 3 and 7 s. Starting afresh finds a healed network sooner.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+
+struct Queue {
+    letters: VecDeque<(Instant, Box<Message>)>,
+    posted: Arc<Notify>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Outbox {
+    /// An address is here for exactly as long as its task runs.
+    queues: Arc<Mutex<HashMap<Arc<str>, Queue>>>,
+    /// It names no cluster and no worker, since those with empty disks must be reached too.
+    /// Each message says whom it is for.
+    dialer: Dialer,
+}
+
+impl Outbox {
+    pub fn new() -> Self {
+        Self { queues: Arc::default(), dialer: Dialer::new(Identity::UNKNOWN, None) }
+    }
+
+    pub fn post(&self, address: &str, message: Message) {
+        let mut queues = self.queues.lock();
+        if !queues.contains_key(address) {
+            let (address, posted) = (Arc::<str>::from(address), Arc::new(Notify::new()));
+            queues.insert(address.clone(), Queue { letters: VecDeque::new(), posted: posted.clone() });
+            tokio::spawn(self.clone().deliver(address, posted));
+        }
+        let queue = queues.get_mut(address).expect("put there above");
+        let now = Instant::now();
+        while queue.letters.pop_front_if(|(since, _)| now - *since > STALE).is_some() {}
+        if queue.letters.len() < MOST_QUEUED {
+            queue.letters.push_back((now, Box::new(message)));
+            queue.posted.notify_one();
+        }
+    }
+
+    async fn deliver(self, address: Arc<str>, posted: Arc<Notify>) {
+        loop {
+            // Boxed, since it is larger than all the rest of this task and is soon over.
+            let connecting = Box::pin(self.dialer.connect_to(&address, Service::Control));
+            let outcome = match tokio::time::timeout(CONNECT_PATIENCE, connecting).await {
+                Ok(Ok(mut connection)) => self.drain(&mut connection, &address, &posted).await,
+                Ok(Err(error)) => Err(error),
+                Err(_) => Err(NetError { peer: NOBODY, trouble: Trouble::Silent(CONNECT_PATIENCE) }),
+            };
+            if let Err(error) = outcome {
+                tracing::debug!(%address, %error, "lost messages to a peer");
+                self.with_letters(&address, VecDeque::clear);
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+            let mut queues = self.queues.lock();
+            if queues[&address].letters.is_empty() {
+                queues.remove(&address);
+                return;
+            }
+        }
+    }
+
+    /// Sends until the connection is idle, or the peer has closed it.
+    async fn drain(
+        &self,
+        connection: &mut Connection,
+        address: &str,
+        posted: &Notify,
+    ) -> Result<(), NetError> {
+        loop {
+            while let Some((_, message)) = self.with_letters(address, VecDeque::pop_front) {
+                let parts = message.encode();
+                connection.send(&parts.iter().map(|part| &part[..]).collect::<Vec<_>>()).await?;
+            }
+            tokio::select! {
+                biased;
+                () = connection.hung_up() => return Ok(()),
+                () = posted.notified() => {}
+                () = sleep(IDLE) => return Ok(()),
+            }
+        }
+    }
+
+    fn with_letters<T>(
+        &self,
+        address: &str,
+        act: impl FnOnce(&mut VecDeque<(Instant, Box<Message>)>) -> T,
+    ) -> T {
+        act(&mut self.queues.lock().get_mut(address).expect("its task is running").letters)
+    }
+}

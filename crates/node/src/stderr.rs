@@ -1,0 +1,52 @@
+//! Log lines that never make their thread wait.
+//!
+//! Standard error may be a file on a disk that hangs, or a pipe that nobody reads. A heartbeat must
+//! not wait for either, so lines go through a queue, and are dropped when it is full.
+
+use std::io::{self, Write};
+use std::sync::OnceLock;
+use std::sync::mpsc::{self, SyncSender};
+use std::time::Duration;
+
+const MOST_QUEUED: usize = 256;
+const FLUSH_PATIENCE: Duration = Duration::from_millis(500);
+
+enum Item {
+    Line(Vec<u8>),
+    Flush(SyncSender<()>),
+}
+
+static QUEUE: OnceLock<SyncSender<Item>> = OnceLock::new();
+
+/// A writer for a worker's `tracing` subscriber. Its thread starts with the first line.
+pub struct QueuedStderr;
+
+fn start() -> SyncSender<Item> {
+    let (queue, items) = mpsc::sync_channel(MOST_QUEUED);
+    // Without the thread the queue is closed, and lines are dropped.
+    let _ = std::thread::Builder::new().name("stderr".into()).spawn(move || {
+        for item in items {
+            match item {
+                Item::Line(line) => drop(io::stderr().write_all(&line)),
+                Item::Flush(done) => drop(done.send(())),
+            }
+        }
+    });
+    queue
+}
+
+impl Write for QueuedStderr {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let _ = QUEUE.get_or_init(start).try_send(Item::Line(line.to_vec()));
+        Ok(line.len())
+    }
+
+    /// Waits a moment for the queue to empty.
+    fn flush(&mut self) -> io::Result<()> {
+        let (done, flushed) = mpsc::sync_channel(1);
+        if QUEUE.get().is_some_and(|queue| queue.try_send(Item::Flush(done)).is_ok()) {
+            let _ = flushed.recv_timeout(FLUSH_PATIENCE);
+        }
+        Ok(())
+    }
+}
