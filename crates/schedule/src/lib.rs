@@ -1,16 +1,52 @@
-//! One job's task graph, as the leader keeps it. No I/O and no clock: `now` is always given.
-#![allow(unused_variables, dead_code)]
+//! One job's task graph, as the leader keeps it: who runs what, and what is redone after a fault.
+//!
+//! There is no I/O and no clock here. Events come in as calls that carry `now`, and tasks and
+//! [`Order`]s go out, so the same calls always give the same answers. Liveness, messages and sharing
+//! slots between jobs are the caller's business.
+//!
+//! - One attempt at each task is accepted, and only if it is exactly what was asked for.
+//! - A run joins one batch, after it is accepted, and stays there. So nothing is counted twice.
+//! - Lost work is redone only while something needs it, in the same pieces, and before other work.
+//! - Every retry has a limit, every attempt a deadline, and the job a [`Schedule::time_bound`].
+//! - A job succeeds only when each range covers each piece once, the rows add up, and the result
+//!   has its copies.
+//!
+//! In reading order: `stage`, `crew` and `workers` are the state; `grid` lays it out; `lineage` and
+//! `adopt` decide what is to be done; `dispatch`, `balance` and `pairs` decide where; `attempts` and
+//! `faults` see it through; `result` and `report` end it.
 
+mod adopt;
+mod attempts;
+mod balance;
+mod compact;
+mod crew;
+mod dispatch;
+mod faults;
+mod grid;
+mod lineage;
+mod pairs;
 mod placement;
+mod report;
+mod result;
+mod stage;
+mod workers;
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use placement::Placement;
 use tidewater_model::{
-    AttemptId, Failure, FileId, JobId, JobPlan, JobReport, Manifest, Member, Receipt, Sealed, Task,
-    TaskError, WorkerId,
+    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, Manifest, Member, Receipt, Sealed,
+    Splits, StoredFile, Task, TaskError, WorkerId,
 };
+
+use crate::stage::{Stage, TaskId};
+use crate::workers::{Standing, Who, Workers};
+
+/// A job gets this long, and the time for each worker to group its share of the input at this rate.
+const LEAST_TIME_BOUND: Duration = Duration::from_secs(15 * 60);
+const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// Something for the caller to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +55,7 @@ pub enum Order {
     Wake(WorkerId),
     /// Stop this attempt. It has already been written off, and its end need not be reported.
     Cancel(WorkerId, AttemptId),
-    /// Delete this attempt's run, and forget its sealed work.
+    /// Delete this attempt's run, and forget its sealed work. Never given for files of the result.
     Drop(WorkerId, AttemptId),
 }
 
@@ -30,10 +66,55 @@ pub struct Finished {
     pub receipt: Receipt,
 }
 
-pub struct Schedule {}
+/// It *starts* at the first call of [`Schedule::next_task`] or [`Schedule::tick`]. Until then it only
+/// gathers what it is told, about workers and about work from earlier terms.
+#[derive(Debug)]
+pub struct Schedule {
+    job: JobId,
+    term: u32,
+    plan: Arc<JobPlan>,
+    splits: Splits,
+    input_size: ByteCount,
+    created: Duration,
+    time_bound: Duration,
+    started: bool,
+    /// What waits for the start.
+    candidates: adopt::Candidates,
+    moved_files: BTreeMap<FileId, Vec<WorkerId>>,
+
+    stages: Vec<Stage>,
+    workers: Workers,
+    directory: grid::Directory,
+    budget: pairs::Budget,
+    /// Bytes for each slot, as of the last tick.
+    median_received: u64,
+
+    next_serial: u32,
+    attempts: BTreeMap<(TaskId, Who), attempts::Attempt>,
+    mishaps: BTreeMap<TaskId, Vec<faults::Mishap>>,
+    /// Failed tasks, by when their pause ends.
+    retries: BTreeSet<(Duration, TaskId)>,
+    /// Workers whose runs have been given up.
+    lost: Vec<WorkerId>,
+    /// Something has failed or straggled, or a worker has come or gone.
+    disturbed: bool,
+    stranded_since: Option<Duration>,
+
+    /// The result's files, by range.
+    results: BTreeMap<u32, Vec<StoredFile>>,
+    placement: Option<Placement>,
+    domains: result::Domains,
+
+    connections: pairs::Pairs,
+    totals: report::Totals,
+    progress: f64,
+    orders: VecDeque<Order>,
+    outcome: Option<Result<Finished, Failure>>,
+}
 
 impl Schedule {
-    /// `members` are the workers that are up.
+    /// Give every member, and then call [`Schedule::worker_lost`] for those that are down: they too
+    /// count for the copysets, and for whether the result needs two failure domains.
     pub fn new<'a>(
         job: JobId,
         term: u32,
@@ -41,61 +122,183 @@ impl Schedule {
         members: impl IntoIterator<Item = &'a Member>,
         now: Duration,
     ) -> Self {
-        Self {}
+        let splits = Splits::of(&plan.input);
+        let (stages, outcome) = match Stage::all(&plan, splits.count()) {
+            Ok(stages) => (stages, None),
+            Err(failure) => (Vec::new(), Some(Err(failure))),
+        };
+        let mut schedule = Self {
+            job,
+            term,
+            input_size: plan.input.size(),
+            plan,
+            splits,
+            created: now,
+            time_bound: LEAST_TIME_BOUND,
+            started: false,
+            candidates: BTreeMap::new(),
+            moved_files: BTreeMap::new(),
+            stages,
+            workers: Workers::default(),
+            directory: grid::Directory::default(),
+            budget: pairs::Budget::default(),
+            median_received: 0,
+            next_serial: 0,
+            attempts: BTreeMap::new(),
+            mishaps: BTreeMap::new(),
+            retries: BTreeSet::new(),
+            lost: Vec::new(),
+            disturbed: false,
+            stranded_since: None,
+            results: BTreeMap::new(),
+            placement: None,
+            domains: result::Domains::default(),
+            connections: pairs::Pairs::default(),
+            totals: report::Totals::default(),
+            progress: 0.0,
+            orders: VecDeque::new(),
+            outcome,
+        };
+        members.into_iter().for_each(|member| schedule.admit(member, now));
+        schedule.check_copies(now);
+        let share = schedule.input_size.0 / schedule.workers.all().len().max(1) as u64;
+        let work = share.saturating_mul(schedule.plan.grouping_sets.max(1).into());
+        schedule.time_bound += attempts::time_for(work, SLOWEST_BYTES_PER_SECOND);
+        schedule
     }
 
-    /// The longest that a job of this plan runs under one leader before it is failed.
+    /// The longest that this schedule runs before it fails the job: 15 minutes, and a second for each
+    /// MiB of input per worker and grouping set.
     pub fn time_bound(&self) -> Duration {
-        Duration::MAX
+        self.time_bound
     }
 
-    /// Keeps work that was sealed under an earlier leader.
-    pub fn adopt(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {}
+    /// Keeps work that was sealed under an earlier leader, as far as it fits. Merged runs that come
+    /// after the start seldom do.
+    pub fn adopt(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
+        if let Some(who) = self.heed(worker) {
+            self.consider(who, sealed, now);
+        }
+    }
 
     /// A task for a worker. `queued` says that its slots are all busy, so that the task would wait.
+    ///
+    /// After a refusal, ask again when one of the worker's attempts ends, or on [`Order::Wake`].
     pub fn next_task(&mut self, worker: WorkerId, queued: bool, now: Duration) -> Option<Task> {
-        None
+        self.start(now);
+        let who = self.heed(worker)?;
+        let is_fit = self.workers[who].is_usable() && !self.workers[who].record.is_resting(now);
+        let task = is_fit.then(|| self.choose(who, queued, now)).flatten();
+        if !queued || task.is_some() {
+            self.workers[who].seen_at = now;
+        }
+        self.workers[who].idle = !queued && task.is_none();
+        Some(self.begin(task?, who, queued, now))
     }
 
-    pub fn sealed(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {}
+    /// Repeats, and reports of attempts that were cancelled or belong to other terms, are safe.
+    pub fn sealed(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
+        let Some(who) = self.heed(worker) else { return };
+        match self.task_of(who, sealed.attempt) {
+            Some(task) => self.complete(task, who, sealed, now),
+            None => self.consider(who, sealed, now),
+        }
+    }
 
-    pub fn failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {}
+    /// An attempt that never reached its worker fails with [`TaskError::Cancelled`].
+    pub fn failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
+        let Some(who) = self.heed(worker) else { return };
+        if let Some(task) = self.task_of(who, attempt) {
+            self.end(task, who, now);
+            self.handle_error(task, who, error, now);
+        }
+    }
 
-    /// A worker has joined, or come back with no runs.
-    pub fn worker_up(&mut self, member: &Member, now: Duration) {}
+    /// A worker has joined, has come back after being lost, or no longer drains.
+    pub fn worker_up(&mut self, member: &Member, now: Duration) {
+        if self.outcome.is_none() {
+            self.admit(member, now);
+            self.check_copies(now);
+        }
+    }
 
     /// A worker takes no new tasks or copies, but still serves its runs.
-    pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {}
+    pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
+        if let Some(who) = self.heed(worker).filter(|&who| self.workers[who].standing == Standing::Up) {
+            self.change(who, now, |worker| worker.standing = Standing::Draining);
+        }
+    }
 
-    /// A worker is dead or has restarted: its attempts and runs are gone.
-    pub fn worker_lost(&mut self, worker: WorkerId, now: Duration) {}
+    /// A worker is dead or has restarted: its attempts, its runs and its copies of the result are gone.
+    pub fn worker_lost(&mut self, worker: WorkerId, now: Duration) {
+        if let Some(who) = self.heed(worker).filter(|&who| self.workers[who].standing != Standing::Down) {
+            self.change(who, now, |worker| (worker.standing, worker.benched_until) = (Standing::Down, None));
+            self.write_off(who, now);
+            self.check_copies(now);
+        }
+    }
 
-    /// Whether a worker still runs an attempt or holds a run that the job may need.
+    /// Whether a worker runs an attempt, or holds a run or a copy that the job may need.
     pub fn uses(&self, worker: WorkerId) -> bool {
-        false
+        let is_busy = |who| self.workers[who].runs > 0 || !self.workers[who].attempts.is_empty();
+        let has_copy = || {
+            self.attempts.values().any(|attempt| attempt.copies.contains(&worker))
+                || self.results.values().flatten().any(|file| file.holders.contains(&worker))
+        };
+        self.heed(worker).is_some_and(|who| is_busy(who) || has_copy())
     }
 
-    /// Repair has changed who holds a file of the input.
-    pub fn file_moved(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {}
+    /// Repair has changed who holds a file. One that is not in the input is ignored.
+    pub fn file_moved(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {
+        match self.started {
+            _ if holders.is_empty() => {}
+            true => self.rehome(file, holders, now),
+            false => _ = self.moved_files.insert(file, holders.to_vec()),
+        }
+    }
 
-    /// Checks deadlines and looks for stragglers. Call it about every 100 ms.
-    pub fn tick(&mut self, now: Duration) {}
+    /// Sends retries, backups and guests, and checks deadlines. Call it about every 100 ms.
+    pub fn tick(&mut self, now: Duration) {
+        self.start(now);
+        if self.outcome.is_some() {
+            return;
+        }
+        self.pardon(now);
+        self.watch_attempts(now);
+        self.send_retries(now);
+        self.close_dry_pools(now);
+        self.balance(now);
+        self.measure_progress();
+        self.fail_if_stranded(now);
+        if now > self.created + self.time_bound {
+            let message = format!("the job did not end within its bound of {} s", self.time_bound.as_secs());
+            self.fail(Failure::new(FailureKind::Faults, message));
+        }
+    }
 
+    /// Drain these after every other call.
     pub fn poll_order(&mut self) -> Option<Order> {
-        None
+        self.orders.pop_front()
     }
 
-    /// From 0 to 1, never falling.
-    pub fn progress(&self) -> f64 {
-        0.0
-    }
-
-    /// All but `error`, `state`, `seconds` and the workers' `peak_rss_bytes`.
-    pub fn report(&self) -> JobReport {
-        JobReport::default()
-    }
-
+    /// Once there is one it never changes, and the caller drops all of the job's attempts and runs.
     pub fn outcome(&self) -> Option<&Result<Finished, Failure>> {
-        None
+        self.outcome.as_ref()
+    }
+
+    /// The worker, if it is known and the job has not ended.
+    fn heed(&self, worker: WorkerId) -> Option<Who> {
+        self.workers.find(worker).filter(|_| self.outcome.is_none())
+    }
+
+    fn admit(&mut self, member: &Member, now: Duration) {
+        let Some(who) = self.workers.find_or_add(member.id, now) else { return };
+        if self.workers[who].label.as_ref() != Some(&member.label) {
+            self.workers[who].label = Some(member.label.clone());
+            self.placement = None;
+        }
+        if (self.workers[who].standing, self.workers[who].slots) != (Standing::Up, member.slots()) {
+            self.change(who, now, |worker| (worker.standing, worker.slots) = (Standing::Up, member.slots()));
+        }
     }
 }

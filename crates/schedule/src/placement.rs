@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_model::{Member, WorkerId};
 
+use crate::compact::mix;
+
 /// With three copies, this gives each worker eight partners.
 const LAYOUTS: usize = 4;
 const SET_SIZE: usize = 3;
@@ -36,7 +38,10 @@ struct Seat {
 
 impl Placement {
     pub fn new<'a>(members: impl IntoIterator<Item = &'a Member>) -> Self {
-        let labels: BTreeMap<_, _> = members.into_iter().map(|m| (m.id, m.label.as_str())).collect();
+        Self::of(members.into_iter().map(|member| (member.id, member.label.as_str())).collect())
+    }
+
+    pub(crate) fn of(labels: BTreeMap<WorkerId, &str>) -> Self {
         let mut domains = BTreeMap::new();
         let seat = |(position, (&id, &label))| {
             let next = domains.len() as u32;
@@ -132,12 +137,4 @@ impl Placement {
             }
         }
     }
-}
-
-/// SplitMix64: a fixed hash, so that every build and every leader agrees.
-pub(crate) fn mix(value: u64) -> u64 {
-    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
 }

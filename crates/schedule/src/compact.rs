@@ -1,0 +1,120 @@
+//! Small containers for state that is kept for every task.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// A set of small numbers, one bit each. It grows as needed.
+#[derive(Clone, Debug, Default)]
+pub struct Bits {
+    words: Vec<u64>,
+}
+
+impl Bits {
+    /// Whether it was new.
+    pub fn insert(&mut self, bit: u32) -> bool {
+        let (word, mask) = (bit as usize / 64, 1 << (bit % 64));
+        if word >= self.words.len() {
+            self.words.resize(word + 1, 0);
+        }
+        let new = self.words[word] & mask == 0;
+        self.words[word] |= mask;
+        new
+    }
+
+    pub fn contains(&self, bit: u32) -> bool {
+        self.word(bit as usize / 64) & 1 << (bit % 64) != 0
+    }
+
+    /// How many of `other` are not in this set.
+    pub fn lacks(&self, other: &Bits) -> u32 {
+        other.words.iter().enumerate().map(|(at, word)| (word & !self.word(at)).count_ones()).sum()
+    }
+
+    /// Adds all of `other`, and says how many were new.
+    pub fn absorb(&mut self, other: &Bits) -> u32 {
+        let new = self.lacks(other);
+        self.words.resize(self.words.len().max(other.words.len()), 0);
+        self.words.iter_mut().zip(&other.words).for_each(|(word, more)| *word |= more);
+        new
+    }
+
+    fn word(&self, at: usize) -> u64 {
+        self.words.get(at).copied().unwrap_or(0)
+    }
+}
+
+impl FromIterator<u32> for Bits {
+    fn from_iter<I: IntoIterator<Item = u32>>(bits: I) -> Self {
+        let mut set = Self::default();
+        bits.into_iter().for_each(|bit| _ = set.insert(bit));
+        set
+    }
+}
+
+/// A queue of task numbers, in which consecutive ones take no extra space.
+#[derive(Clone, Debug, Default)]
+pub struct Queue {
+    spans: VecDeque<Range<u32>>,
+    len: u32,
+}
+
+impl Queue {
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub fn push(&mut self, task: u32) {
+        match self.spans.back_mut() {
+            Some(last) if last.end == task => last.end += 1,
+            _ => self.spans.push_back(task..task + 1),
+        }
+        self.len += 1;
+    }
+
+    /// The first task that is still `valid`. Those before it are thrown away.
+    pub fn pop(&mut self, valid: impl Fn(u32) -> bool) -> Option<u32> {
+        while let Some(span) = self.spans.front_mut() {
+            let task = span.start;
+            span.start += 1;
+            if span.start == span.end {
+                self.spans.pop_front();
+            }
+            self.len -= 1;
+            if valid(task) {
+                return Some(task);
+            }
+        }
+        None
+    }
+
+    /// Removes the last `count` tasks, and gives them in their order.
+    pub fn split_off(&mut self, count: u32) -> Self {
+        let mut taken = Self::default();
+        while taken.len < count
+            && let Some(span) = self.spans.back_mut()
+        {
+            let length = (span.end - span.start).min(count - taken.len);
+            taken.spans.push_front(span.end - length..span.end);
+            taken.len += length;
+            span.end -= length;
+            if span.start == span.end {
+                self.spans.pop_back();
+            }
+        }
+        self.len -= taken.len;
+        taken
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.len += other.len;
+        self.spans.extend(other.spans);
+    }
+}
+
+/// SplitMix64: a fixed hash, so that every build and every leader agrees.
+pub fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}

@@ -1,0 +1,290 @@
+//! Failed attempts and lost workers: whom to blame, where to try again, and when to give up.
+//!
+//! A failure is held against both the task and the workers involved, and evidence decides between them.
+//! A task that fails wherever it goes fails the job. A worker that fails whatever it does is *benched*:
+//! treated as lost, runs and all, for a while. When two workers cannot reach each other, the one with
+//! more broken links is benched, so that those who remain can all talk. What a lost or benched peer
+//! caused is struck from the tasks' records, so no number of deaths can use up a task's retries.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_model::{AttemptId, Failure, FailureKind, TaskError, WorkerId};
+
+use crate::compact::mix;
+use crate::stage::{State, TaskId};
+use crate::workers::{Errand, Standing, Who, Worker};
+use crate::{Order, Schedule};
+
+/// With the pauses between them, these take about 20 s: time for a restart or a repair.
+const MOST_FAILURES: usize = 24;
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// This many complaints, none older than the memory, bench a worker.
+const MOST_COMPLAINTS: usize = 3;
+const MEMORY: Duration = Duration::from_secs(120);
+/// A broken link must last this long to count. If it is a death, that is declared sooner.
+const LINK_GRACE: Duration = Duration::from_secs(5);
+/// Doubled each time that the same worker is benched.
+const FIRST_BENCHING: Duration = Duration::from_secs(60);
+
+/// What has gone wrong around one worker.
+#[derive(Debug, Default)]
+pub struct Record {
+    /// When, and for a broken link, its other end.
+    complaints: Vec<(Duration, Option<Who>)>,
+    failures_in_a_row: usize,
+    resting_until: Duration,
+    benchings: u32,
+}
+
+/// One failure of a task.
+#[derive(Debug)]
+pub struct Mishap {
+    worker: Who,
+    peer: Option<Who>,
+    timed_out: bool,
+}
+
+impl Record {
+    pub fn is_resting(&self, now: Duration) -> bool {
+        now < self.resting_until
+    }
+
+    pub fn succeeded(&mut self) {
+        self.failures_in_a_row = 0;
+    }
+
+    fn broken_links(&self) -> usize {
+        self.complaints.iter().filter_map(|&(_, other)| other).collect::<BTreeSet<_>>().len()
+    }
+
+    fn is_damning(&self, now: Duration) -> bool {
+        let own = self.complaints.iter().filter(|(_, other)| other.is_none()).count();
+        let has_lasted = self.complaints.first().is_some_and(|&(at, _)| now >= at + LINK_GRACE);
+        own >= MOST_COMPLAINTS || (has_lasted && self.complaints.len() >= MOST_COMPLAINTS)
+    }
+}
+
+fn pause(failures: usize) -> Duration {
+    LONGEST_PAUSE.min(FIRST_PAUSE * (1 << failures.min(16)))
+}
+
+impl Schedule {
+    /// The attempt has already been ended.
+    pub(crate) fn handle_error(&mut self, task: TaskId, who: Who, error: TaskError, now: Duration) {
+        let mishap = |peer| Mishap { worker: who, peer, timed_out: false };
+        match &error {
+            TaskError::Fatal(failure) => self.fail(failure.clone()),
+            TaskError::Cancelled => self.restart_if_stopped(task, now),
+            TaskError::RunLost { holder, run, .. } => match self.find_run(task, *holder, *run) {
+                Some((input, holder)) => {
+                    self.orders.push_back(Order::Drop(self.workers[holder].id, *run));
+                    self.lose(input, now);
+                    self.retry(input, Mishap { worker: holder, ..mishap(None) }, &error, now);
+                    self.complain(holder, None, now);
+                }
+                None => self.retry(task, mishap(None), &error, now),
+            },
+            TaskError::Peer { peer, .. } => {
+                let peer = self.workers.find(*peer);
+                self.rest(who, now);
+                self.retry(task, mishap(peer), &error, now);
+                self.complain(who, peer.filter(|&peer| peer != who), now);
+            }
+            TaskError::FileUnreadable { .. } => {
+                self.rest(who, now);
+                self.retry(task, mishap(None), &error, now);
+            }
+            TaskError::Local(_) => {
+                self.rest(who, now);
+                self.retry(task, mishap(None), &error, now);
+                self.complain(who, None, now);
+            }
+        }
+    }
+
+    pub(crate) fn time_out(&mut self, task: TaskId, who: Who, elapsed: Duration, now: Duration) {
+        let error = TaskError::Local(format!("it had not ended after {} s", elapsed.as_secs()));
+        self.retry(task, Mishap { worker: who, peer: None, timed_out: true }, &error, now);
+        self.complain(who, None, now);
+    }
+
+    pub(crate) fn timeouts(&self, task: TaskId) -> usize {
+        self.mishaps.get(&task).map_or(0, |all| all.iter().filter(|mishap| mishap.timed_out).count())
+    }
+
+    fn find_run(&self, reader: TaskId, holder: WorkerId, run: AttemptId) -> Option<(TaskId, Who)> {
+        let holder = self.workers.find(holder)?;
+        let input = self.inputs(reader).find(|&input| self.accepted(input) == Some((holder, run)))?;
+        Some((input, holder))
+    }
+
+    /// A worker that fails at once would otherwise spoil every task in its queues within moments.
+    fn rest(&mut self, who: Who, now: Duration) {
+        let record = &mut self.workers[who].record;
+        record.resting_until = now + pause(record.failures_in_a_row);
+        record.failures_in_a_row += 1;
+    }
+
+    fn retry(&mut self, task: TaskId, mishap: Mishap, error: &TaskError, now: Duration) {
+        self.disturbed = true;
+        let worker = self.workers[mishap.worker].id;
+        let mishaps = self.mishaps.entry(task).or_default();
+        mishaps.push(mishap);
+        let failures = mishaps.len();
+        if failures >= MOST_FAILURES {
+            let message =
+                format!("{} failed {failures} times, last on {worker}: {error}", self.describe(task));
+            return self.fail(Failure::new(FailureKind::Faults, message));
+        }
+        if matches!(self.state(task), State::Running | State::Ready) && self.runners(task).next().is_none() {
+            self.stages[task.stage].set_state(task.index, State::Held);
+            self.retries.insert((now + pause(failures - 1), task));
+        }
+    }
+
+    /// Sends each task whose pause is over to the worker least likely to fail it again.
+    pub(crate) fn send_retries(&mut self, now: Duration) {
+        while let Some(&(due, task)) = self.retries.first()
+            && due <= now
+        {
+            self.retries.pop_first();
+            if self.state(task) == State::Held {
+                match self.choose_retrier(task, now).filter(|_| self.can_save() || !self.is_last(task.stage))
+                {
+                    Some(who) => self.workers[who].errands.push_back(Errand { task, backup: false }),
+                    None => _ = self.retries.insert((now + LONGEST_PAUSE, task)),
+                }
+            }
+        }
+        let patience = self.patience();
+        for who in self.workers.all() {
+            if !self.workers[who].errands.is_empty() && self.workers[who].is_absent(now, patience) {
+                self.recall_errands(who, now);
+            }
+        }
+    }
+
+    /// Every other try may go outside the task's crew, since a whole crew can be at fault.
+    fn choose_retrier(&self, task: TaskId, now: Duration) -> Option<Who> {
+        let mishaps = self.mishaps.get(&task).map_or(&[][..], Vec::as_slice);
+        let (crew, patience) = (self.stages[task.stage].crew_of(task.index), self.patience());
+        let stays_near = mishaps.len() < 3 || mishaps.len().is_multiple_of(2);
+        let salt = mix(u64::from(task.index) << 8 | mishaps.len() as u64);
+        self.workers.usable().min_by_key(|&who| {
+            let worker = &self.workers[who];
+            let is_far = stays_near && !worker.is_in(task.stage, crew);
+            let failures = mishaps.iter().filter(|mishap| mishap.worker == who).count();
+            let load = worker.errands.len() + worker.record.failures_in_a_row;
+            (worker.is_absent(now, patience), is_far, failures, load, mix(salt ^ u64::from(who)))
+        })
+    }
+
+    fn recall_errands(&mut self, who: Who, now: Duration) {
+        let errands = std::mem::take(&mut self.workers[who].errands);
+        self.retries.extend(errands.iter().filter(|errand| !errand.backup).map(|errand| (now, errand.task)));
+    }
+
+    /// Holds a failure against a worker, or against both ends of a link, and benches one that is to blame.
+    pub(crate) fn complain(&mut self, who: Who, peer: Option<Who>, now: Duration) {
+        let is_out = |worker: &Worker| worker.standing == Standing::Down || worker.benched_until.is_some();
+        let ends = || [who].into_iter().chain(peer);
+        if ends().any(|end| is_out(&self.workers[end])) {
+            return;
+        }
+        for (end, other) in ends().zip([peer, Some(who)]) {
+            let complaints = &mut self.workers[end].record.complaints;
+            complaints.retain(|&(at, _)| now < at + MEMORY);
+            complaints.push((now, other));
+        }
+        let culprit = ends().max_by_key(|&end| self.workers[end].record.broken_links()).unwrap_or(who);
+        if self.workers[culprit].record.is_damning(now) && self.workers.usable().any(|other| other != culprit)
+        {
+            self.bench(culprit, now);
+        }
+    }
+
+    fn bench(&mut self, who: Who, now: Duration) {
+        let record = &mut self.workers[who].record;
+        let until = now + FIRST_BENCHING * (1 << record.benchings.min(16));
+        record.benchings += 1;
+        self.change(who, now, |worker| worker.benched_until = Some(until));
+        self.write_off(who, now);
+    }
+
+    /// Lets benched workers back when their time is up, or when no other is left.
+    pub(crate) fn pardon(&mut self, now: Duration) {
+        let is_desperate = self.workers.usable().next().is_none();
+        for who in self.workers.all() {
+            if self.workers[who].benched_until.is_some_and(|until| is_desperate || now >= until) {
+                self.change(who, now, |worker| worker.benched_until = None);
+            }
+        }
+    }
+
+    /// Changes whether a worker is usable. The work that waits for one that is not goes to its crews.
+    pub(crate) fn change(&mut self, who: Who, now: Duration, change: impl FnOnce(&mut Worker)) {
+        self.dismiss_guest(who);
+        self.disturbed |= self.started;
+        let worker = &mut self.workers[who];
+        let slots = |worker: &Worker| if worker.is_usable() { worker.slots } else { 0 };
+        let before = slots(worker);
+        change(worker);
+        let after = slots(worker);
+        for place in worker.places.clone() {
+            let crew = &mut self.stages[usize::from(place.stage)].crews[place.crew as usize];
+            crew.slots = crew.slots + after - before;
+            if after == 0 {
+                crew.shared.append(std::mem::take(&mut crew.members[place.seat as usize].queue));
+                self.wake_crew(place.stage.into(), place.crew as usize, now);
+            }
+        }
+        if after == 0 {
+            self.recall_errands(who, now);
+        } else if before == 0 && self.started {
+            self.find_places(who);
+            self.workers[who].idle = true;
+            self.wake(who, now);
+        }
+    }
+
+    /// Gives up a worker's attempts and runs. It reads every slot, which is cheaper than an index.
+    pub(crate) fn write_off(&mut self, who: Who, now: Duration) {
+        let id = self.workers[who].id;
+        let is_alive = self.workers[who].standing != Standing::Down;
+        let involved = self.attempts.iter().filter(|(key, it)| key.1 == who || it.copies.contains(&id));
+        let involved: Vec<_> = involved.map(|(&key, _)| key).collect();
+        for &(task, runner) in &involved {
+            self.cancel(task, runner, now);
+        }
+        for stage in 0..self.stages.len() - 1 {
+            let slots = (0..).zip(&self.stages[stage].slots);
+            let held = slots.filter(|(_, slot)| slot.holder == who && slot.state == State::Done);
+            for task in held.map(|(index, _)| TaskId { stage, index }).collect::<Vec<_>>() {
+                let run = self.accepted(task).filter(|_| is_alive);
+                self.orders.extend(run.map(|(_, run)| Order::Drop(id, run)));
+                self.lose(task, now);
+            }
+        }
+        involved.into_iter().for_each(|(task, _)| self.restart_if_stopped(task, now));
+        self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != who));
+        self.excuse(who);
+        if self.started && !self.lost.contains(&id) {
+            self.lost.push(id);
+        }
+    }
+
+    /// Strikes out the failures that a broken link to this worker explains.
+    fn excuse(&mut self, who: Who) {
+        self.mishaps.retain(|_, mishaps| {
+            mishaps.retain(|it| it.peer.is_none_or(|peer| peer != who && it.worker != who));
+            !mishaps.is_empty()
+        });
+        for (_, other) in std::mem::take(&mut self.workers[who].record.complaints) {
+            if let Some(other) = other {
+                self.workers[other].record.complaints.retain(|&(_, end)| end != Some(who));
+            }
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! One stage's tasks, and the batches that tie them to the stage before.
+//!
+//! Merge and reduce stages have one shape. A *batch* is a list of tasks of the stage before, and has
+//! `width` tasks of its own, each of which reads one slice of the hash space from all of them. A merge
+//! level closes a batch whenever it is full. A reduce stage has one batch for each part of the level
+//! before, which closes when it covers every piece.
+//!
+//! A task joins one batch, when it is first accepted, and never leaves it. Batches are therefore
+//! disjoint, and anything lost is made again exactly as it was, so an exact cover is always reachable.
+
+use std::ops::Range;
+
+use tidewater_model::{self as model, Failure, JobPlan, Ranges};
+
+use crate::compact::Bits;
+use crate::crew::Crew;
+use crate::report::Tally;
+use crate::workers::Who;
+
+/// More than any cluster needs. It keeps a malformed plan from using up the leader's memory.
+const MOST_RANGES: u32 = 1 << 20;
+const MOST_STAGES: usize = 32;
+const NO_BATCH: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TaskId {
+    pub stage: usize,
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Its run is lost, but everything that was to be made from it has been made.
+    Unneeded,
+    /// Its batch is still open, or lacks a run.
+    Blocked,
+    /// In one of its crew's queues.
+    Ready,
+    /// It failed, and waits for a pause to end or for one chosen worker.
+    Held,
+    Running,
+    Done,
+}
+
+/// What is kept for every task: eight bytes. All but `state` describe the accepted attempt.
+#[derive(Clone, Copy, Debug)]
+pub struct Slot {
+    pub serial: u32,
+    /// How many terms before this leader's it was handed out.
+    pub age: u8,
+    pub holder: Who,
+    pub state: State,
+}
+
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// The part of the level before that it reads. Zero in an exchange's first stage.
+    pub part: u32,
+    pub crew: u32,
+    pub inputs: Vec<u32>,
+    pub pieces: u32,
+    pub closed: bool,
+    /// Inputs that are not done.
+    pub missing: u32,
+    /// Its own tasks that are needed and not done.
+    pub wanted: u32,
+    /// The size of its inputs' runs.
+    pub bytes: u64,
+}
+
+#[derive(Debug)]
+pub struct Stage {
+    pub kind: model::Stage,
+    /// The ranges and the pieces of its exchange.
+    pub ranges: u32,
+    pub pieces: u32,
+    /// Into how many slices its tasks cut the hash space, and how many of those one batch has.
+    pub parts: u32,
+    pub width: u32,
+    pub fan_in: u32,
+    pub batch_pieces: u32,
+    pub slots: Vec<Slot>,
+    /// For each task, the batch of the next stage that it has joined.
+    readers: Vec<u32>,
+    pub batches: Vec<Batch>,
+    /// For each part of the level before, the pieces that are in some batch.
+    pub pooled: Vec<u32>,
+    pub crews: Vec<Crew>,
+    /// In the map stage, the first split of each stretch of input that lies together, and its crew.
+    pub homes: Vec<(u32, u32)>,
+    /// Tasks that have been started, and that have been accepted, at least once.
+    pub tried: Bits,
+    pub counted: Bits,
+    pub done: u32,
+    pub tally: Tally,
+}
+
+impl Stage {
+    pub fn all(plan: &JobPlan, splits: u32) -> Result<Vec<Self>, Failure> {
+        check(plan)?;
+        let mut stages = vec![Self::new(model::Stage::Map, plan.exchanges[0].ranges, splits, 1, 1)];
+        stages[0].add_tasks(splits);
+        let mut pieces = splits;
+        for (exchange, shape) in plan.exchanges.iter().enumerate() {
+            let mut before = 1;
+            for (level, merge) in shape.merges.iter().enumerate() {
+                let kind = model::Stage::Merge { exchange, level };
+                let stage = Self::new(kind, shape.ranges, pieces, merge.parts, before);
+                stages.push(Self { fan_in: merge.fan_in.max(1), batch_pieces: merge.batch_pieces, ..stage });
+                before = merge.parts;
+            }
+            let kind = model::Stage::Reduce { exchange };
+            let mut reduce = Self::new(kind, shape.ranges, pieces, shape.ranges, before);
+            (0..before).for_each(|part| _ = reduce.add_batch(part, part));
+            stages.push(reduce);
+            pieces = shape.ranges;
+        }
+        Ok(stages)
+    }
+
+    fn new(kind: model::Stage, ranges: u32, pieces: u32, parts: u32, parts_before: u32) -> Self {
+        Self {
+            kind,
+            ranges,
+            pieces,
+            parts,
+            width: parts / parts_before,
+            fan_in: u32::MAX,
+            batch_pieces: pieces,
+            slots: Vec::new(),
+            readers: Vec::new(),
+            batches: Vec::new(),
+            pooled: vec![0; parts_before as usize],
+            crews: Vec::new(),
+            homes: Vec::new(),
+            tried: Bits::default(),
+            counted: Bits::default(),
+            done: 0,
+            tally: Tally::default(),
+        }
+    }
+
+    fn add_tasks(&mut self, count: u32) {
+        let total = self.slots.len() + count as usize;
+        self.slots.resize(total, Slot { serial: 0, age: 0, holder: 0, state: State::Blocked });
+        self.readers.resize(total, NO_BATCH);
+    }
+
+    pub fn add_batch(&mut self, part: u32, crew: u32) -> u32 {
+        self.batches.push(Batch { part, crew, wanted: self.width, ..Batch::default() });
+        self.add_tasks(self.width);
+        self.batches.len() as u32 - 1
+    }
+
+    pub fn is_map(&self) -> bool {
+        self.kind == model::Stage::Map
+    }
+
+    pub fn is_merge(&self) -> bool {
+        matches!(self.kind, model::Stage::Merge { .. })
+    }
+
+    pub fn tasks(&self) -> Range<u32> {
+        0..self.slots.len() as u32
+    }
+
+    pub fn state(&self, task: u32) -> State {
+        self.slots[task as usize].state
+    }
+
+    /// The only way in which a state changes, so that the counts always agree with the slots.
+    pub fn set_state(&mut self, task: u32, new: State) {
+        let old = std::mem::replace(&mut self.slots[task as usize].state, new);
+        let shift = |count: &mut u32, counts: fn(State) -> bool| {
+            *count = *count + u32::from(counts(new)) - u32::from(counts(old));
+        };
+        shift(&mut self.done, |state| state == State::Done);
+        if old == State::Ready || new == State::Ready {
+            let crew = self.crew_of(task);
+            shift(&mut self.crews[crew].ready, |state| state == State::Ready);
+        }
+        if !self.is_map() {
+            let batch = &mut self.batches[(task / self.width) as usize];
+            shift(&mut batch.wanted, |state| !matches!(state, State::Unneeded | State::Done));
+        }
+    }
+
+    /// The batch that a task reads. Map tasks have none.
+    pub fn batch_of(&self, task: u32) -> Option<&Batch> {
+        self.batches.get((task / self.width) as usize)
+    }
+
+    pub fn tasks_of(&self, batch: u32) -> Range<u32> {
+        batch * self.width..(batch + 1) * self.width
+    }
+
+    pub fn reader_of(&self, task: u32) -> Option<u32> {
+        Some(self.readers[task as usize]).filter(|&batch| batch != NO_BATCH)
+    }
+
+    pub fn set_reader(&mut self, task: u32, batch: u32) {
+        let old = std::mem::replace(&mut self.readers[task as usize], batch);
+        assert_eq!(old, NO_BATCH, "a task joins one batch");
+    }
+
+    pub fn crew_of(&self, task: u32) -> usize {
+        match self.batch_of(task) {
+            Some(batch) => batch.crew as usize,
+            None => self.homes[self.home_of(task)].1 as usize,
+        }
+    }
+
+    pub fn home_of(&self, split: u32) -> usize {
+        self.homes.partition_point(|&(first, _)| first <= split) - 1
+    }
+
+    /// Which of this stage's slices of the hash space a task reads.
+    pub fn part_of(&self, task: u32) -> u32 {
+        self.batch_of(task).map_or(0, |batch| batch.part * self.width + task % self.width)
+    }
+
+    pub fn ranges_of(&self, task: u32) -> Ranges {
+        let (part, length) = (self.part_of(task), self.ranges / self.parts);
+        Ranges { start: part * length, end: (part + 1) * length }
+    }
+
+    /// The slice that these ranges are, if they are exactly one.
+    pub fn part_named(&self, ranges: Ranges) -> Option<u32> {
+        let length = self.ranges / self.parts;
+        let whole =
+            ranges.start.is_multiple_of(length) && ranges.start.checked_add(length) == Some(ranges.end);
+        (whole && ranges.end <= self.ranges).then_some(ranges.start / length)
+    }
+
+    /// How many pieces a task's run covers, for its readers.
+    pub fn pieces_of(&self, task: u32) -> u32 {
+        self.batch_of(task).filter(|_| self.is_merge()).map_or(1, |batch| batch.pieces)
+    }
+}
+
+fn check(plan: &JobPlan) -> Result<(), Failure> {
+    let divides = |shape: &model::Exchange| {
+        let parts = shape.merges.iter().map(|level| level.parts).chain([shape.ranges]);
+        let mut steps = parts.scan(1, |before, parts| Some((std::mem::replace(before, parts), parts)));
+        shape.ranges <= MOST_RANGES && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
+    };
+    if plan.exchanges.is_empty() || plan.stages().count() > MOST_STAGES {
+        return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MOST_STAGES} stages")));
+    }
+    match plan.exchanges.iter().find(|shape| !divides(shape)) {
+        Some(shape) => Err(Failure::invalid(format!(
+            "exchange '{}' must have at most {MOST_RANGES} ranges, which each level's parts divide",
+            shape.name
+        ))),
+        None => Ok(()),
+    }
+}
