@@ -1,0 +1,199 @@
+//! Getting a request to the leader, whoever that is by now.
+//!
+//! A frozen worker accepts connections and then says nothing, so silence cannot be told from slowness.
+//! No step here therefore waits on one worker. A search asks several at once, and a request that is
+//! slow to be answered has a search run beside it: it moves only if another leader turns up.
+//!
+//! Every request may be repeated, so nothing has to be known about the fate of an earlier try.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidewater_control::protocol::{Cluster, MOST_MESSAGE_BYTES, Reply, Request, WATCH_WAIT, WorkerState};
+use tidewater_net::{Connection, Dialer, Identity, NetError, Service};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{Error, Result};
+
+/// How many workers each round of a search asks.
+const ASKED_AT_ONCE: usize = 4;
+/// How many silent workers a search waits on at most.
+const MOST_WAITING: usize = 128;
+/// The gap between rounds doubles from the first of these to the second.
+const ROUND_GAPS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
+/// After this much silence from the leader, the others are asked whether it still leads.
+const SUSPICION: Duration = WATCH_WAIT.saturating_mul(3);
+const MOST_IDLE_CONNECTIONS: usize = 8;
+
+pub(crate) struct Leader {
+    pub dialer: Dialer,
+    patience: Duration,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// Those that the user gave, and every member heard of since.
+    addresses: Vec<String>,
+    /// Searches go round the addresses from here.
+    next: usize,
+    leader: Option<String>,
+    idle: Vec<(String, Connection)>,
+    /// What went wrong most recently, for the message if patience runs out.
+    trouble: Option<String>,
+}
+
+impl Leader {
+    pub fn new(addresses: Vec<String>, patience: Duration) -> Self {
+        let known = Mutex::new(Known { addresses, ..Known::default() });
+        Self { dialer: Dialer::new(Identity::UNKNOWN, None), patience, known }
+    }
+
+    /// Gives the leader's reply. A refusal is an error.
+    pub async fn ask(&self, request: &Request) -> Result<Reply> {
+        match timeout(self.patience, self.insist(request)).await {
+            Ok(Reply::Refused(failure)) => Err(failure.into()),
+            Ok(reply) => Ok(reply),
+            Err(_) => {
+                let detail = self.known.lock().trouble.take().unwrap_or_else(|| "no worker answered".into());
+                Err(Error::NoMajority { patience: self.patience, detail })
+            }
+        }
+    }
+
+    /// Sends a request that only spares the cluster a wait, and so is not worth an election's delay.
+    pub async fn mention(&self, request: &Request) {
+        let _ = timeout(SUSPICION, self.insist(request)).await;
+    }
+
+    async fn insist(&self, request: &Request) -> Reply {
+        loop {
+            let remembered = self.known.lock().leader.clone();
+            let address = match remembered {
+                Some(address) => address,
+                None => match self.search().await {
+                    (_, cluster) if matches!(request, Request::Cluster) => return Reply::Cluster(cluster),
+                    (address, _) => address,
+                },
+            };
+            tokio::select! {
+                answer = self.exchange(&address, request) => match answer {
+                    Ok(Reply::NotLeader { .. }) | Err(_) => {
+                        self.known.lock().leader = None;
+                        sleep(ROUND_GAPS[0]).await;
+                    }
+                    Ok(reply) => return reply,
+                },
+                () = self.successor_of(&address) => {}
+            }
+        }
+    }
+
+    /// Ends when some other worker is found to lead.
+    async fn successor_of(&self, address: &str) {
+        loop {
+            sleep(SUSPICION).await;
+            if self.search().await.0 != address {
+                return;
+            }
+        }
+    }
+
+    /// Asks around until a worker answers as the leader. The caller bounds the wait.
+    async fn search(&self) -> (String, Cluster) {
+        let probe =
+            |address: String| async move { (self.exchange(&address, &Request::Cluster).await, address) };
+        let mut probes = FuturesUnordered::new();
+        let mut waiting = HashSet::new();
+        let mut gap = ROUND_GAPS[0];
+        loop {
+            let mut wanted = self.next_addresses();
+            // A worker is asked once a round, or two that name each other would keep this spinning.
+            let mut asked = HashSet::new();
+            let round_ends = Instant::now() + gap;
+            gap = (gap * 2).min(ROUND_GAPS[1]);
+            if waiting.len() >= MOST_WAITING {
+                probes.clear();
+                waiting.clear();
+            }
+            loop {
+                for address in wanted.drain(..) {
+                    if asked.insert(address.clone()) && waiting.insert(address.clone()) {
+                        probes.push(probe(address));
+                    }
+                }
+                let (answer, address) = tokio::select! {
+                    Some(answered) = probes.next() => answered,
+                    () = sleep_until(round_ends) => break,
+                };
+                waiting.remove(&address);
+                match answer {
+                    Ok(Reply::Cluster(cluster)) => {
+                        self.known.lock().leader = Some(address.clone());
+                        return (address, cluster);
+                    }
+                    Ok(Reply::NotLeader { leader }) => wanted.extend(leader),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn next_addresses(&self) -> Vec<String> {
+        let mut known = self.known.lock();
+        let start = known.next % known.addresses.len().max(1);
+        known.next = start + ASKED_AT_ONCE;
+        known.addresses.iter().cycle().skip(start).take(ASKED_AT_ONCE).cloned().collect()
+    }
+
+    /// One request to one worker, noting whatever its answer teaches.
+    async fn exchange(&self, address: &str, request: &Request) -> Result<Reply, NetError> {
+        let answer = self.send(address, request).await;
+        match &answer {
+            Ok(Reply::Cluster(cluster)) => self.learn(cluster),
+            Ok(Reply::NotLeader { .. }) => {
+                self.known.lock().trouble = Some(format!("{address} is not leading"))
+            }
+            Ok(_) => self.known.lock().trouble = None,
+            Err(error) => self.known.lock().trouble = Some(format!("{address}: {}", error.trouble)),
+        }
+        answer
+    }
+
+    async fn send(&self, address: &str, request: &Request) -> Result<Reply, NetError> {
+        let idle = {
+            let idle = &mut self.known.lock().idle;
+            idle.iter().rposition(|(to, _)| to == address).map(|at| idle.remove(at).1)
+        };
+        let mut connection = match idle {
+            Some(connection) => connection,
+            None => self.dialer.connect_to(address, Service::Client).await?,
+        };
+        connection.send_message(request).await?;
+        let reply = connection.receive_message(MOST_MESSAGE_BYTES).await?;
+        let idle = &mut self.known.lock().idle;
+        if idle.len() == MOST_IDLE_CONNECTIONS {
+            idle.remove(0);
+        }
+        idle.push((address.into(), connection));
+        Ok(reply)
+    }
+
+    /// Keeps the dialer's directory current, which also ends any transfer with a worker that has died.
+    fn learn(&self, cluster: &Cluster) {
+        let mut known = self.known.lock();
+        let old: HashSet<_> = known.addresses.iter().cloned().collect();
+        known.trouble = None;
+        for worker in &cluster.workers {
+            let member = &worker.member;
+            self.dialer.set_address(member.id, &member.address);
+            self.dialer.set_dead(member.id, worker.state == WorkerState::Down);
+            if !old.contains(&member.address) {
+                known.addresses.push(member.address.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Submitting, watching and fetching, from outside the cluster.
+//!
+//! A [`Client`] starts from the addresses of a few workers, and follows the leader wherever it moves.
+//! SQL is planned here, so that the planner's memory never counts against a worker's cap. Rows go
+//! straight between the client and the workers that hold them, never through the leader.
+//!
+//! - Every call ends. One that finds no leader within the client's patience gives
+//!   [`Error::NoMajority`], the only error that leaves an outcome unknown.
+//! - Every request is safe to repeat, because the client names a job or an upload before it asks.
+//! - A reader sees one version of a table, whole: it holds a lease on that version while it reads.
+//! - Memory does not grow with the size of a table or a result.
+
+mod error;
+mod fetch;
+mod leader;
+mod lease;
+mod query;
+mod staged;
+mod tidewater_plan;
+mod upload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_control::protocol::{Reply, Request};
+use tidewater_model::{Failure, JobId, JobReport, WorkerId};
+use tidewater_store::Remote;
+use tokio::runtime::Handle;
+
+pub use error::{Error, Result};
+pub use fetch::Snapshot;
+pub use query::{JobName, Options, Prepared, Query};
+pub use staged::OutputFolder;
+pub use tidewater_control::protocol::{
+    Cluster, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
+};
+pub use tidewater_plan::Overrides;
+pub use tidewater_sql::Explain;
+
+use crate::leader::Leader;
+
+/// Clones share their connections and what they know of the cluster.
+#[derive(Clone)]
+pub struct Client {
+    leader: Arc<Leader>,
+    remote: Arc<Remote>,
+}
+
+impl Client {
+    /// Connects to nobody yet. Call it inside the multi-threaded runtime that will drive the client.
+    ///
+    /// `patience` bounds each request, and should be several times as long as an election.
+    pub fn new(addresses: Vec<String>, patience: Duration) -> Self {
+        let leader = Arc::new(Leader::new(addresses, patience));
+        Self { remote: Arc::new(Remote::new(leader.dialer.clone(), Handle::current())), leader }
+    }
+
+    pub async fn cluster(&self) -> Result<Cluster> {
+        match self.leader.ask(&Request::Cluster).await? {
+            Reply::Cluster(cluster) => Ok(cluster),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    /// Begins moving a worker's copies away. It leaves the cluster when that is done.
+    pub async fn drain(&self, worker: WorkerId) -> Result<()> {
+        self.change(Request::Drain(worker), || no_worker(worker)).await
+    }
+
+    /// Removes a dead worker for good.
+    pub async fn remove(&self, worker: WorkerId) -> Result<()> {
+        self.change(Request::Remove(worker), || no_worker(worker)).await
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<JobSummary>> {
+        match self.leader.ask(&Request::Jobs).await? {
+            Reply::Jobs(jobs) => Ok(jobs),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    /// None if the cluster never accepted the job, or has forgotten it.
+    pub async fn find_job(&self, id: JobId) -> Result<Option<JobReport>> {
+        self.ask_about_job(Request::Job(id)).await
+    }
+
+    pub async fn job(&self, id: JobId) -> Result<JobReport> {
+        self.find_job(id).await?.ok_or_else(|| no_job(id))
+    }
+
+    /// Gives the report as soon as the job ends, or after a moment if it goes on. Call it in a loop.
+    pub async fn watch(&self, id: JobId) -> Result<JobReport> {
+        self.ask_about_job(Request::Watch(id)).await?.ok_or_else(|| no_job(id))
+    }
+
+    /// Gives the final report, which says that the job succeeded if it was too late to stop.
+    pub async fn cancel(&self, id: JobId) -> Result<JobReport> {
+        self.ask_about_job(Request::Cancel(id)).await?.ok_or_else(|| no_job(id))
+    }
+
+    /// Lets go of a job's unnamed result, which would otherwise stay until it expires.
+    pub async fn release(&self, id: JobId) {
+        self.leader.mention(&Request::Release(id)).await;
+    }
+
+    pub async fn tables(&self) -> Result<Vec<TableSummary>> {
+        match self.leader.ask(&Request::Tables).await? {
+            Reply::Tables(tables) => Ok(tables),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    pub async fn drop_table(&self, name: &str) -> Result<()> {
+        let as_of = self.cluster().await?.as_of;
+        self.change(Request::DropTable { id: JobId(rand::random()), name: name.into(), as_of }, || {
+            no_table(name)
+        })
+        .await
+    }
+
+    async fn change(&self, request: Request, not_found: impl FnOnce() -> Error) -> Result<()> {
+        match self.leader.ask(&request).await? {
+            Reply::Done => Ok(()),
+            Reply::NotFound => Err(not_found()),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    async fn ask_about_job(&self, request: Request) -> Result<Option<JobReport>> {
+        match self.leader.ask(&request).await? {
+            Reply::Job(report) => Ok(Some(*report)),
+            Reply::NotFound => Ok(None),
+            _ => Err(wrong_reply()),
+        }
+    }
+}
+
+/// Runs work that reads files or decodes rows, away from the threads that keep leases alive.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Failure::internal(error.to_string()))?
+}
+
+fn wrong_reply() -> Error {
+    Failure::internal("the leader's reply does not fit the request").into()
+}
+
+fn no_worker(worker: WorkerId) -> Error {
+    Failure::invalid(format!("the cluster has no worker {worker}")).into()
+}
+
+fn no_job(id: JobId) -> Error {
+    Failure::invalid(format!("the cluster has no job {id}: it was never accepted, or ended long ago")).into()
+}
+
+fn no_table(name: &str) -> Error {
+    Failure::invalid(format!("the cluster has no table \"{name}\"")).into()
+}

@@ -1,0 +1,172 @@
+//! From SQL to an accepted job.
+
+use std::sync::Arc;
+
+use crate::tidewater_plan::{self, Overrides, Planned};
+use tidewater_control::protocol::{Readable, Request, Submission, Version, WorkerState};
+use tidewater_format::{Open, Paths, Source, pin};
+use tidewater_model::{Destination, Failure, FailureKind, JobId, Member};
+use tidewater_sql::{Explain, Statement};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Client, Result, Snapshot, blocking, wrong_reply};
+
+/// A job's id, fixed before the cluster hears of the job.
+#[derive(Clone, Copy, Debug)]
+pub struct JobName {
+    pub id: JobId,
+    /// Whether somebody may ask for the same job again.
+    pub repeatable: bool,
+}
+
+impl JobName {
+    /// The same request id always gives the same job. With none, the job is new.
+    pub fn new(request_id: Option<&str>) -> Self {
+        let id = request_id.map_or_else(rand::random, |request| xxh3_64(request.as_bytes()));
+        Self { id: JobId(id), repeatable: request_id.is_some() }
+    }
+}
+
+/// SQL that has been checked as far as it can be without a cluster.
+pub struct Query {
+    sql: String,
+    table: String,
+    /// None if the table is to be found in the cluster.
+    bound: Option<Bound>,
+}
+
+/// A statement, and the files whose columns it was checked against.
+struct Bound {
+    source: Source,
+    statement: Statement,
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub destination: Destination,
+    pub overrides: Overrides,
+}
+
+/// A job that is ready to submit.
+pub struct Prepared {
+    pub explain: Explain,
+    planned: Planned,
+    as_of: Version,
+    /// Keeps a cluster table's files until the job has pinned them.
+    input: Option<Snapshot>,
+}
+
+impl Query {
+    /// `paths` gives tables by name and path, and hides any cluster table of the same name.
+    pub async fn check(sql: String, paths: Vec<(String, String)>) -> Result<Self> {
+        blocking(move || {
+            let table = tidewater_sql::table_name(&sql)?;
+            let bound = match find(&paths, &table, |(name, _)| name) {
+                Some((_, path)) => Some(Bound::new(&sql, pin(path)?)?),
+                None => None,
+            };
+            Ok(Self { sql, table, bound })
+        })
+        .await
+    }
+
+    /// The name of the table that it reads, unless that was given by its path.
+    pub fn cluster_table(&self) -> Option<&str> {
+        self.bound.is_none().then_some(&self.table)
+    }
+
+    /// Whether it is known to be an EXPLAIN that runs nothing and reads no cluster table.
+    pub fn needs_no_cluster(&self) -> bool {
+        self.bound.as_ref().is_some_and(|bound| matches!(bound.statement.explain, Explain::Plan))
+    }
+
+    /// The explanation of the plan for workers that need not exist.
+    pub async fn explain_for(self, workers: Vec<Member>, options: Options) -> Result<String> {
+        let bound = self.bound.ok_or_else(|| crate::no_table(&self.table))?;
+        Ok(bound.plan(self.sql, Arc::new(Paths), workers, options).await?.explanation)
+    }
+}
+
+impl Bound {
+    fn new(sql: &str, source: Source) -> Result<Self> {
+        Ok(Self { statement: tidewater_sql::plan(sql, &source.schema)?, source })
+    }
+
+    async fn plan(
+        self,
+        sql: String,
+        open: Arc<dyn Open>,
+        workers: Vec<Member>,
+        options: Options,
+    ) -> Result<Planned> {
+        blocking(move || {
+            Ok(tidewater_plan::plan(tidewater_plan::Request {
+                sql: &sql,
+                query: self.statement.query,
+                source: &self.source,
+                open: &*open,
+                workers: &workers,
+                destination: options.destination,
+                overrides: options.overrides,
+            })?)
+        })
+        .await
+    }
+}
+
+impl Prepared {
+    /// The stages, ranges, levels and memory plan, with the reason for each choice.
+    pub fn explanation(&self) -> &str {
+        &self.planned.explanation
+    }
+}
+
+impl Client {
+    /// Samples the input, and plans for the workers that are up now.
+    pub async fn prepare(&self, query: Query, options: Options) -> Result<Prepared> {
+        let cluster = self.cluster().await?;
+        let (bound, open, input): (_, Arc<dyn Open>, _) = match query.bound {
+            Some(bound) => (bound, Arc::new(Paths), None),
+            None => {
+                let snapshot = self.open_for_sql(&query.table).await?;
+                (Bound::new(&query.sql, snapshot.source())?, self.remote.clone(), Some(snapshot))
+            }
+        };
+        // To a leader that was only just elected, workers that are well still look to be joining.
+        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
+        let workers: Vec<_> = usable.map(|worker| worker.member).collect();
+        if workers.is_empty() {
+            return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
+        }
+        let explain = bound.statement.explain;
+        let planned = bound.plan(query.sql, open, workers, options).await?;
+        Ok(Prepared { explain, planned, as_of: cluster.as_of, input })
+    }
+
+    /// Returns once the job is accepted, now or earlier. From then on it does not need its client.
+    pub async fn submit(&self, name: JobName, prepared: Prepared) -> Result<()> {
+        let Prepared { planned, as_of, input, .. } = prepared;
+        let reads = input.as_ref().map(|snapshot| snapshot.version);
+        let submission = Submission { id: name.id, named: name.repeatable, as_of, reads, plan: planned.plan };
+        self.change(Request::Submit(submission), wrong_reply).await?;
+        if let Some(snapshot) = input {
+            snapshot.close().await;
+        }
+        Ok(())
+    }
+
+    async fn open_for_sql(&self, table: &str) -> Result<Snapshot> {
+        if let Some(snapshot) = self.try_open(Readable::Table(table.into())).await? {
+            return Ok(snapshot);
+        }
+        let tables = self.tables().await?;
+        let name = find(&tables, table, |summary| &summary.name).map_or(table, |summary| &summary.name);
+        self.open(Readable::Table(name.into())).await
+    }
+}
+
+/// SQL folds the case of a name that is not quoted, so a match in any case is the next best.
+fn find<'a, T>(tables: &'a [T], wanted: &str, name: impl Fn(&T) -> &String) -> Option<&'a T> {
+    let exact = tables.iter().find(|table| name(table) == wanted);
+    exact.or_else(|| tables.iter().find(|table| name(table).eq_ignore_ascii_case(wanted)))
+}

@@ -1,0 +1,108 @@
+//! A folder that appears whole or not at all.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{self, Path, PathBuf};
+
+use tempfile::TempDir;
+use tidewater_model::Failure;
+
+use crate::{Error, Result};
+
+/// A place for output that was missing or empty when it was checked. Checking makes nothing, so a
+/// job that fails or is killed leaves no trace here.
+#[derive(Clone, Debug)]
+pub struct OutputFolder(PathBuf);
+
+/// A hidden folder beside the target. It is removed if dropped before it is published.
+pub(crate) struct Staged {
+    folder: TempDir,
+    target: PathBuf,
+}
+
+impl OutputFolder {
+    pub fn check(given: &Path) -> Result<Self, Failure> {
+        let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", given.display()));
+        let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
+        // A rename would replace a symbolic link, and not the folder that it names.
+        let target = given.canonicalize().or_else(|_| path::absolute(given)).map_err(unusable)?;
+        match fs::read_dir(&target).map(|mut entries| entries.next()) {
+            Ok(Some(_)) => return Err(refuse("is not empty: remove it, or choose another".into())),
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(unusable(error)),
+            Ok(None) | Err(_) => {}
+        }
+        let parent = target.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&target);
+        tempfile::tempfile_in(parent).map_err(unusable)?;
+        Ok(Self(target))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub(crate) fn stage(&self) -> Result<Staged> {
+        let parent = self.0.parent().unwrap_or(&self.0);
+        let folder = fs::create_dir_all(parent).and_then(|()| {
+            // The umask narrows this, as for any new folder.
+            let permissions = fs::Permissions::from_mode(0o777);
+            tempfile::Builder::new().prefix(".tidewater-staged-").permissions(permissions).tempdir_in(parent)
+        });
+        Ok(Staged { folder: folder.map_err(|error| Error::local(parent, error))?, target: self.0.clone() })
+    }
+}
+
+impl Staged {
+    /// The names sort in the order of `index`, which is the order of the rows.
+    pub fn file(&self, index: usize) -> PathBuf {
+        self.folder.path().join(format!("part-{index:06}.parquet"))
+    }
+
+    /// The files must have been fsynced. It fails, changing nothing, if the target is no longer empty.
+    pub fn publish(mut self) -> Result<()> {
+        let sync = |folder: &Path| File::open(folder)?.sync_all();
+        let mut publish = || {
+            sync(self.folder.path())?;
+            fs::rename(self.folder.path(), &self.target)?;
+            self.folder.disable_cleanup(true);
+            self.target.parent().map_or(Ok(()), sync)
+        };
+        publish().map_err(|error| Error::local(&self.target, error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn names(folder: &Path) -> Vec<String> {
+        fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+    }
+
+    #[test]
+    fn output_appears_only_when_published() {
+        let root = tempfile::tempdir().unwrap();
+        let output = OutputFolder::check(&root.path().join("out")).unwrap();
+        fs::write(output.stage().unwrap().file(0), "dropped").unwrap();
+        assert!(names(root.path()).is_empty());
+
+        let staged = output.stage().unwrap();
+        fs::write(staged.file(7), "kept").unwrap();
+        staged.publish().unwrap();
+        assert_eq!(names(root.path()), ["out"]);
+        assert_eq!(names(output.path()), ["part-000007.parquet"]);
+        assert!(OutputFolder::check(output.path()).unwrap_err().message.contains("is not empty"));
+    }
+
+    #[test]
+    fn a_folder_that_fills_in_the_meantime_is_left_alone() {
+        let root = tempfile::tempdir().unwrap();
+        let output = OutputFolder::check(&root.path().join("out")).unwrap();
+        let staged = output.stage().unwrap();
+        fs::write(staged.file(0), "ours").unwrap();
+        fs::create_dir(output.path()).unwrap();
+        fs::write(output.path().join("theirs"), "").unwrap();
+        assert!(staged.publish().is_err());
+        assert_eq!((names(root.path()), names(output.path())), (vec!["out".into()], vec!["theirs".into()]));
+    }
+}
