@@ -1,0 +1,349 @@
+//! The command line. Scripts rely on it: add to it, and change nothing.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
+use tidewater_model::{ByteCount, JobId, MemoryPlan, WorkerId};
+
+use crate::deadline::Deadline;
+use crate::local::MOST_WORKERS;
+use crate::terminal::rows::Format;
+
+const EXAMPLES: &str = "\
+Examples:
+  tidewater demo
+  tidewater run --table scans=scans/ 'SELECT depot, count(DISTINCT shipment_id) FROM scans GROUP BY depot'
+  tidewater cluster up --cluster night --workers 8 --memory 64MiB
+  tidewater run --cluster night --table scans=scans/ -f rollup.sql --save totals
+
+Exit codes:
+  0  Succeeded
+  1  The job failed or was cancelled; nothing was published
+  2  Bad arguments or SQL; nothing ran
+  3  Refused, for lack of disk for example; nothing ran
+  4  No majority could be reached, so the outcome is unknown";
+
+const RUN_EXAMPLES: &str = "\
+Examples:
+  Print a result, from a cluster that lasts as long as the command:
+    tidewater run --table t=trips.csv 'SELECT city, avg(fare) FROM t GROUP BY city ORDER BY 2 DESC LIMIT 5'
+
+  Save it in a running cluster, in a way that is safe to retry:
+    tidewater run --cluster 10.0.0.1:7440,10.0.0.2:7440 -f rollup.sql --save totals \\
+        --request-id rollup-2027-01-01 --deadline 06:00 --report report.json
+
+  See the plan for 800 workers, without starting any:
+    tidewater run --workers 800 --table scans='scans/*.parquet' \\
+        'EXPLAIN SELECT depot, count(DISTINCT shipment_id) FROM scans GROUP BY depot'";
+
+const NODE_EXAMPLES: &str = "\
+Examples:
+  On each of three machines, with its own address after --listen. The cluster is founded once all three run:
+    tidewater node --data /var/lib/tidewater --memory 16GB --listen 10.0.0.1:7440 \\
+        --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440
+
+  A fourth joins later, and is not among its own peers:
+    tidewater node --data /var/lib/tidewater --memory 16GB --listen 10.0.0.4:7440 \\
+        --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440";
+
+/// Exact GROUP BY over Parquet and CSV, on a cluster of small machines that may fail
+#[derive(Debug, Parser)]
+#[command(name = "tidewater", version, after_help = EXAMPLES)]
+pub enum Command {
+    /// Make sample scans, roll them up on a local cluster, and show the totals
+    Demo(Demo),
+    /// Run a query
+    #[command(after_help = RUN_EXAMPLES)]
+    Run(Box<Run>),
+    /// Start, stop and look at a cluster
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Store, fetch, list and drop a cluster's tables
+    #[command(subcommand)]
+    Table(TableCommand),
+    /// List, follow and cancel a cluster's jobs
+    #[command(subcommand)]
+    Job(JobCommand),
+    /// Run one worker of a cluster
+    #[command(after_help = NODE_EXAMPLES)]
+    Node(Node),
+    /// Print a completion script for a shell
+    #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
+    Completions { shell: clap_complete::Shell },
+    /// Once standard input ends, stop a temporary cluster and remove its folder
+    #[command(hide = true)]
+    Sweep { folder: PathBuf },
+}
+
+#[derive(Debug, Args)]
+pub struct Demo {
+    /// How many scans to make
+    #[arg(long, default_value_t = 16_000_000, value_parser = value_parser!(u64).range(1..))]
+    pub rows: u64,
+    #[command(flatten)]
+    pub size: Size,
+}
+
+#[derive(Debug, Args)]
+#[command(group(ArgGroup::new("query").required(true)))]
+pub struct Run {
+    /// The query. EXPLAIN shows its plan, and EXPLAIN ANALYZE runs it and adds each stage's figures
+    #[arg(group = "query")]
+    pub sql: Option<String>,
+    /// Read the query from a file
+    #[arg(short, long, group = "query")]
+    pub file: Option<PathBuf>,
+    /// A Parquet or CSV file, a folder of them or a glob, at a path that every worker can read
+    #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
+    pub tables: Vec<(String, String)>,
+    /// Keep the result in the cluster as a table, replacing NAME atomically
+    #[arg(long, value_name = "NAME", requires = "cluster")]
+    pub save: Option<String>,
+    #[command(flatten)]
+    pub delivery: Delivery,
+    /// Print the job's id once it is accepted, and do not wait. See `job wait`
+    #[arg(long, requires = "cluster", conflicts_with_all = ["output", "report"])]
+    pub detach: bool,
+    /// The same id again gives the same job, not a second one
+    #[arg(long, value_name = "ID")]
+    pub request_id: Option<String>,
+
+    /// A local cluster's folder, or workers' addresses. Without it, a cluster is started for this query
+    #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER", help_heading = "Cluster")]
+    pub cluster: Option<String>,
+    #[command(flatten, next_help_heading = "Cluster")]
+    pub size: Size,
+    #[command(flatten)]
+    pub patience: Patience,
+    #[command(flatten)]
+    pub copies: Copies,
+
+    #[command(flatten, next_help_heading = "Overruling the planner")]
+    pub tuning: Tuning,
+}
+
+/// What happens while a job runs and after it.
+#[derive(Debug, Default, Args)]
+pub struct Delivery {
+    /// Write the result to a new or empty folder as Parquet: all of it or none
+    #[arg(long, value_name = "DIR")]
+    pub output: Option<PathBuf>,
+    /// Print the result, in this form. `run` prints a table unless given --output or --save
+    #[arg(long, value_enum)]
+    pub format: Option<Format>,
+    /// Write the job's report as JSON, on failure too
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// When it is due, shown against the time left: 06:00, 90m or 2027-01-02T06:00:00Z
+    #[arg(long, value_name = "TIME")]
+    pub deadline: Option<Deadline>,
+}
+
+#[derive(Debug, Args)]
+pub struct Tuning {
+    /// The most workers that one merge reads from
+    #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(2..))]
+    pub fan_in: Option<u32>,
+    /// How many times a record may cross the network in an exchange
+    #[arg(long, value_name = "L", value_parser = value_parser!(u32).range(1..))]
+    pub levels: Option<u32>,
+    /// Give each task less memory than its worker could
+    #[arg(long, value_name = "SIZE")]
+    pub task_memory: Option<ByteCount>,
+    /// About how much input one map task reads
+    #[arg(long, value_name = "SIZE")]
+    pub split_size: Option<ByteCount>,
+}
+
+/// The size of a local cluster.
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Size {
+    /// Workers in a local cluster [default: one for each core, from 3 to 8]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MOST_WORKERS)))]
+    pub workers: Option<u32>,
+    /// The cap on each local worker's whole process [default: 64MiB]
+    #[arg(long, value_name = "SIZE", value_parser = memory_cap)]
+    pub memory: Option<ByteCount>,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Patience {
+    /// How long to look for a leader before giving up with exit code 4
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_PATIENCE", default_value = "30s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub patience: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Copies {
+    /// How many machines keep each saved file
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(2..))]
+    pub copies: u8,
+}
+
+/// A cluster that is already running.
+#[derive(Debug, Args)]
+pub struct Target {
+    /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
+    #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
+    pub cluster: String,
+    #[command(flatten)]
+    pub patience: Patience,
+    /// Answer in JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Folder {
+    /// The local cluster's folder
+    #[arg(long, value_name = "DIR", env = "TIDEWATER_CLUSTER")]
+    pub cluster: PathBuf,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum ClusterCommand {
+    /// Start a local cluster, one process a worker. Run again, it restarts those that are not running,
+    /// and adds workers if --workers has grown
+    #[command(after_help = "Example:\n  tidewater cluster up --cluster night --workers 8 --memory 64MiB")]
+    Up {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        size: Size,
+    },
+    /// List the workers
+    Status(Target),
+    /// Stop a local cluster's processes, and keep its data
+    Down(Folder),
+    /// Move a worker's copies elsewhere, let its tasks end, and take it out of the cluster
+    Drain {
+        worker: WorkerId,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Take a dead worker out of the cluster for good
+    Remove {
+        worker: WorkerId,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum TableCommand {
+    /// Store Parquet or CSV files as a table, replacing NAME atomically
+    #[command(after_help = "Example:\n  tidewater table put scans 'scans/*.parquet' --cluster night")]
+    Put {
+        name: String,
+        /// A file, a folder or a glob
+        path: String,
+        #[command(flatten)]
+        copies: Copies,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Write a table to a new or empty folder as Parquet: all of it or none
+    Get {
+        name: String,
+        dir: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// List the tables
+    List(Target),
+    /// Remove a table
+    Drop {
+        name: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum JobCommand {
+    /// List the jobs, oldest first
+    List(Target),
+    /// Show a job's report
+    Show(JobTarget),
+    /// Follow a job to its end, and exit as `run` would. Ctrl-C leaves the job running
+    #[command(after_help = "Example:\n  id=$(tidewater run --cluster night -f rollup.sql --detach)\n  \
+        tidewater job wait $id --cluster night --output totals/")]
+    Wait {
+        #[command(flatten)]
+        job: JobTarget,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Stop a job
+    Cancel(JobTarget),
+}
+
+#[derive(Debug, Args)]
+pub struct JobTarget {
+    pub id: JobId,
+    #[command(flatten)]
+    pub target: Target,
+}
+
+#[derive(Debug, Args)]
+pub struct Node {
+    /// The worker's own folder, for its log, its copies of tables and its runs
+    #[arg(long, value_name = "DIR", env = "TIDEWATER_DATA")]
+    pub data: PathBuf,
+    /// The address to listen on
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_LISTEN", default_value = "127.0.0.1:7440")]
+    pub listen: SocketAddr,
+    /// The host:port at which others reach this worker [default: that of --listen]
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_ADVERTISE")]
+    pub advertise: Option<String>,
+    /// The addresses of the cluster's founders. With none, this worker founds a cluster alone
+    #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
+    pub peers: Vec<String>,
+    /// The cap on the whole process
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = memory_cap)]
+    pub memory: ByteCount,
+    /// The most tasks to run at once [default: one for each core]
+    #[arg(long, value_name = "N", env = "TIDEWATER_CORES", value_parser = value_parser!(u32).range(1..))]
+    pub cores: Option<u32>,
+    /// Its machine or rack. Two copies of a file never share one [default: the host's name]
+    #[arg(long, env = "TIDEWATER_LABEL")]
+    pub label: Option<String>,
+    /// The most data to send, and to receive, in a second
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_NETWORK_RATE")]
+    pub network_rate: Option<ByteCount>,
+    /// Vote at once after a restart, without first checking that the disk is not an old copy.
+    /// Only for when too few workers are left to check: with an old disk, it can lose saved tables
+    #[arg(long)]
+    pub trust_disk: bool,
+    /// In a local cluster, the file to keep locked while running
+    #[arg(long, hide = true)]
+    pub hold: Option<PathBuf>,
+    /// In a temporary cluster, the process not to outlive
+    #[arg(long, hide = true)]
+    pub die_with: Option<i32>,
+}
+
+fn named_path(text: &str) -> Result<(String, String), &'static str> {
+    let parts = text.split_once('=').filter(|(name, path)| !name.is_empty() && !path.is_empty());
+    parts
+        .map(|(name, path)| (name.into(), path.into()))
+        .ok_or("give a name and a path, as in scans=data/scans")
+}
+
+fn memory_cap(text: &str) -> Result<ByteCount, String> {
+    let cap = text.parse()?;
+    MemoryPlan::check_cap(cap).map(|()| cap).map_err(|failure| failure.message)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_definitions_are_consistent() {
+        super::Command::command().debug_assert();
+    }
+}

@@ -1,0 +1,179 @@
+//! `tidewater cluster`.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use serde::Serialize;
+use tidewater_client::{Cluster, WorkerState};
+use tidewater_model::ByteCount;
+
+use super::{Place, connect};
+use crate::args::{ClusterCommand, Size, Target};
+use crate::error::Result;
+use crate::local::{LocalCluster, Slot};
+use crate::terminal::{count, duration, note, print, print_json, table};
+
+const SHARED_MACHINE: &str =
+    "Its copies share one machine: they outlive a worker, but not this machine's disk.";
+
+pub async fn execute(command: ClusterCommand) -> Result<()> {
+    match command {
+        ClusterCommand::Up { folder, size } => up(&folder.cluster, size).await?,
+        ClusterCommand::Status(target) => status(&target).await?,
+        ClusterCommand::Down(folder) => {
+            let stopped = count(LocalCluster::open(&folder.cluster)?.down()? as u64, "worker");
+            note(format!("Stopped {stopped}. The data stays in {}.", folder.cluster.display()));
+        }
+        ClusterCommand::Drain { worker, target } => {
+            connect(&target)?.drain(worker).await?;
+            note(format!("Draining {worker}. It leaves `cluster status` once its copies have moved."));
+        }
+        ClusterCommand::Remove { worker, target } => {
+            connect(&target)?.remove(worker).await?;
+            note(format!("Removed {worker}."));
+        }
+    }
+    Ok(())
+}
+
+async fn up(folder: &Path, size: Size) -> Result<()> {
+    let began = Instant::now();
+    let started = LocalCluster::up(folder, size, false).await?;
+    note(format!(
+        "The cluster in {} is up: {} of {}, of which {} started now, in {}.\n{SHARED_MACHINE}",
+        folder.display(),
+        count(started.cluster.slots().len() as u64, "worker"),
+        started.cluster.memory(),
+        started.children.len(),
+        duration(began.elapsed().as_secs_f64())
+    ));
+    if !started.frozen.is_empty() {
+        note(format!("Frozen by a signal, and left as they are: {}.", started.frozen.join(", ")));
+    }
+    Ok(())
+}
+
+#[derive(Serialize)]
+struct Status {
+    /// None when there is no leader.
+    term: Option<u64>,
+    copies_share_a_machine: bool,
+    workers: Vec<Worker>,
+}
+
+#[derive(Serialize)]
+struct Worker {
+    /// Empty while no leader knows the worker.
+    id: String,
+    state: WorkerState,
+    leader: bool,
+    address: String,
+    #[serde(flatten)]
+    facts: Option<Facts>,
+    #[serde(flatten)]
+    process: Option<Process>,
+}
+
+/// What the leader knows.
+#[derive(Serialize)]
+struct Facts {
+    draining: bool,
+    label: String,
+    cores: u32,
+    memory_bytes: ByteCount,
+    peak_rss_bytes: ByteCount,
+    free_disk_bytes: ByteCount,
+}
+
+/// What this machine knows of a local worker.
+#[derive(Serialize)]
+struct Process {
+    pid: Option<i32>,
+    data_dir: PathBuf,
+}
+
+/// With no leader to ask, a local cluster's processes are still listed.
+async fn status(target: &Target) -> Result<()> {
+    let place = Place::of(&target.cluster)?;
+    let answer = match &place {
+        Place::Local(local) if local.is_stopped() => Ok(None),
+        _ => place.connect(target.patience)?.cluster().await.map(Some),
+    };
+    let slots = match (&place, &answer) {
+        (Place::Local(local), _) => local.slots(),
+        (_, Err(error)) => return Err(error.clone().into()),
+        (_, Ok(_)) => Vec::new(),
+    };
+    let status = Status::new(answer.as_ref().ok().and_then(Option::as_ref), slots);
+    if target.json { print_json(&status) } else { status.print() }?;
+    Ok(answer.map(drop)?)
+}
+
+impl Status {
+    fn new(cluster: Option<&Cluster>, slots: Vec<Slot>) -> Self {
+        let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| Worker {
+            id: worker.member.id.to_string(),
+            state: worker.state,
+            leader: cluster.is_some_and(|cluster| cluster.leader == worker.member.id),
+            address: worker.member.address.clone(),
+            facts: Some(Facts {
+                draining: worker.draining,
+                label: worker.member.label.clone(),
+                cores: worker.member.cores,
+                memory_bytes: worker.member.memory,
+                peak_rss_bytes: worker.peak_rss,
+                free_disk_bytes: worker.free_disk,
+            }),
+            process: None,
+        });
+        let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
+        let mut status = Self { term, copies_share_a_machine: !slots.is_empty(), workers };
+        slots.into_iter().for_each(|slot| status.add(slot));
+        status
+    }
+
+    fn add(&mut self, slot: Slot) {
+        let pid = slot.pid().map(|pid| pid.as_raw_pid());
+        let at = match self.workers.iter().rposition(|worker| worker.address == slot.address) {
+            Some(at) => at,
+            // It was drained or removed.
+            None if pid.is_none() && self.term.is_some() => return,
+            None => {
+                let (id, state, address) = (String::new(), WorkerState::Joining, slot.address);
+                self.workers.push(Worker { id, state, leader: false, address, facts: None, process: None });
+                self.workers.len() - 1
+            }
+        };
+        self.workers[at].process = Some(Process { pid, data_dir: slot.data });
+        if pid.is_none() {
+            self.workers[at].state = WorkerState::Down;
+        }
+    }
+
+    fn print(&self) -> std::io::Result<()> {
+        let rows = self.workers.iter().map(|worker| {
+            let state = match worker.state {
+                WorkerState::Down => "down",
+                _ if worker.facts.as_ref().is_some_and(|facts| facts.draining) => "draining",
+                _ if worker.leader => "leader",
+                WorkerState::Up => "up",
+                WorkerState::Joining => "joining",
+            };
+            let fact = |text: fn(&Facts) -> String| worker.facts.as_ref().map(text).unwrap_or_default();
+            vec![
+                worker.id.clone(),
+                state.into(),
+                worker.address.clone(),
+                fact(|facts| facts.label.clone()),
+                fact(|facts| facts.cores.to_string()),
+                fact(|facts| format!("{} of {}", facts.peak_rss_bytes, facts.memory_bytes)),
+                fact(|facts| facts.free_disk_bytes.to_string()),
+            ]
+        });
+        print(table(&["worker", "state", "address", "label", ">cores", ">peak memory", ">free disk"], rows))?;
+        if self.copies_share_a_machine {
+            note(format!("This is a local cluster. {SHARED_MACHINE}"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,149 @@
+//! Following one job to its end, and handing over what it made: the part that `run`, `job wait` and
+//! `demo` share.
+
+use std::io::{self, BufWriter};
+use std::path::Path;
+use std::time::Duration;
+
+use tidewater_client::{Client, OutputFolder, Readable, Snapshot};
+use tidewater_model::{Failure, FailureKind, JobId, JobReport, JobState};
+use tokio::time::timeout;
+
+use super::export;
+use crate::args::Delivery;
+use crate::error::{Error, Result, unusable};
+use crate::terminal::note;
+use crate::terminal::progress::Progress;
+use crate::terminal::rows::{Format, Printer};
+
+/// Reports come five times a second, so this much silence deserves a word.
+const QUIET: Duration = Duration::from_secs(2);
+
+pub struct Follower {
+    id: JobId,
+    delivery: Delivery,
+    output: Option<OutputFolder>,
+    /// The latest that was heard.
+    report: JobReport,
+}
+
+impl Follower {
+    /// Refuses, before anything runs, a place that the result or the report could not be put in.
+    pub fn new(id: JobId, delivery: Delivery) -> Result<Self> {
+        let report = JobReport { id: id.to_string(), ..JobReport::default() };
+        let mut follower = Self { id, delivery, output: None, report };
+        match follower.delivery.output.as_deref().map(OutputFolder::check).transpose() {
+            Ok(output) => follower.output = output,
+            Err(failure) => return Err(follower.note_failure(failure.into())),
+        }
+        // This also replaces an earlier job's report, which must not pass for this one's.
+        follower.write_report()?;
+        Ok(follower)
+    }
+
+    pub fn report(&self) -> &JobReport {
+        &self.report
+    }
+
+    pub fn print_unless_exported(&mut self, format: Format) {
+        if self.output.is_none() {
+            self.delivery.format.get_or_insert(format);
+        }
+    }
+
+    /// Shows the job's progress until it ends. A job that failed is an error.
+    pub async fn watch(&mut self, client: &Client) -> Result<()> {
+        let mut progress = Progress::new(self.delivery.deadline);
+        while matches!(self.report.state, JobState::Queued | JobState::Running) {
+            let mut next = std::pin::pin!(client.watch(self.id));
+            self.report = match timeout(QUIET, &mut next).await {
+                Ok(report) => report?,
+                Err(_) => {
+                    progress.say("The leader is not answering. Looking for the next one.");
+                    next.await?
+                }
+            };
+            progress.show(&self.report);
+        }
+        self.verdict()
+    }
+
+    /// Succeeds only if the job did, because it was too late to stop it.
+    pub async fn cancel(&mut self, client: &Client) -> Result<()> {
+        self.report = client.cancel(self.id).await?;
+        self.verdict()
+    }
+
+    fn verdict(&self) -> Result<()> {
+        match (&self.report.error, self.report.state) {
+            (None, JobState::Succeeded) => Ok(()),
+            (error, _) => {
+                let cause = error.clone().unwrap_or_else(|| Failure::internal("no cause was given"));
+                Err(Failure::new(cause.kind, format!("job {} failed: {cause}", self.id)).into())
+            }
+        }
+    }
+
+    /// Exports and prints the result of a job that has succeeded, as far as either was asked for.
+    pub async fn deliver(&self, client: &Client) -> Result<()> {
+        if self.output.is_some() || self.delivery.format.is_some() {
+            let snapshot = client.open(Readable::Result(self.id)).await?;
+            if let Some(output) = &self.output {
+                export(&snapshot, output).await?;
+            }
+            if let Some(format) = self.delivery.format {
+                print_rows(&snapshot, format).await?;
+            }
+            snapshot.close().await;
+        }
+        Ok(())
+    }
+
+    /// Writes the report, whatever the outcome.
+    pub fn conclude(mut self, outcome: Result<()>) -> Result<()> {
+        match outcome {
+            Ok(()) => self.write_report(),
+            Err(error) => Err(self.note_failure(error)),
+        }
+    }
+
+    fn note_failure(&mut self, error: Error) -> Error {
+        let id = self.id;
+        let error = match error {
+            Error::Unknown(cause) => Error::Unknown(format!(
+                "{cause}.\nThe outcome of job {id} is unknown. Later, `tidewater job show {id}` will tell it."
+            )),
+            Error::Failed(cause) if self.report.state == JobState::Succeeded => {
+                let message = format!("job {id} succeeded, but its result was not fetched: {cause}");
+                Failure::new(FailureKind::Faults, message).into()
+            }
+            // The cluster never took the job, so it has no report of its own.
+            Error::Failed(cause) if self.report.state == JobState::Queued => {
+                (self.report.state, self.report.error) = (JobState::Failed, Some(cause.clone()));
+                cause.into()
+            }
+            other => other,
+        };
+        if let Err(unwritten) = self.write_report() {
+            note(format!("warning: {unwritten}"));
+        }
+        error
+    }
+
+    fn write_report(&self) -> Result<()> {
+        let write = |path: &Path| std::fs::write(path, serde_json::to_string_pretty(&self.report)? + "\n");
+        Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(unusable(path)))?)
+    }
+}
+
+async fn print_rows(snapshot: &Snapshot, format: Format) -> Result<()> {
+    let (schema, batches) = (snapshot.schema(), snapshot.batches());
+    let printing = tokio::task::spawn_blocking(move || {
+        let mut printer = Printer::start(BufWriter::new(io::stdout()), format, schema)?;
+        for batch in batches {
+            printer.print(&batch?)?;
+        }
+        Ok(printer.finish()?)
+    });
+    printing.await.map_err(io::Error::from)?
+}

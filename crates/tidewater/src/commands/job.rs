@@ -1,0 +1,70 @@
+//! `tidewater job`.
+
+use serde_json::json;
+use tidewater_client::JobSummary;
+use tidewater_model::{JobReport, JobState};
+
+use super::connect;
+use super::follow::Follower;
+use crate::args::{Delivery, JobCommand, JobTarget};
+use crate::error::Result;
+use crate::interrupt::Interrupts;
+use crate::terminal::report::{describe, state_name, summary};
+use crate::terminal::{duration, note, print, print_json, table};
+
+/// How much of a job's SQL a list shows.
+const SQL_CHARS: usize = 48;
+
+pub async fn execute(command: JobCommand) -> Result<()> {
+    match command {
+        JobCommand::List(target) => list(&connect(&target)?.jobs().await?, target.json),
+        JobCommand::Show(JobTarget { id, target }) => {
+            let report = connect(&target)?.job(id).await?;
+            Ok(if target.json { print_json(&report) } else { print(describe(&report)) }?)
+        }
+        JobCommand::Wait { job, delivery } => wait(job, delivery).await,
+        JobCommand::Cancel(JobTarget { id, target }) => {
+            let report = connect(&target)?.cancel(id).await?;
+            note(match &report.error {
+                Some(error) => format!("Job {id} has ended: {error}."),
+                None => format!("Job {id} had already succeeded."),
+            });
+            print_if(target.json, &report)
+        }
+    }
+}
+
+async fn wait(JobTarget { id, target }: JobTarget, delivery: Delivery) -> Result<()> {
+    let interrupts = Interrupts::listen()?;
+    let mut follower = Follower::new(id, delivery)?;
+    let following = interrupts.guard(async {
+        let client = connect(&target)?;
+        follower.watch(&client).await?;
+        follower.deliver(&client).await.map(|()| note(summary(follower.report())))
+    });
+    let outcome = following.await;
+    if matches!(follower.report().state, JobState::Succeeded | JobState::Failed) {
+        print_if(target.json, follower.report())?;
+    }
+    follower.conclude(outcome)
+}
+
+fn print_if(as_json: bool, report: &JobReport) -> Result<()> {
+    Ok(if as_json { print_json(report) } else { Ok(()) }?)
+}
+
+fn list(jobs: &[JobSummary], as_json: bool) -> Result<()> {
+    if as_json {
+        let entry = |JobSummary { id, state, progress, seconds, sql }: &JobSummary| json!({"id": id.to_string(), "state": state, "progress": progress, "seconds": seconds, "sql": sql});
+        return Ok(print_json(&jobs.iter().map(entry).collect::<Vec<_>>())?);
+    }
+    let rows = jobs.iter().map(|job| {
+        let mut sql = job.sql.split_whitespace().collect::<Vec<_>>().join(" ");
+        if let Some((end, _)) = sql.char_indices().nth(SQL_CHARS) {
+            sql.replace_range(end.., "…");
+        }
+        let progress = format!("{:.0}%", job.progress * 100.0);
+        vec![job.id.to_string(), state_name(job.state).into(), progress, duration(job.seconds), sql]
+    });
+    Ok(print(table(&["job", "state", ">progress", ">time", "sql"], rows))?)
+}

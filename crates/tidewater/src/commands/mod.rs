@@ -1,0 +1,56 @@
+//! One module for each command.
+
+pub mod cluster;
+pub mod demo;
+mod follow;
+pub mod job;
+pub mod node;
+pub mod run;
+pub mod table;
+
+use std::path::Path;
+
+use tidewater_client::{Client, OutputFolder, Snapshot};
+
+use crate::args::{Patience, Target};
+use crate::error::{Error, Result};
+use crate::local::LocalCluster;
+use crate::terminal::progress;
+
+/// What `--cluster` names.
+enum Place {
+    Local(LocalCluster),
+    Addresses(Vec<String>),
+}
+
+impl Place {
+    fn of(cluster: &str) -> Result<Self> {
+        let addresses: Vec<_> = cluster.split(',').map(|address| address.trim().to_string()).collect();
+        let is_address =
+            |text: &String| text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        if addresses.iter().all(is_address) && !Path::new(cluster).exists() {
+            return Ok(Self::Addresses(addresses));
+        }
+        LocalCluster::open(Path::new(cluster)).map(Self::Local)
+    }
+
+    fn connect(&self, Patience { patience }: Patience) -> Result<Client> {
+        match self {
+            Self::Local(local) if local.is_stopped() => Err(Error::Unknown(
+                "no majority can be reached, as no worker is running: `tidewater cluster up` starts them"
+                    .into(),
+            )),
+            Self::Local(local) => Ok(Client::new(local.addresses(), patience)),
+            Self::Addresses(addresses) => Ok(Client::new(addresses.clone(), patience)),
+        }
+    }
+}
+
+fn connect(target: &Target) -> Result<Client> {
+    Place::of(&target.cluster)?.connect(target.patience)
+}
+
+async fn export(snapshot: &Snapshot, output: &OutputFolder) -> Result<()> {
+    let bar = progress::transfer("fetching", snapshot.manifest().size());
+    Ok(snapshot.export(output, |size| bar.inc(size.0)).await?)
+}

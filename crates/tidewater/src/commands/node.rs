@@ -1,0 +1,35 @@
+//! `tidewater node`: one worker.
+
+use tidewater_model::{Failure, FailureKind};
+use tidewater_node::Config;
+
+use crate::args::Node;
+use crate::error::{Result, unusable};
+use crate::local;
+
+/// Starts no thread before the worker does, which must first set up the allocator.
+pub fn serve(node: Node) -> Result<()> {
+    if let Some(parent) = node.die_with {
+        local::die_with(parent)?;
+    }
+    let _held = node.hold.map(|lock| local::hold(&lock).map_err(unusable(&lock))).transpose()?;
+    let level = std::env::var("TIDEWATER_LOG").ok().and_then(|level| level.parse().ok());
+    tracing_subscriber::fmt()
+        .with_writer(|| tidewater_node::QueuedStderr)
+        .with_max_level(level.unwrap_or(tracing::Level::INFO))
+        // A log on a full disk must not end the worker.
+        .log_internal_errors(false)
+        .init();
+    let config = Config {
+        data: node.data,
+        listen: node.listen,
+        advertise: node.advertise,
+        peers: node.peers,
+        memory: node.memory,
+        cores: node.cores.unwrap_or(local::usable_cores() as u32),
+        label: node.label,
+        network_rate: node.network_rate,
+        trust_disk: node.trust_disk,
+    };
+    tidewater_node::run(config).map_err(|error| Failure::new(FailureKind::Faults, error.to_string()).into())
+}

@@ -1,0 +1,158 @@
+//! `tidewater run`: check, plan, submit, follow, fetch.
+
+use tidewater_client::{Client, Explain, JobName, Options, Overrides, Prepared, Query};
+use tidewater_model::{Destination, Failure};
+
+use super::Place;
+use super::follow::Follower;
+use crate::args::{Run, Tuning};
+use crate::error::{Error, Result, unusable};
+use crate::interrupt::Interrupts;
+use crate::local::{Temporary, imagined_members};
+use crate::terminal::report::{describe, summary};
+use crate::terminal::rows::Format;
+use crate::terminal::{count, note, print};
+
+pub async fn run(mut args: Run) -> Result<()> {
+    let interrupts = Interrupts::listen()?;
+    let name = JobName::new(args.request_id.as_deref());
+    let follower = Follower::new(name.id, std::mem::take(&mut args.delivery))?;
+    let mut running = Running { args, name, follower, temporary: None };
+    let outcome = running.run(&interrupts).await;
+    running.follower.conclude(outcome)
+}
+
+struct Running {
+    args: Run,
+    name: JobName,
+    follower: Follower,
+    temporary: Option<Temporary>,
+}
+
+impl Running {
+    async fn run(&mut self, interrupts: &Interrupts) -> Result<()> {
+        let Some((client, prepared)) = interrupts.guard(self.prepare()).await? else { return Ok(()) };
+        let explained = prepared.as_ref().filter(|prepared| prepared.explain != Explain::No);
+        let analyzing = explained.is_some();
+        if let Some(prepared) = explained {
+            print(prepared.explanation().trim_end())?;
+            if prepared.explain == Explain::Plan {
+                return Ok(());
+            }
+        }
+        if self.args.detach {
+            unless_abandoned(submit(&client, self.name, prepared), interrupts).await?;
+            return Ok(print(self.name.id)?);
+        }
+        if !analyzing && self.args.save.is_none() {
+            self.follower.print_unless_exported(Format::Table);
+        }
+        see_through(&client, self.name, prepared, &mut self.follower, interrupts).await?;
+        if analyzing {
+            print(format!("\n{}", describe(self.follower.report())))?;
+        } else {
+            note(summary(self.follower.report()));
+        }
+        match &self.args.save {
+            Some(table) => {
+                let copies = count(self.follower.report().output.copies.into(), "copy");
+                note(format!("Saved as {table}, in {copies}."));
+            }
+            // The result of a request id stays for a while, for whoever tries again.
+            None if self.name.repeatable => {}
+            None => client.release(self.name.id).await,
+        }
+        Ok(())
+    }
+
+    /// Gives no plan if the job exists already and cannot be planned again, and nothing at all if an
+    /// EXPLAIN has been answered without a cluster.
+    async fn prepare(&mut self) -> Result<Option<(Client, Option<Prepared>)>> {
+        let sql = match &self.args.file {
+            Some(path) => std::fs::read_to_string(path).map_err(unusable(path))?,
+            None => self.args.sql.clone().unwrap_or_default(),
+        };
+        let query = Query::check(sql, self.args.tables.clone()).await;
+        let Some(cluster) = &self.args.cluster else { return self.prepare_alone(query?).await };
+        // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
+        let query = if self.name.repeatable { query } else { Ok(query?) };
+        let client = Place::of(cluster)?.connect(self.args.patience)?;
+        match async { client.prepare(query?, self.options()).await }.await {
+            Ok(prepared) => Ok(Some((client, Some(prepared)))),
+            Err(tidewater_client::Error::Failed(_))
+                if self.name.repeatable && client.find_job(self.name.id).await?.is_some() =>
+            {
+                Ok(Some((client, None)))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn prepare_alone(&mut self, query: Query) -> Result<Option<(Client, Option<Prepared>)>> {
+        if let Some(table) = query.cluster_table() {
+            let advice = format!("give --table {table}=PATH, or --cluster for a cluster's tables");
+            return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
+        }
+        if query.needs_no_cluster() {
+            print(query.explain_for(imagined_members(self.args.size), self.options()).await?.trim_end())?;
+            return Ok(None);
+        }
+        let cluster = self.temporary.insert(Temporary::new()?).start(self.args.size).await?;
+        let client = Client::new(cluster.addresses(), self.args.patience.patience);
+        let prepared = client.prepare(query, self.options()).await?;
+        Ok(Some((client, Some(prepared))))
+    }
+
+    fn options(&self) -> Options {
+        let Tuning { fan_in, levels, task_memory, split_size } = self.args.tuning;
+        Options {
+            destination: Destination { table: self.args.save.clone(), copies: self.args.copies.copies },
+            overrides: Overrides { fan_in, levels, task_memory, split_size },
+        }
+    }
+}
+
+/// Submits a job, follows it and delivers its result. Ctrl-C cancels it.
+pub async fn see_through(
+    client: &Client,
+    name: JobName,
+    prepared: Option<Prepared>,
+    follower: &mut Follower,
+    interrupts: &Interrupts,
+) -> Result<()> {
+    let running = async {
+        // A submission is never dropped half way, or a cancellation might overtake it.
+        submit(client, name, prepared).await?;
+        tokio::select! {
+            ended = follower.watch(client) => ended,
+            () = interrupts.reach(1) => follower.cancel(client).await,
+        }
+    };
+    unless_abandoned(running, interrupts).await?;
+    interrupts.guard(follower.deliver(client)).await
+}
+
+async fn submit(client: &Client, name: JobName, prepared: Option<Prepared>) -> Result<()> {
+    match prepared {
+        Some(prepared) => Ok(client.submit(name, prepared).await?),
+        None => Ok(()),
+    }
+}
+
+/// Lets the work outlast one Ctrl-C, but not two.
+async fn unless_abandoned(work: impl Future<Output = Result<()>>, interrupts: &Interrupts) -> Result<()> {
+    let abandoned = async {
+        interrupts.reach(1).await;
+        tokio::select! {
+            () = interrupts.reach(2) => {}
+            () = tokio::time::sleep(std::time::Duration::from_secs(1)) => {
+                note("Waiting for the cluster to confirm. Press Ctrl-C again to leave now.");
+                interrupts.reach(2).await;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        () = abandoned => Err(Error::Unknown("interrupted before the cluster had answered".into())),
+    }
+}

@@ -1,0 +1,226 @@
+//! A cluster on one machine: a real worker process for each, with its own port, folder and label.
+//!
+//! ```text
+//! DIR/cluster.json   the workers' addresses, and their cap
+//! DIR/workers/3/     the data folder of the third
+//! DIR/logs/3.log
+//! DIR/locks/3        locked for as long as its process lives
+//! ```
+//!
+//! A *slot* is such a numbered place. It keeps its address for good, while the worker in it gets a new
+//! id whenever its data is lost. Each cluster has a loopback IP address of its own, so no other
+//! program takes a stopped worker's port, and no other cluster answers there.
+
+mod process;
+mod start;
+mod temporary;
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{self, Path, PathBuf};
+use std::time::Duration;
+
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+use tidewater_model::{ByteCount, Failure, FailureKind, Member, WorkerId};
+
+pub use process::{die_with, hold};
+pub use start::Started;
+pub use temporary::{Temporary, sweep};
+
+use crate::args::Size;
+use crate::error::{Result, unusable};
+
+pub const MOST_WORKERS: u32 = 4096;
+const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
+const ROSTER: &str = "cluster.json";
+/// Below those that the kernel hands out by itself.
+const PORTS: std::ops::Range<u16> = 20_000..32_000;
+/// A killed process ends at once, unless it is stuck in the disk's driver.
+const DYING: Duration = Duration::from_secs(30);
+
+pub struct LocalCluster {
+    folder: PathBuf,
+    roster: Roster,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Roster {
+    memory: ByteCount,
+    /// The first this many founded the cluster, and the rest joined it.
+    founders: usize,
+    addresses: Vec<SocketAddr>,
+}
+
+pub struct Slot {
+    number: usize,
+    pub address: String,
+    pub data: PathBuf,
+    log: PathBuf,
+    lock: PathBuf,
+}
+
+impl Slot {
+    /// None when its process is not running.
+    pub fn pid(&self) -> Option<Pid> {
+        process::holder(&self.lock)
+    }
+}
+
+impl LocalCluster {
+    pub fn open(folder: &Path) -> Result<Self> {
+        Self::find(folder)?.ok_or_else(|| {
+            let folder = folder.display();
+            Failure::invalid(format!("{folder} holds no cluster: `tidewater cluster up` starts one")).into()
+        })
+    }
+
+    fn find(folder: &Path) -> Result<Option<Self>> {
+        let folder = path::absolute(folder).map_err(unusable(folder))?;
+        let path = folder.join(ROSTER);
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(unusable(&path))?,
+        };
+        let roster = serde_json::from_slice(&text).map_err(|error| unusable(&path)(error.into()))?;
+        Ok(Some(Self { folder, roster }))
+    }
+
+    /// Makes the cluster's folder, or adds slots to it. It starts no process.
+    fn lay_out(folder: &Path, size: Size) -> Result<Self> {
+        let mut cluster = match Self::find(folder)? {
+            Some(cluster) => cluster,
+            None => {
+                let founders = size.workers.map_or_else(default_workers, |workers| workers as usize);
+                let roster = Roster { memory: DEFAULT_MEMORY, founders, addresses: Vec::new() };
+                Self { folder: path::absolute(folder)?, roster }
+            }
+        };
+        let roster = &mut cluster.roster;
+        let present = roster.addresses.len();
+        let wanted = size.workers.map_or(present.max(roster.founders), |workers| workers as usize);
+        if wanted < present {
+            return Err(Failure::invalid(format!(
+                "the cluster in {} has {present} workers, and --workers cannot shrink it: see `cluster drain`",
+                folder.display()
+            ))
+            .into());
+        }
+        roster.memory = size.memory.unwrap_or(roster.memory);
+        roster.grow_to(wanted)?;
+        cluster.save().map_err(unusable(folder))?;
+        Ok(cluster)
+    }
+
+    fn save(&self) -> std::io::Result<()> {
+        for name in ["workers", "logs", "locks"] {
+            fs::create_dir_all(self.folder.join(name))?;
+        }
+        let draft = self.folder.join(ROSTER).with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(&self.roster)?)?;
+        file.sync_all()?;
+        fs::rename(draft, self.folder.join(ROSTER))?;
+        File::open(&self.folder)?.sync_all()
+    }
+
+    pub fn slots(&self) -> Vec<Slot> {
+        let slot = |(number, address): (usize, &SocketAddr)| Slot {
+            number,
+            address: address.to_string(),
+            data: self.folder.join(format!("workers/{number}")),
+            log: self.folder.join(format!("logs/{number}.log")),
+            lock: self.folder.join(format!("locks/{number}")),
+        };
+        (1..).zip(&self.roster.addresses).map(slot).collect()
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.roster.addresses.iter().map(SocketAddr::to_string).collect()
+    }
+
+    pub fn memory(&self) -> ByteCount {
+        self.roster.memory
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.slots().iter().all(|slot| slot.pid().is_none())
+    }
+
+    /// Kills every worker, and says how many were running. A worker must survive a power cut anyway,
+    /// and a frozen one would not hear anything gentler.
+    pub fn down(&self) -> Result<usize> {
+        let _turn = take_turn(&self.folder)?;
+        let running: Vec<_> = self.slots().into_iter().filter(|slot| slot.pid().is_some()).collect();
+        // All are signalled before any is waited for, so that none spends effort on the others' deaths.
+        for slot in &running {
+            process::kill_holder(&slot.lock, Duration::ZERO)?;
+        }
+        running.iter().try_for_each(kill)?;
+        Ok(running.len())
+    }
+}
+
+impl Roster {
+    fn grow_to(&mut self, workers: usize) -> Result<()> {
+        let random_ip =
+            || Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        let last = self.addresses.last().copied().unwrap_or_else(|| (random_ip(), PORTS.start).into());
+        // A program that listens on every address has its port on this one too.
+        let free = (last.port() + 1..PORTS.end).map(|port| SocketAddr::new(last.ip(), port));
+        let free = free.filter(|address| TcpListener::bind(address).is_ok());
+        self.addresses.extend(free.take(workers - self.addresses.len()));
+        if self.addresses.len() < workers {
+            let message = format!("there are not {workers} free ports on {}", last.ip());
+            return Err(Failure::new(FailureKind::Refused, message).into());
+        }
+        Ok(())
+    }
+}
+
+/// The workers that a new local cluster of this size would have.
+pub fn imagined_members(size: Size) -> Vec<Member> {
+    let workers = size.workers.map_or_else(default_workers, |workers| workers as usize);
+    let member = |number: usize| Member {
+        id: WorkerId(number as u64),
+        address: String::new(),
+        label: label(number),
+        memory: size.memory.unwrap_or(DEFAULT_MEMORY),
+        cores: cores_each(workers),
+    };
+    (1..=workers).map(member).collect()
+}
+
+/// The cores that this process may use, after its affinity and its cgroup's quota.
+pub fn usable_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn default_workers() -> usize {
+    usable_cores().clamp(3, 8)
+}
+
+fn cores_each(workers: usize) -> u32 {
+    (usable_cores() / workers).max(1) as u32
+}
+
+/// Each slot plays a machine of its own, so that files get their copies.
+fn label(number: usize) -> String {
+    format!("local-{number}")
+}
+
+/// Keeps two commands from starting or stopping one cluster's workers at once. Each turn is bounded.
+fn take_turn(folder: &Path) -> Result<File> {
+    let turn = fs::create_dir_all(folder).and_then(|()| File::open(folder)).map_err(unusable(folder))?;
+    turn.lock()?;
+    Ok(turn)
+}
+
+fn kill(slot: &Slot) -> Result<()> {
+    if process::kill_holder(&slot.lock, DYING)? {
+        return Ok(());
+    }
+    let message = format!("the worker at {} was killed, but is still there after {DYING:?}", slot.address);
+    Err(Failure::new(FailureKind::Faults, message).into())
+}

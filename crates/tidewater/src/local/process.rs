@@ -1,0 +1,58 @@
+//! Knowing whether a worker's process runs, without trusting a recorded pid.
+//!
+//! A local worker holds a POSIX lock on a file of its own for as long as it lives, and the kernel says
+//! who holds a lock. So nothing goes stale after a crash or a reboot, and a pid that has passed to
+//! another program is never signalled.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{self, FlockType, Pid, PidfdFlags, Signal};
+
+/// Takes the lock until the file is closed or the process ends.
+pub fn hold(lock: &Path) -> io::Result<File> {
+    let file = File::options().append(true).create(true).open(lock)?;
+    fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive)?;
+    Ok(file)
+}
+
+pub fn holder(lock: &Path) -> Option<Pid> {
+    process::fcntl_getlk(File::open(lock).ok()?, &FlockType::WriteLock.into()).ok()??.pid
+}
+
+/// Whether a signal such as SIGSTOP has stopped the process.
+pub fn is_frozen(pid: Pid) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("State:\tT"))
+}
+
+/// Kills the lock's holder, frozen or not, and says whether it was gone within `patience`.
+pub fn kill_holder(lock: &Path, patience: Duration) -> io::Result<bool> {
+    let Some(pid) = holder(lock) else { return Ok(true) };
+    let handle = match process::pidfd_open(pid, PidfdFlags::empty()) {
+        Err(rustix::io::Errno::SRCH) => return Ok(true),
+        opened => opened?,
+    };
+    // The handle names one process for good. If that pid holds the lock still, it is the right one.
+    if holder(lock) != Some(pid) {
+        return Ok(true);
+    }
+    match process::pidfd_send_signal(&handle, Signal::KILL) {
+        Err(rustix::io::Errno::SRCH) => return Ok(true),
+        sent => sent?,
+    }
+    let patience = Timespec::try_from(patience).map_err(io::Error::other)?;
+    Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&handle, PollFlags::IN)], Some(&patience)))? > 0)
+}
+
+/// Has the kernel kill this process when `parent` ends, however it ends.
+pub fn die_with(parent: i32) -> io::Result<()> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if process::getppid() != Pid::from_raw(parent) {
+        return Err(io::Error::other("the process that started this one has ended"));
+    }
+    Ok(())
+}

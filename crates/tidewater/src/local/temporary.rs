@@ -1,0 +1,81 @@
+//! A cluster that lasts for one command, and leaves nothing even if that command is killed.
+//!
+//! The kernel kills its workers when this process ends. Its folder is removed by a *sweeper*: a small
+//! process that waits for the end of a pipe from this one, which comes however this one ends.
+
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::{env, fs, io};
+
+use super::{LocalCluster, Started};
+use crate::args::Size;
+use crate::error::{Result, unusable};
+
+const PREFIX: &str = "tidewater-temporary-";
+const CLUSTER: &str = "cluster";
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+
+pub struct Temporary {
+    folder: PathBuf,
+    sweeper: Child,
+    started: Option<Started>,
+}
+
+impl Temporary {
+    /// Makes the folder, and no workers yet.
+    pub fn new() -> Result<Self> {
+        let place = place();
+        let folder = tempfile::Builder::new().prefix(PREFIX).tempdir_in(&place).map_err(unusable(&place))?;
+        let mut command = Command::new(env::current_exe()?);
+        command.arg("sweep").arg(folder.path()).process_group(0);
+        let sweeper = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        Ok(Self { folder: folder.keep(), sweeper, started: None })
+    }
+
+    /// For other files that should go when the cluster does.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Await it on the main thread: the kernel ties a worker to the thread that started it.
+    pub async fn start(&mut self, size: Size) -> Result<&LocalCluster> {
+        let started = LocalCluster::up(&self.folder.join(CLUSTER), size, true).await?;
+        Ok(&self.started.insert(started).cluster)
+    }
+}
+
+impl Drop for Temporary {
+    fn drop(&mut self) {
+        if let Some(started) = &mut self.started {
+            started.stop_children();
+        }
+        // Waiting closes the sweeper's pipe first.
+        let _ = self.sweeper.wait();
+    }
+}
+
+/// The sweeper's whole life.
+pub fn sweep(folder: &Path) -> Result<()> {
+    if !folder.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX)) {
+        return Err(unusable(folder)(io::Error::other("not a temporary cluster's folder")).into());
+    }
+    io::copy(&mut io::stdin(), &mut io::sink())?;
+    if let Some(cluster) = LocalCluster::find(&folder.join(CLUSTER))? {
+        cluster.down()?;
+    }
+    // A worker that was only just starting may add a file while this goes on.
+    Ok(fs::remove_dir_all(folder).or_else(|_| fs::remove_dir_all(folder))?)
+}
+
+/// The user's choice if there is one, and otherwise a real disk: spilling to tmpfs fills memory.
+fn place() -> PathBuf {
+    let on_disk = |folder: &&str| {
+        rustix::fs::statfs(*folder).is_ok_and(|system| system.f_type as u64 != TMPFS_MAGIC)
+            && tempfile::tempfile_in(folder).is_ok()
+    };
+    match env::var_os("TMPDIR") {
+        Some(chosen) => chosen.into(),
+        None => ["/tmp", "/var/tmp", "."].into_iter().find(on_disk).unwrap_or("/tmp").into(),
+    }
+}

@@ -1,0 +1,53 @@
+//! The `tidewater` command.
+//!
+//! One binary is both the worker (`tidewater node`) and its client (everything else). The commands
+//! are thin: `tidewater-client` talks to the cluster, `local` starts and stops processes on this
+//! machine, and `terminal` decides how things look.
+
+mod args;
+mod commands;
+mod deadline;
+mod error;
+mod interrupt;
+mod local;
+mod terminal;
+
+use std::io;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser};
+
+use crate::args::Command;
+use crate::error::Result;
+
+/// Enough to keep a few downloads and their checksums going.
+const CLIENT_THREADS: usize = 4;
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Demo(demo) => as_client(commands::demo::demo(demo)),
+        Command::Run(run) => as_client(commands::run::run(*run)),
+        Command::Cluster(command) => as_client(commands::cluster::execute(command)),
+        Command::Table(command) => as_client(commands::table::execute(command)),
+        Command::Job(command) => as_client(commands::job::execute(command)),
+        Command::Node(node) => commands::node::serve(node),
+        Command::Completions { shell } => print_completions(shell),
+        Command::Sweep { folder } => local::sweep(&folder),
+    };
+    outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
+}
+
+fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // Threads still at work were interrupted, and are neither waited for nor left without a runtime.
+    std::mem::forget(runtime);
+    outcome
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut script);
+    Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+}

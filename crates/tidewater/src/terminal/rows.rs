@@ -1,0 +1,184 @@
+//! Printing a result of any size, a batch at a time.
+
+use std::io::{self, Write};
+
+use arrow::array::{Array, RecordBatch};
+use arrow::datatypes::{DataType, SchemaRef};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use clap::ValueEnum;
+
+use super::empty_table;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Format {
+    /// Aligned columns
+    Table,
+    /// RFC 4180 with a header. NULL is an empty field, and an empty string is ""
+    Csv,
+    /// An array with one object for each row
+    Json,
+}
+
+/// Aligning columns means holding rows, so a long table is printed in pages of about this much text.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// A value as text, or NULL.
+type Cell = Option<String>;
+
+pub struct Printer<W> {
+    out: W,
+    format: Format,
+    schema: SchemaRef,
+    rows: u64,
+    page: Vec<Vec<String>>,
+    page_bytes: usize,
+}
+
+impl<W: Write> Printer<W> {
+    pub fn start(mut out: W, format: Format, schema: SchemaRef) -> io::Result<Self> {
+        match format {
+            Format::Table => {}
+            Format::Csv => {
+                writeln!(out, "{}", csv_line(schema.fields().iter().map(|f| Some(f.name().clone()))))?
+            }
+            Format::Json => write!(out, "[")?,
+        }
+        Ok(Self { out, format, schema, rows: 0, page: Vec::new(), page_bytes: 0 })
+    }
+
+    pub fn print(&mut self, batch: &RecordBatch) -> io::Result<()> {
+        let options = match self.format {
+            Format::Table => FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f")),
+            Format::Csv | Format::Json => FormatOptions::new(),
+        };
+        let mut columns = Vec::new();
+        for column in batch.columns() {
+            columns.push((
+                ArrayFormatter::try_new(column, &options).map_err(io::Error::other)?,
+                column.logical_nulls(),
+            ));
+        }
+        for row in 0..batch.num_rows() {
+            let cells = columns.iter().map(|(text, nulls)| {
+                nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| text.value(row).to_string())
+            });
+            self.print_row(cells)?;
+            self.rows += 1;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        match self.format {
+            Format::Table => self.print_page()?,
+            Format::Csv => {}
+            Format::Json => writeln!(self.out, "{}]", if self.rows > 0 { "\n" } else { "" })?,
+        }
+        self.out.flush()
+    }
+
+    fn print_row(&mut self, cells: impl Iterator<Item = Cell>) -> io::Result<()> {
+        match self.format {
+            Format::Table => {
+                if self.page_bytes > PAGE_BYTES {
+                    self.print_page()?;
+                }
+                let row: Vec<_> = cells.map(|cell| cell.map_or("NULL".into(), printable)).collect();
+                self.page_bytes += row.iter().map(|cell| cell.len() + 3).sum::<usize>();
+                self.page.push(row);
+                Ok(())
+            }
+            Format::Csv => writeln!(self.out, "{}", csv_line(cells)),
+            Format::Json => {
+                let members = self.schema.fields().iter().zip(cells).map(|(field, cell)| {
+                    format!("{}: {}", json_string(field.name().clone()), json_value(field.data_type(), cell))
+                });
+                let members = members.collect::<Vec<_>>().join(", ");
+                write!(self.out, "{}\n  {{{members}}}", if self.rows > 0 { "," } else { "" })
+            }
+        }
+    }
+
+    fn print_page(&mut self) -> io::Result<()> {
+        let columns = self.schema.fields().iter();
+        let mut table =
+            empty_table(columns.map(|field| (field.name().as_str(), field.data_type().is_numeric())));
+        table.add_rows(std::mem::take(&mut self.page));
+        self.page_bytes = 0;
+        writeln!(self.out, "{table}")
+    }
+}
+
+/// Data must not be able to move the cursor or break a row.
+fn printable(text: String) -> String {
+    let escape = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
+    if text.contains(char::is_control) { text.chars().map(escape).collect() } else { text }
+}
+
+fn csv_line(cells: impl Iterator<Item = Cell>) -> String {
+    let field = |cell: Cell| match cell {
+        Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+            format!("\"{}\"", text.replace('"', "\"\""))
+        }
+        _ => cell.unwrap_or_default(),
+    };
+    cells.map(field).collect::<Vec<_>>().join(",")
+}
+
+/// Numbers keep every digit. JSON has no NaN or infinity, so those are strings.
+fn json_value(data_type: &DataType, cell: Cell) -> String {
+    match cell {
+        None => "null".into(),
+        Some(text) if data_type == &DataType::Boolean => text,
+        Some(text) if data_type.is_numeric() && text.ends_with(|c: char| c.is_ascii_digit()) => text,
+        Some(text) => json_string(text),
+    }
+}
+
+fn json_string(text: String) -> String {
+    serde_json::Value::String(text).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Float64Array, StringArray};
+
+    use super::*;
+
+    fn printed(format: Format, rows: usize) -> String {
+        let names = StringArray::from(vec![Some("a,\"b\"\n"), Some(""), None]);
+        let sizes = Float64Array::from(vec![Some(1.5), Some(f64::NAN), None]);
+        let columns: [(_, ArrayRef); 2] = [("name", Arc::new(names)), ("size", Arc::new(sizes))];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let mut out = Vec::new();
+        let mut printer = Printer::start(&mut out, format, batch.schema()).unwrap();
+        printer.print(&batch.slice(0, rows)).unwrap();
+        printer.finish().unwrap();
+        String::from_utf8(out).unwrap()
+    }
+
+    #[test]
+    fn csv_tells_null_from_an_empty_string() {
+        assert_eq!(printed(Format::Csv, 3), "name,size\n\"a,\"\"b\"\"\n\",1.5\n\"\",NaN\n,\n");
+    }
+
+    #[test]
+    fn json_parses_whatever_the_values() {
+        let parsed = |rows| serde_json::from_str::<serde_json::Value>(&printed(Format::Json, rows)).unwrap();
+        assert_eq!(parsed(0), serde_json::json!([]));
+        assert_eq!(
+            parsed(3),
+            serde_json::json!([
+                {"name": "a,\"b\"\n", "size": 1.5}, {"name": "", "size": "NaN"}, {"name": null, "size": null}
+            ])
+        );
+    }
+
+    #[test]
+    fn a_table_keeps_each_row_on_one_line() {
+        let table = printed(Format::Table, 3);
+        assert!(table.contains("│ a,\"b\"\\n │  1.5 │") && table.contains("│ NULL    │ NULL │"), "{table}");
+    }
+}

@@ -1,0 +1,50 @@
+//! The commands, their exit codes and their JSON, through real processes.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod cluster;
+mod jobs;
+mod run;
+mod tables;
+
+use std::fs;
+use std::path::Path;
+
+use common::duckdb;
+
+const TOTALS: &str = "SELECT city, count(*) AS trips, sum(fare) AS fares FROM t GROUP BY city ORDER BY city";
+const TOTALS_CSV: &str = "city,trips,fares\nBergen,1,7\nOslo,2,15\n";
+
+/// Writes the table that [`TOTALS`] reads, and gives the value for `--table`.
+fn trips(folder: impl AsRef<Path>) -> String {
+    let path = folder.as_ref().join("trips.csv");
+    fs::write(&path, "city,fare\nOslo,10\nBergen,7\nOslo,5\n").unwrap();
+    format!("t={}", path.display())
+}
+
+/// Over [`endless`], this takes hours on any machine, and almost no memory or disk.
+const ENDLESS: &str = "SELECT sum(length(reverse(repeat(CAST(n AS VARCHAR), 20)))) FROM t";
+
+/// Twenty billion rows: one small file under many names. Gives the value for `--table`.
+fn endless(folder: impl AsRef<Path>) -> String {
+    let folder = folder.as_ref().join("endless");
+    fs::create_dir(&folder).unwrap();
+    let first = folder.join("0.parquet");
+    duckdb(&format!("COPY (SELECT i % 1000 AS n FROM range(10000000) AS t(i)) TO '{}'", first.display()));
+    for name in 1..2000 {
+        fs::hard_link(&first, folder.join(format!("{name}.parquet"))).unwrap();
+    }
+    format!("t={}", folder.display())
+}
+
+fn names_in(folder: impl AsRef<Path>) -> Vec<String> {
+    let entries = fs::read_dir(folder).unwrap();
+    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+fn read_json(path: &str) -> serde_json::Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}

@@ -1,0 +1,79 @@
+//! `table put`, `get`, `list` and `drop`.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::common::{Cluster, Signal, duckdb};
+use crate::names_in;
+
+const ROWS: &str = "SELECT i AS n, 'name ' || i % 97 AS name, DATE '2027-01-01' + (i % 9)::INT AS day, i % 40 AS part \
+    FROM range(50000) AS t(i)";
+
+#[track_caller]
+fn check_round_trip(cluster: &Cluster, name: &str) {
+    let output = cluster.path(&format!("{name}-fetched"));
+    cluster.run(&["table", "get", name, &output]).succeeded();
+    let got = format!("FROM '{output}/*.parquet'");
+    let differences =
+        format!("SELECT count(*) FROM (({ROWS} EXCEPT ALL {got}) UNION ALL ({got} EXCEPT ALL {ROWS}))");
+    assert_eq!(duckdb(&differences), ["0"]);
+}
+
+#[test]
+fn tables_come_back_as_they_went_in() {
+    let cluster = Cluster::start(4);
+    let many = "(FORMAT parquet, PARTITION_BY part, WRITE_PARTITION_COLUMNS true)";
+    for (name, file, options) in
+        [("one", "one.parquet", ""), ("many", "many", many), ("text", "text.csv", "")]
+    {
+        duckdb(&format!("COPY ({ROWS}) TO '{}' {options}", cluster.path(file)));
+        assert_eq!(cluster.ask(&["table", "put", name, &cluster.path(file)])["rows"], 50_000);
+        check_round_trip(&cluster, name);
+    }
+    cluster.run(&["table", "get", "one", &cluster.path("many")]).ended_with(2, "is not empty");
+    cluster.run(&["table", "drop", "many"]).succeeded();
+    cluster.run(&["table", "drop", "many"]).ended_with(2, "no table \"many\"");
+    cluster.run(&["run", "SELECT count(*) FROM many"]).ended_with(2, "no table \"many\"");
+    let tables = cluster.ask(&["table", "list"]);
+    let listed =
+        tables.as_array().unwrap().iter().map(|table| json!([table["name"], table["rows"], table["copies"]]));
+    assert_eq!(listed.collect::<Vec<_>>(), [json!(["one", 50_000, 3]), json!(["text", 50_000, 3])]);
+}
+
+#[test]
+fn unsound_input_replaces_nothing() {
+    let cluster = Cluster::start(3);
+    let (sound, torn, ragged) =
+        (cluster.path("a.parquet"), cluster.path("torn.parquet"), cluster.path("ragged.csv"));
+    duckdb(&format!("COPY ({ROWS}) TO '{sound}'"));
+    cluster.run(&["table", "put", "t", &sound]).succeeded();
+
+    // The footer is whole, so only reading the pages finds this.
+    let mut bytes = fs::read(&sound).unwrap();
+    bytes[4..200].fill(0xff);
+    fs::write(&torn, bytes).unwrap();
+    cluster.run(&["table", "put", "t", &torn]).ended_with(1, "torn.parquet");
+    fs::write(&ragged, format!("a,b\n{}1,2,3\n", "1,2\n".repeat(2_000_000))).unwrap();
+    cluster.run(&["table", "put", "t", &ragged]).ended_with(1, "ragged.csv");
+    check_round_trip(&cluster, "t");
+
+    cluster.run(&["table", "get", "missing", &cluster.path("nothing")]).ended_with(2, "no table \"missing\"");
+    assert_eq!(
+        names_in(cluster.path("")),
+        ["a.parquet", "cluster", "ragged.csv", "t-fetched", "torn.parquet"]
+    );
+}
+
+#[test]
+fn put_and_get_go_round_a_worker_that_has_only_just_frozen() {
+    let cluster = Cluster::start(3);
+    let input = cluster.path("a.parquet");
+    duckdb(&format!("COPY ({ROWS}) TO '{input}'"));
+    cluster.run(&["table", "put", "before", &input]).succeeded();
+    cluster.workers().iter().find(|worker| !worker.leader).unwrap().signal(Signal::STOP);
+    let put = cluster.spawn(&["table", "put", "after", &input]);
+    check_round_trip(&cluster, "before");
+    put.wait().succeeded();
+    check_round_trip(&cluster, "after");
+}
