@@ -74,6 +74,7 @@ impl Snapshot {
             let input = Input { format, split_size: file.size, files: vec![file] };
             let schema = schema.clone();
             scan(&input, whole, schema.clone(), READER_MEMORY, remote.clone())
+                .spilling_to(&std::env::temp_dir())
                 .map(move |batch| Ok(conform(&batch?, &schema)?))
         })
     }

@@ -4,14 +4,16 @@
 //! anything is published, so a table that exists can be read. A split that is one whole Parquet file
 //! is stored byte for byte. Any other (CSV, part of a huge file, many tiny files) is written anew.
 
-use std::path::{Path, PathBuf};
+use std::env::temp_dir;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
-use tempfile::{NamedTempFile, TempPath};
 use tidewater_control::protocol::{Reply, Request, Upload};
 use tidewater_format::{Open, Paths, ResultWriter, cut, encode_schema, pin, scan};
 use tidewater_machine::Cancel;
@@ -45,12 +47,13 @@ struct Uploading {
 /// A Parquet file on this machine, whose every row has been read.
 struct Checked {
     rows: u64,
-    path: Origin,
+    origin: Origin,
 }
 
 enum Origin {
-    Given(InputFile, PathBuf),
-    Rewritten(TempPath),
+    Given(InputFile),
+    /// It has no name, so it goes with this process however that ends.
+    Rewritten(File),
 }
 
 /// Stops the threads that decode when the upload fails or is dropped.
@@ -130,38 +133,38 @@ impl Uploading {
         let mut rows = 0;
         let mut batches =
             scan(&self.input, split, self.schema.clone(), READER_OR_WRITER_MEMORY, Arc::new(Paths))
+                .spilling_to(&temp_dir())
                 .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch })
                 .inspect(|batch| rows += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64));
-        let path = match whole {
+        let origin = match whole {
             Some(file) => {
                 batches.try_for_each(|batch| batch.map(drop))?;
-                Origin::Given(file.clone(), file.name().into())
+                Origin::Given(file.clone())
             }
             None => {
-                let file =
-                    NamedTempFile::new().map_err(|error| Error::local(&std::env::temp_dir(), error))?;
+                let file = tempfile::tempfile().map_err(|error| Error::local(&temp_dir(), error))?;
                 let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
                 batches.try_for_each(|batch| writer.write(&batch?))?;
-                Origin::Rewritten(writer.finish()?.into_temp_path())
+                Origin::Rewritten(writer.finish()?)
             }
         };
         drop(batches);
-        Ok(Checked { rows, path })
+        Ok(Checked { rows, origin })
     }
 
     /// Each try has a copyset and a file id of its own. What a failed try left is in no manifest, so
     /// the workers remove it.
     async fn store(&self, checked: &Checked) -> Result<StoredFile> {
-        let path: &Path = match &checked.path {
-            Origin::Given(_, path) => path,
-            Origin::Rewritten(path) => path,
-        };
+        let path = PathBuf::from(match &checked.origin {
+            Origin::Given(file) => file.name(),
+            Origin::Rewritten(file) => format!("/proc/self/fd/{}", file.as_raw_fd()),
+        });
         let mut tries = 1;
         loop {
             let (id, holders) = (FileId(rand::random()), self.copyset().await?);
-            match self.client.remote.upload(path, self.terms.id, id, &holders).await {
+            match self.client.remote.upload(&path, self.terms.id, id, &holders).await {
                 Ok(size) => {
-                    if let Origin::Given(file, _) = &checked.path {
+                    if let Origin::Given(file) = &checked.origin {
                         // This fails if what was sent may differ from what was checked.
                         Paths.open(file)?;
                     }
