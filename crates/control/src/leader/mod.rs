@@ -141,7 +141,7 @@ impl Leader {
             self.leases.expire(cx);
             let placement = placement(&mut self.placement, cx);
             self.repair.survey(cx, &self.links, placement);
-            repair::finish_a_drain(cx, &self.links, &self.jobs, placement);
+            repair::finish_drains(cx, &self.links, &self.jobs, placement);
         }
     }
 

@@ -173,28 +173,23 @@ impl Health {
     }
 }
 
-/// Removes a draining worker once no file, job or upload needs it, and the rest can do without its vote.
-///
-/// One at a time, because two that leave together may each be counting on the other's vote.
-pub(super) fn finish_a_drain(cx: &mut Context, links: &Links, jobs: &Jobs, placement: &Placement) {
+/// Asks for each draining worker to be removed once no file, job or upload needs it. Consensus then
+/// waits until the rest can do without its vote.
+pub(super) fn finish_drains(cx: &mut Context, links: &Links, jobs: &Jobs, placement: &Placement) {
     let (members, tables) = (&cx.catalog.members, &cx.catalog.tables);
     let may_leave = |&(worker, since): &(WorkerId, Version)| {
-        let others =
-            || members.iter().map(|member| member.id).filter(|&id| id != worker && members.is_voter(id));
-        let up = others().filter(|&id| links.get(id).is_some_and(|link| link.is_ready())).count();
         let is_missed = |(_, table, file): (FileAt, &Table, &File)| {
             file.is_held_by(worker) && {
                 let health = Health::of(cx, links, placement, table, file);
                 health.sound.len() < health.wanted
             }
         };
-        up > others().count() / 2
-            && cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)
+        cx.catalog.jobs.oldest_upload().is_none_or(|began| began > since)
             && !jobs.need(worker)
             && !tables.files().any(is_missed)
     };
-    let leaving = members.draining().find(may_leave);
-    if let Some((worker, _)) = leaving {
+    let leaving: Vec<_> = members.draining().filter(may_leave).collect();
+    for (worker, _) in leaving {
         // If it is refused, the next round of chores tries again.
         let _ = cx.consensus.remove(cx.now, worker);
     }

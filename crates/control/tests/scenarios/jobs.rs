@@ -1,0 +1,157 @@
+use tidewater_control::protocol::{Readable, Reply, Request};
+use tidewater_model::{ByteCount, FailureKind, JobId, JobState, StageId};
+
+use crate::client::{READER, plan};
+use crate::world::{FREE_DISK, MS, SECOND, World};
+
+fn maps_started(world: &World, job: JobId) -> usize {
+    world.started.iter().filter(|task| (task.job, task.stage) == (job, StageId(0))).count()
+}
+
+fn has_no_runs(world: &mut World) -> bool {
+    world.machines.iter().all(|machine| machine.runs.is_empty())
+}
+
+#[test]
+fn a_small_job_waits_for_no_tick() {
+    let mut world = World::new(5);
+    let start = world.now;
+    let job = world.submit(plan(1, 1, None));
+    assert_eq!(world.report(Request::Watch(job)).state, JobState::Succeeded);
+    assert!(world.now - start < 30 * MS, "{:?}", world.now - start);
+}
+
+#[test]
+fn a_small_job_waits_for_a_task_of_a_large_one_and_not_for_its_end() {
+    let mut world = World::new(3);
+    let large = world.submit(plan(300, 200, None));
+    world.pass(2 * SECOND);
+    let small = world.submit(plan(1, 1, None));
+    assert!(world.finish(small).seconds < 0.8);
+    assert!(world.report(Request::Job(large)).progress < 0.5);
+}
+
+#[test]
+fn a_new_leader_keeps_the_sealed_work_and_does_not_wait_for_the_dead() {
+    let mut world = World::new(5);
+    let job = world.submit(plan(100, 100, Some("totals")));
+    world.pass(SECOND);
+    world.crash(world.leader().unwrap());
+    world.until(10 * SECOND, |world| world.leader().is_some());
+    let before = world.started.len();
+    world.until(SECOND / 2, |world| world.started.len() > before);
+    assert!(world.finish(job).seconds > 3.0, "its time is counted from its acceptance");
+    assert!(maps_started(&world, job) <= 115, "{}", maps_started(&world, job));
+}
+
+#[test]
+fn lost_late_and_repeated_messages_run_nothing_twice_under_one_name() {
+    let mut world = World::new(5);
+    world.mishap_every = Some(7);
+    let job = world.submit(plan(60, 20, None));
+    assert_eq!(world.finish(job).coverage.unwrap().kept_rows, 60);
+    let mut attempts: Vec<_> = world.started.iter().map(|task| task.attempt).collect();
+    attempts.sort();
+    assert!(attempts.windows(2).all(|pair| pair[0] != pair[1]));
+    world.until(5 * SECOND, has_no_runs);
+}
+
+#[test]
+fn a_worker_that_restarts_before_it_is_missed_has_lost_its_runs() {
+    let mut world = World::new(5);
+    let job = world.submit(plan(100, 100, None));
+    world.pass(SECOND);
+    world.restart(world.follower());
+    world.finish(job);
+    assert!(maps_started(&world, job) > 100);
+}
+
+#[test]
+fn a_worker_that_sleeps_through_a_job_tidies_up_when_it_wakes() {
+    let mut world = World::new(5);
+    let job = world.submit(plan(100, 100, None));
+    world.pass(SECOND);
+    let sleeper = world.follower();
+    world.machines[sleeper].is_paused = true;
+    world.finish(job);
+    world.machines[sleeper].is_paused = false;
+    world.until(2 * SECOND, has_no_runs);
+}
+
+#[test]
+fn the_same_id_runs_once_before_and_after_its_end_and_under_any_leader() {
+    let mut world = World::new(3);
+    let submission = world.submission(plan(4, 50, Some("totals")));
+    let leader = world.leader().unwrap();
+    let tickets = [(); 2].map(|()| world.send_request(leader, Request::Submit(submission.clone())));
+    assert_eq!(tickets.map(|ticket| world.reply(ticket)), [Reply::Done, Reply::Done]);
+    let report = world.finish(submission.id);
+    let published = world.open("totals").unwrap().0;
+    world.restart(leader);
+    assert_eq!(world.ask(Request::Submit(submission.clone())), Reply::Done);
+    assert_eq!(world.finish(submission.id), report);
+    assert_eq!((maps_started(&world, submission.id), world.open("totals").unwrap().0), (4, published));
+}
+
+#[test]
+fn a_forgotten_job_is_not_run_again_by_a_late_retry_and_a_named_one_is_not_forgotten() {
+    let mut world = World::new(1);
+    let unnamed = world.submission(plan(1, 1, None));
+    let mut named = world.submission(plan(1, 1, None));
+    named.named = true;
+    for submission in [&unnamed, &named] {
+        world.ask(Request::Submit(submission.clone()));
+        world.finish(submission.id);
+    }
+    for _ in 0..4096 {
+        let drop = world.drop_request("nothing");
+        world.ask(drop);
+    }
+    assert!(matches!(world.ask(Request::Submit(unnamed)), Reply::Refused(_)));
+    assert_eq!(world.ask(Request::Submit(named)), Reply::Done);
+    world.pass(SECOND);
+    assert_eq!(world.started.len(), 4);
+}
+
+#[test]
+fn a_cancelled_job_publishes_nothing_and_leaves_nothing() {
+    let mut world = World::new(3);
+    let job = world.submit(plan(4, 100, Some("totals")));
+    world.until(SECOND, |world| world.files() > 0);
+    assert_eq!(world.report(Request::Cancel(job)).error.unwrap().kind, FailureKind::Cancelled);
+    world.until(2 * SECOND, |world| has_no_runs(world) && world.files() == 0);
+    assert_eq!(world.open("totals"), None);
+}
+
+#[test]
+fn jobs_are_refused_or_queued_for_want_of_disk() {
+    let mut world = World::new(3);
+    let needing =
+        |disks: u64| tidewater_model::JobPlan { disk: ByteCount(FREE_DISK.0 * disks), ..plan(30, 100, None) };
+    let too_large = world.submission(needing(4));
+    let Reply::Refused(failure) = world.ask(Request::Submit(too_large.clone())) else { panic!() };
+    assert_eq!(failure.kind, FailureKind::Refused);
+    assert_eq!(world.ask(Request::Job(too_large.id)), Reply::NotFound);
+
+    let [first, second] = [(); 2].map(|()| world.submit(needing(2)));
+    let small = world.submit(plan(1, 1, None));
+    world.finish(small);
+    assert_eq!(world.report(Request::Job(second)).state, JobState::Queued);
+    world.finish(first);
+    world.finish(second);
+}
+
+#[test]
+fn an_unnamed_result_stays_until_it_is_released_or_expires() {
+    let mut world = World::new(3);
+    let [released, forgotten] = [(); 2].map(|()| world.submit(plan(1, 1, None)));
+    world.pass(60 * SECOND);
+    assert_eq!(world.files(), 6);
+    world.ask(Request::Release(released));
+    world.until(5 * SECOND, |world| world.files() == 3);
+    world.until(600 * SECOND, |world| world.files() == 0);
+    assert_eq!(
+        world.ask(Request::Open { what: Readable::Result(forgotten), reader: READER }),
+        Reply::NotFound
+    );
+}
