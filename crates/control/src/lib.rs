@@ -178,8 +178,8 @@ impl Control {
             LogEvent::Committed { index, command } => self.apply(Version(index), &command),
             LogEvent::Roster(roster) => {
                 cx.catalog.set_roster(roster.clone());
+                self.worker.roster_changed(cx, &roster);
                 cx.act(Action::Roster(roster));
-                self.worker.catalog_changed(cx, &Change::Files);
                 if let Some(leader) = &mut self.leader {
                     leader.roster_changed(cx);
                 }

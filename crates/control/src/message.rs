@@ -85,6 +85,8 @@ pub(crate) struct Report {
     pub session: SessionId,
     /// Drawn when the worker's process starts.
     pub boot: u64,
+    /// It has seen its own promotion through, and so could vote if the leader died now.
+    pub votes: bool,
     pub vitals: Vitals,
     pub batch: Batch<News>,
 }

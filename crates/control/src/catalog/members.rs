@@ -31,10 +31,6 @@ impl Members {
         self.roster.as_ref().map_or(0, |roster| roster.len())
     }
 
-    pub fn is_voter(&self, id: WorkerId) -> bool {
-        self.roster.as_ref().is_some_and(|roster| roster.is_voter(id))
-    }
-
     pub fn is_draining(&self, id: WorkerId) -> bool {
         self.draining.contains_key(&id)
     }

@@ -17,8 +17,9 @@ use crate::message::{Body, News, Order, Orders, Report, SessionId};
 
 /// A worker is dead when it has sent nothing, or acknowledged nothing, for this long.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
-/// The election has already taken most of [`DEAD_AFTER`], so a new leader allows less.
-const DEAD_AFTER_ELECTION: Duration = Duration::from_millis(1500);
+/// The election has already taken most of [`DEAD_AFTER`], so a new leader allows only this much
+/// beyond its gathering. If that proves hasty, the worker's sealed work is still taken when it reports.
+const DEAD_AFTER_GATHERING: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -43,6 +44,7 @@ pub(super) struct Link {
     channel: Channel<Order>,
     heard_at: Duration,
     phase: Phase,
+    pub votes: bool,
     pub vitals: Vitals,
     /// Ordered in this session, and not yet ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
@@ -86,8 +88,8 @@ impl Link {
 }
 
 impl Links {
-    pub fn new(cx: &Context) -> Self {
-        let unheard = cx.catalog.members.iter().map(|member| (member.id, cx.awake + DEAD_AFTER_ELECTION));
+    pub fn new(cx: &Context, gathered_at: Duration) -> Self {
+        let unheard = cx.catalog.members.iter().map(|member| (member.id, gathered_at + DEAD_AFTER_GATHERING));
         Self { unheard: unheard.collect(), ..Self::default() }
     }
 
@@ -160,7 +162,7 @@ impl Links {
             self.open(cx, worker, report.boot, earlier_boot);
             return ended.map_or(Heard::Nothing, |link| Heard::Restarted(Box::new(link)));
         }
-        (link.heard_at, link.vitals) = (cx.awake, report.vitals);
+        (link.heard_at, link.votes, link.vitals) = (cx.awake, report.votes, report.vitals);
         if report.session != link.session {
             return Heard::Nothing;
         }
@@ -250,6 +252,7 @@ impl Links {
             channel: Channel::new(),
             heard_at: cx.awake,
             phase: Phase::Opening,
+            votes: false,
             vitals: Vitals::default(),
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),

@@ -59,9 +59,10 @@ struct Question {
 
 impl Leader {
     pub fn new(cx: &Context) -> Self {
+        let gathered_at = cx.awake + GATHER + GATHER_PER_MEMBER * cx.catalog.members.count() as u32;
         Self {
-            gathering_until: Some(cx.awake + GATHER + GATHER_PER_MEMBER * cx.catalog.members.count() as u32),
-            links: Links::new(cx),
+            gathering_until: Some(gathered_at),
+            links: Links::new(cx, gathered_at),
             jobs: Jobs::default(),
             leases: Leases::new(cx),
             repair: Repair::new(),

@@ -90,7 +90,7 @@ pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
         let link = links.get(member.id);
         let state = if links.down_since(member.id).is_some() {
             WorkerState::Down
-        } else if link.is_some_and(|link| link.is_ready()) && members.is_voter(member.id) {
+        } else if link.is_some_and(|link| link.is_ready() && link.votes) {
             WorkerState::Up
         } else {
             WorkerState::Joining

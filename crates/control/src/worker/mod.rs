@@ -6,6 +6,7 @@ mod keeper;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tidewater_consensus::Roster;
 use tidewater_model::{AttemptId, JobId, Sealed, TaskError, WorkerId};
 
 use self::attempts::Attempts;
@@ -24,6 +25,7 @@ pub(crate) struct Worker {
     session: SessionId,
     channel: Channel<News>,
     next_report: Duration,
+    votes: bool,
     /// As the latest leader has it.
     down: BTreeSet<WorkerId>,
     attempts: Attempts,
@@ -38,6 +40,7 @@ impl Worker {
             session: SessionId::default(),
             channel: Channel::new(),
             next_report: Duration::ZERO,
+            votes: false,
             down: BTreeSet::new(),
             attempts: Attempts::new(slots),
             keeper: Keeper::default(),
@@ -97,6 +100,13 @@ impl Worker {
         self.keeper.look_again();
     }
 
+    pub fn roster_changed(&mut self, cx: &Context, roster: &Roster) {
+        self.keeper.look_again();
+        if !self.votes && roster.is_voter(cx.me) && roster.is_settled() {
+            (self.votes, self.next_report) = (true, Duration::ZERO);
+        }
+    }
+
     pub fn leader_changed(&mut self) {
         self.next_report = Duration::ZERO;
     }
@@ -124,7 +134,13 @@ impl Worker {
         while cx.now >= self.next_report || (in_session && self.channel.has_unsent()) {
             self.next_report = cx.now + HEARTBEAT;
             let batch = if in_session { self.channel.next_batch() } else { Batch::default() };
-            let report = Report { session: self.session, boot: self.boot, vitals: self.vitals, batch };
+            let report = Report {
+                session: self.session,
+                boot: self.boot,
+                votes: self.votes,
+                vitals: self.vitals,
+                batch,
+            };
             cx.send(leader, Body::Report(report));
         }
     }

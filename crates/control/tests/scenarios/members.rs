@@ -52,6 +52,13 @@ fn losing_the_leader_too_does_not_double_the_wait() {
 }
 
 #[test]
+fn a_cluster_that_has_just_said_it_is_up_survives_its_founder() {
+    let mut world = World::new(3);
+    world.crash(0);
+    world.until(5 * SECOND, |world| world.leader().is_some());
+}
+
+#[test]
 fn a_worker_joins_a_running_job() {
     let mut world = World::new(3);
     let job = world.submit(plan(200, 100, None));
