@@ -65,6 +65,9 @@ impl Repair {
         if cx.catalog.version < self.proposed {
             return;
         }
+        // A target that has died since it spoke must not take a living holder's place.
+        let tables = &cx.catalog.tables;
+        self.received.retain(|&(file, _)| tables.move_of(file).is_some_and(|it| links.has_copy(it.to, file)));
         let finished = self.received.len().min(MOST_MOVES_IN_ENTRY * 8);
         if finished > 0 && cx.propose(&Command::FinishMoves(self.received[..finished].to_vec())).is_some() {
             self.received.drain(..finished);

@@ -138,6 +138,18 @@ impl Attempts {
         }
     }
 
+    /// Drops every job, and says whether there were any. It is for when the log cannot be written: this
+    /// worker will not hear of their ends, and their runs may be what fills the disk.
+    pub fn give_up(&mut self, cx: &mut Context) -> bool {
+        if self.jobs.is_empty() {
+            return false;
+        }
+        self.waiting.clear();
+        self.call_off_running(cx, |_| true);
+        cx.actions.extend(mem::take(&mut self.jobs).into_keys().map(Action::DropJob));
+        true
+    }
+
     pub fn files_moved(&mut self) {
         self.relocations_are_stale = true;
     }

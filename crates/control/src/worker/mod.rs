@@ -112,6 +112,10 @@ impl Worker {
     }
 
     pub fn tick(&mut self, cx: &mut Context, elapsed: Duration) {
+        if cx.consensus.is_disk_stalled(cx.now) && self.attempts.give_up(cx) {
+            // To the leader, a worker that has lost its runs is one that has restarted.
+            (self.boot, self.session) = (self.boot.wrapping_add(1), SessionId::default());
+        }
         if !self.is_in_session(cx) {
             // The leader waits only briefly for its workers, so ask for a session at every tick.
             self.next_report = Duration::ZERO;

@@ -79,6 +79,18 @@ fn a_worker_that_sleeps_through_a_job_tidies_up_when_it_wakes() {
 }
 
 #[test]
+fn a_worker_whose_runs_leave_no_room_for_its_log_gives_them_up() {
+    let mut world = World::new(5);
+    let job = world.submit(plan(100, 100, None));
+    world.pass(SECOND);
+    let at = world.follower();
+    world.machines[at].is_full = true;
+    world.finish(job);
+    world.until(10 * SECOND, has_no_runs);
+    world.wait_until_up(5);
+}
+
+#[test]
 fn the_same_id_runs_once_before_and_after_its_end_and_under_any_leader() {
     let mut world = World::new(3);
     let submission = world.submission(plan(4, 50, Some("totals")));

@@ -35,6 +35,8 @@ pub struct Machine {
     pub is_paused: bool,
     /// Messages to it are lost.
     pub is_deaf: bool,
+    /// Its log cannot be written while it holds runs.
+    pub is_full: bool,
     due: BTreeMap<(Duration, u64), Due>,
 }
 
@@ -176,6 +178,11 @@ impl World {
             }
             while let Some(first) = self.machines[at].due.first_entry().filter(|it| it.key().0 <= self.now) {
                 let due = first.remove();
+                let machine = &self.machines[at];
+                if matches!(due, Due::Write(_)) && machine.is_full && !machine.runs.is_empty() {
+                    self.plan(at, 100 * MS, due);
+                    continue;
+                }
                 let event = self.carry_out(at, due);
                 control.handle(self.now, event);
             }
