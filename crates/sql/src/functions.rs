@@ -21,7 +21,7 @@ macro_rules! functions {
 }
 
 const FUNCTIONS: &[(&str, Builder)] = functions! {
-    core: coalesce greatest least nullif nvl nvl2 overlay;
+    core: coalesce greatest least nullif nvl overlay;
     datetime: current_date current_time date_bin date_part date_trunc make_date make_time timezone to_char
         to_date to_local_time to_time to_unixtime;
     encoding: decode encode;

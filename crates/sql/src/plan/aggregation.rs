@@ -10,8 +10,9 @@ use datafusion_expr::expr::AggregateFunction;
 use datafusion_expr::{Expr, cast, when};
 use tidewater_model::{Aggregate, Function};
 
+use super::coerce::coerced_type;
 use super::context::aggregate_function;
-use super::lower::{Lowerer, coerced_type, text_of};
+use super::lower::{Lowerer, text_of};
 use super::scope::{Item, Scope, column, item_named, unique};
 use super::select::Clauses;
 use super::types;

@@ -13,10 +13,11 @@ use datafusion_common::{DFSchema, Result, ScalarValue, not_impl_err, plan_datafu
 use datafusion_expr::expr::{Between, BinaryExpr, Case, InList, Like, ScalarFunction};
 use datafusion_expr::simplify::ExprSimplifyResult;
 use datafusion_expr::{Expr, ExprSchemable, Operator, Volatility, binary_expr, cast, lit};
-use datafusion_optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
+use super::coerce::coerce;
 use super::context::Context;
-use super::scope::MOST_DEPTH;
+use super::scope::column;
+use super::syntax::MOST_DEPTH;
 use super::types;
 use crate::compile::{cause, compile};
 use crate::query::{Column, Expression};
@@ -26,7 +27,7 @@ use crate::scalar::{Literal, Operation, Scalar, Type};
 const MOST_NODES: usize = 50_000;
 
 /// Functions that DataFusion can only rewrite, not evaluate.
-const REWRITTEN: [&str; 6] = ["coalesce", "nvl", "nvl2", "now", "current_date", "current_time"];
+const REWRITTEN: [&str; 5] = ["coalesce", "nvl", "now", "current_date", "current_time"];
 
 /// Functions that compare their arguments.
 const COMPARING: [&str; 3] = ["nullif", "greatest", "least"];
@@ -229,15 +230,6 @@ fn comparable(scalar: Scalar, data_type: &DataType) -> Scalar {
     }
 }
 
-fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    expr.rewrite(&mut TypeCoercionRewriter::new(schema)).map(|coerced: Transformed<Expr>| coerced.data)
-}
-
-pub fn coerced_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
-    let data_type = coerce(expr.clone(), schema).and_then(|expr| expr.get_type(schema));
-    data_type.map_err(|error| plan_datafusion_err!("in {}: {}", text_of(expr), cause(&error)))
-}
-
 /// The value of a constant.
 pub fn whole_number(expr: Expr, context: &Context) -> Result<Option<i64>> {
     let lowerer = Lowerer::new(context, Arc::new(Schema::empty()))?;
@@ -247,8 +239,16 @@ pub fn whole_number(expr: Expr, context: &Context) -> Result<Option<i64>> {
     }
 }
 
+/// An expression much as it was written. DataFusion would show each literal with its type.
 pub fn text_of(expr: &Expr) -> String {
-    expr.human_display().to_string()
+    let plain = expr.clone().transform_up(|expr| {
+        Ok(match &expr {
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => Transformed::yes(column(&format!("'{text}'"))),
+            Expr::Literal(..) => Transformed::yes(column(&expr.human_display().to_string())),
+            _ => Transformed::no(expr),
+        })
+    });
+    plain.as_ref().map_or(expr, |plain| &plain.data).to_string()
 }
 
 pub fn check_size(expr: Expr) -> Result<Expr> {

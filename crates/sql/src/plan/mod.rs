@@ -7,15 +7,19 @@
 //! 2. `scope` resolves names, and folds the inner SELECTs into expressions over the table.
 //! 3. `select` reads the outermost SELECT's clauses.
 //! 4. `aggregation` cuts each expression where grouping happens.
-//! 5. `lower` coerces the parts on both sides, and turns them into plain data.
+//! 5. `coerce` adds the implicit casts on both sides, and `lower` turns the result into plain data.
 
 mod aggregation;
+mod coerce;
 mod context;
 mod lower;
 mod scope;
 mod select;
 mod syntax;
 mod types;
+
+use std::panic::resume_unwind;
+use std::thread;
 
 use arrow::datatypes::Schema;
 use datafusion_common::Result;
@@ -24,14 +28,18 @@ use tidewater_model::Failure;
 use crate::Statement;
 use crate::compile::cause;
 
+/// Enough to copy and drop the deepest tree that the longest query can make.
+const STACK_BYTES: usize = 256 << 20;
+
 /// The one table that a statement reads, spelled as it is there.
 pub fn table_name(sql: &str) -> Result<String, Failure> {
-    invalid(syntax::parse(sql).map(|syntax| syntax.table))
+    on_deep_stack(|| Ok(syntax::parse(sql)?.table))
 }
 
 /// Plans a statement over a table with this schema.
 pub fn plan(sql: &str, schema: &Schema) -> Result<Statement, Failure> {
-    invalid(syntax::parse(sql).and_then(|syntax| {
+    on_deep_stack(|| {
+        let syntax = syntax::parse(sql)?;
         let context = context::Context::new();
         let mut scope = scope::Scope::of_table(&context, schema)?;
         for inner in &syntax.inner {
@@ -40,9 +48,15 @@ pub fn plan(sql: &str, schema: &Schema) -> Result<Statement, Failure> {
         let scope = scope.entered_by(&syntax.outer)?;
         let clauses = select::Clauses::read(&scope, &syntax)?;
         Ok(Statement { explain: syntax.explain, query: aggregation::cut(&scope, clauses)? })
-    }))
+    })
 }
 
-fn invalid<T>(result: Result<T>) -> Result<T, Failure> {
-    result.map_err(|error| Failure::invalid(cause(&error)))
+fn on_deep_stack<T: Send>(planning: impl FnOnce() -> Result<T> + Send) -> Result<T, Failure> {
+    thread::scope(|scope| {
+        let planner = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, planning);
+        let planner =
+            planner.map_err(|error| Failure::internal(format!("cannot start the planner: {error}")))?;
+        let planned = planner.join().unwrap_or_else(|panic| resume_unwind(panic));
+        planned.map_err(|error| Failure::invalid(cause(&error)))
+    })
 }

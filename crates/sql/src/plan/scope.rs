@@ -14,12 +14,10 @@ use datafusion_sql::sqlparser::ast::{
     SelectItemQualifiedWildcardKind, VisitMut, VisitorMut,
 };
 
+use super::coerce::coerced_type;
 use super::context::Context;
-use super::lower::{check_size, coerced_type};
+use super::lower::check_size;
 use super::syntax::{Layer, number};
-
-/// Expressions are walked by recursion, on workers too.
-pub const MOST_DEPTH: usize = 128;
 
 /// The columns that one SELECT can see.
 pub struct Scope<'a> {
@@ -140,7 +138,7 @@ impl<'a> Scope<'a> {
 
     fn resolve(&self, expr: &ast::Expr, aliases: &[Item]) -> Result<ast::Expr> {
         let mut expr = expr.clone();
-        match expr.visit(&mut Resolver { scope: self, aliases, depth: 0 }) {
+        match expr.visit(&mut Resolver { scope: self, aliases }) {
             ControlFlow::Continue(()) => Ok(expr),
             ControlFlow::Break(error) => Err(error),
         }
@@ -193,7 +191,6 @@ fn quoted(name: &str) -> ast::Expr {
 struct Resolver<'a> {
     scope: &'a Scope<'a>,
     aliases: &'a [Item],
-    depth: usize,
 }
 
 impl VisitorMut for Resolver<'_> {
@@ -204,9 +201,7 @@ impl VisitorMut for Resolver<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
-        self.depth += 1;
         flow(match expr {
-            _ if self.depth > MOST_DEPTH => plan_err!("an expression is nested more than {MOST_DEPTH} deep"),
             ast::Expr::Function(call) if call.over.is_some() => {
                 not_impl_err!("window functions, as in {call}")
             }
@@ -215,7 +210,6 @@ impl VisitorMut for Resolver<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
-        self.depth -= 1;
         flow(self.respell(expr))
     }
 }

@@ -1,8 +1,11 @@
 //! The shape of a statement: a chain of SELECTs over one table, of which the outermost aggregates.
 
+use std::ops::ControlFlow;
+
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_sql::sqlparser::ast::{
-    self, Cte, GroupByExpr, Ident, LimitClause, OrderBy, Select, SetExpr, TableAlias, TableFactor,
+    self, Cte, GroupByExpr, Ident, LimitClause, OrderBy, Select, SetExpr, TableAlias, TableFactor, Visit,
+    Visitor,
 };
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
@@ -10,6 +13,8 @@ use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 use crate::Explain;
 
 const MOST_TEXT_BYTES: usize = 256 << 10;
+/// Expressions are walked by recursion, on workers too.
+pub const MOST_DEPTH: usize = 400;
 
 pub struct Syntax {
     pub explain: Explain,
@@ -38,6 +43,9 @@ pub fn parse(sql: &str) -> Result<Syntax> {
         }
         ParserError::RecursionLimitExceeded => plan_datafusion_err!("the query is nested too deeply"),
     })?;
+    if statements.visit(&mut Depth(0)).is_break() {
+        return plan_err!("an expression is nested more than {MOST_DEPTH} deep");
+    }
     let (explain, statement) = match statements.as_slice() {
         [ast::Statement::Explain { analyze: true, statement, .. }] => (Explain::Analyze, &**statement),
         [ast::Statement::Explain { statement, .. }] => (Explain::Plan, &**statement),
@@ -51,6 +59,23 @@ pub fn parse(sql: &str) -> Result<Syntax> {
     let (table, outer) = descend(query, Vec::new(), &mut inner)?;
     let (limit, offset) = limit_and_offset(query)?;
     Ok(Syntax { explain, table, inner, outer, order_by: query.order_by.clone(), limit, offset })
+}
+
+/// The parser limits parentheses, but a chain such as `a + b + c` nests without any.
+struct Depth(usize);
+
+impl Visitor for Depth {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.0 += 1;
+        if self.0 > MOST_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
+        self.0 -= 1;
+        ControlFlow::Continue(())
+    }
 }
 
 /// Gives the table's name and this query's SELECT, and appends those between them to `inner`.

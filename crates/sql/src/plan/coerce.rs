@@ -1,0 +1,105 @@
+//! Implicit casts. They are DataFusion's, but for three that fail or round on ordinary values:
+//!
+//! | Operands | DataFusion casts to | Here |
+//! |---|---|---|
+//! | a float and a decimal, as in `price > 1.5` | DECIMAL(30, 15), which has no NaN and no 1e-20 | the float |
+//! | a timestamp and a date or a string | nanoseconds, which end in 2262 | microseconds |
+//! | compared decimals that need over 38 digits | 38 digits, which may overflow | 76 digits |
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
+use datafusion_common::tree_node::{TransformedResult, TreeNode, TreeNodeRewriter};
+use datafusion_common::{DFSchema, Result, plan_datafusion_err};
+use datafusion_expr::expr::{Between, BinaryExpr, InList};
+use datafusion_expr::{Expr, ExprSchemable, Operator, cast};
+use datafusion_optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+
+use super::lower::text_of;
+use crate::compile::cause;
+
+/// Functions that give one of their arguments.
+const CHOOSING: [&str; 5] = ["coalesce", "nvl", "nullif", "greatest", "least"];
+
+/// Digits enough for any integer.
+const INTEGER_DIGITS: i16 = 20;
+
+pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let mut rewriter = TypeCoercionRewriter::new(schema);
+    expr.transform_up(|expr| rewriter.f_up(align(expr, schema)?)).data()
+}
+
+pub fn coerced_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
+    let data_type = coerce(expr.clone(), schema).and_then(|expr| expr.get_type(schema));
+    data_type.map_err(|error| plan_datafusion_err!("in {}: {}", text_of(expr), cause(&error)))
+}
+
+/// Casts operands that must share a type, where DataFusion would choose the wrong one.
+fn align(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    match &mut expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if *op != Operator::StringConcat => {
+            unify(vec![left, right], op.negate().is_some(), schema)?
+        }
+        Expr::Between(Between { expr, low, high, .. }) => unify(vec![expr, low, high], true, schema)?,
+        Expr::InList(InList { expr, list, .. }) => {
+            unify(list.iter_mut().chain([&mut **expr]).collect(), true, schema)?
+        }
+        Expr::Case(case) => {
+            let (whens, thens): (Vec<_>, Vec<_>) =
+                case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+            unify(whens.into_iter().chain(case.expr.as_deref_mut()).collect(), true, schema)?;
+            unify(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), false, schema)?
+        }
+        Expr::ScalarFunction(call) if CHOOSING.contains(&call.name()) => {
+            unify(call.args.iter_mut().collect(), false, schema)?
+        }
+        Expr::ScalarFunction(call) if call.name() == "now" => {
+            return Ok(cast(expr, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))));
+        }
+        _ => {}
+    }
+    Ok(expr)
+}
+
+fn unify(operands: Vec<&mut Expr>, are_compared: bool, schema: &DFSchema) -> Result<()> {
+    let mut types = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    types.retain(|data_type| !data_type.is_null());
+    let wide = || wide_decimal(&types).filter(|_| are_compared);
+    if let Some(common) = float(&types).or_else(|| timestamp(&types)).or_else(wide) {
+        for operand in operands {
+            *operand = cast(std::mem::take(operand), common.clone());
+        }
+    }
+    Ok(())
+}
+
+fn float(types: &[DataType]) -> Option<DataType> {
+    let widest = [DataType::Float64, DataType::Float32].into_iter().find(|float| types.contains(float));
+    widest.filter(|_| types.iter().all(DataType::is_numeric))
+}
+
+fn timestamp(types: &[DataType]) -> Option<DataType> {
+    let (mut finest, mut first_zone, mut found) = (TimeUnit::Second, None, false);
+    for data_type in types {
+        match data_type {
+            DataType::Timestamp(unit, zone) => {
+                (finest, first_zone, found) = (finest.max(*unit), first_zone.or(zone.clone()), true)
+            }
+            DataType::Utf8 | DataType::Date32 => finest = finest.max(TimeUnit::Microsecond),
+            _ => return None,
+        }
+    }
+    found.then_some(DataType::Timestamp(finest, first_zone))
+}
+
+fn wide_decimal(types: &[DataType]) -> Option<DataType> {
+    let (mut whole, mut fraction) = (0, 0);
+    for data_type in types {
+        let (precision, scale) = match data_type {
+            DataType::Decimal128(precision, scale) => (i16::from(*precision), *scale),
+            _ if data_type.is_integer() => (INTEGER_DIGITS, 0),
+            _ => return None,
+        };
+        (whole, fraction) = (whole.max(precision - i16::from(scale)), fraction.max(scale));
+    }
+    let is_too_wide = whole + i16::from(fraction) > i16::from(DECIMAL128_MAX_PRECISION);
+    is_too_wide.then_some(DataType::Decimal256(DECIMAL256_MAX_PRECISION, fraction))
+}
