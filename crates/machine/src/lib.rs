@@ -14,4 +14,4 @@ pub mod process;
 pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
 pub use file::{ALIGN, DirectFile, align_down, align_up, free_disk_bytes};
-pub use pages::Pages;
+pub use pages::{Pages, prefetch};

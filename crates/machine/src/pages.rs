@@ -31,10 +31,7 @@ impl Pages {
         // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
         let start =
             unsafe { libc::mmap(ptr::null_mut(), len, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
-        if start == libc::MAP_FAILED {
-            handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits"));
-        }
-        Self { start: NonNull::new(start.cast()).expect("mmap gives no null"), len }
+        Self { start: mapped(start, len), len }
     }
 
     /// Like [`Pages::new`], for a buffer that is reserved in full and used at random. Huge pages make
@@ -48,6 +45,19 @@ impl Pages {
         pages
     }
 
+    /// Keeps the contents without copying them. New bytes are zero.
+    pub fn resize(&mut self, bytes: usize) {
+        let len = align_up(bytes.max(1) as u64) as usize;
+        // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
+        let start = unsafe { libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE) };
+        (self.start, self.len) = (mapped(start, len), len);
+    }
+
+    pub fn half_words_mut(&mut self) -> &mut [u32] {
+        // SAFETY: as in `words_mut`.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), self.len / 4) }
+    }
+
     pub fn words(&self) -> &[i64] {
         // SAFETY: the mapping is page-aligned and a whole number of words, and any bits are an `i64`.
         unsafe { std::slice::from_raw_parts(self.start.as_ptr().cast(), self.len / 8) }
@@ -57,6 +67,26 @@ impl Pages {
         // SAFETY: as in `words`, and `&mut self` makes the view unique.
         unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), self.len / 8) }
     }
+}
+
+fn mapped(start: *mut libc::c_void, len: usize) -> NonNull<u8> {
+    if start == libc::MAP_FAILED {
+        handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits"));
+    }
+    NonNull::new(start.cast()).expect("the kernel maps nothing at null")
+}
+
+/// Starts to bring `items[index]` into the cache. An index out of bounds is harmless.
+#[inline(always)]
+pub fn prefetch<T>(items: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing and cannot fault, whatever the address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(items.as_ptr().wrapping_add(index).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (items, index);
 }
 
 impl Deref for Pages {

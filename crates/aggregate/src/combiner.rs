@@ -1,0 +1,168 @@
+//! Adding up records with equal keys, in a fixed amount of memory.
+//!
+//! Each stream has a table, and the tables share the memory. One that cannot grow is emptied into the
+//! next step, so the output may hold a key many times. How much is combined depends on timing and
+//! memory, but what the output adds up to does not.
+
+use std::sync::Arc;
+
+use tidewater_model::TaskError;
+
+use crate::table::{Shape, Table};
+use crate::{Batch, Grouping, StreamId};
+
+/// Where records go next.
+pub type Emit<'a> = &'a mut dyn FnMut(StreamId, Batch) -> Result<(), TaskError>;
+
+/// A table must have room for every record of a step to be new, so steps are short.
+const STEP_ROWS: usize = 1024;
+/// A full table pays for itself only if it removes this share of its records.
+const WORTHWHILE: f64 = 0.2;
+/// The groups in a table that is kept only to catch hot keys. It stays in the cache.
+const SMALL_TABLE: usize = 16 << 10;
+/// After a small table has caught nothing, this many records pass by before the next look.
+const BYPASS_ROWS: usize = 16 * SMALL_TABLE;
+/// A full table that did not pay is tried again after this many times its records.
+const PATIENCE: usize = 16;
+
+pub struct Combiner {
+    shapes: Arc<[Shape]>,
+    streams: Vec<Combining>,
+    memory: usize,
+    /// What the tables held when each was last touched.
+    held: usize,
+    hot_share: f64,
+}
+
+#[derive(Default)]
+struct Combining {
+    table: Option<Table>,
+    bytes: usize,
+    /// Records that went into the table since it was empty.
+    taken: usize,
+    /// While these count down, the table stays small.
+    small_rows: usize,
+    bypass_rows: usize,
+    is_settled: bool,
+}
+
+impl Combiner {
+    /// A key with `hot_share` of a stream's records would overload its reader, so the combiner is
+    /// passed by only while there is none. With zero, it never is.
+    pub fn new(grouping: &Grouping, memory: usize, hot_share: f64) -> Self {
+        let shapes = grouping.shapes();
+        Self {
+            streams: shapes.iter().map(|_| Combining::default()).collect(),
+            shapes,
+            memory,
+            held: 0,
+            hot_share,
+        }
+    }
+
+    pub fn set_memory(&mut self, memory: usize) {
+        self.memory = memory;
+    }
+
+    pub fn add(&mut self, stream: StreamId, batch: &Batch, emit: Emit) -> Result<(), TaskError> {
+        let state = &mut self.streams[stream.index()];
+        if state.bypass_rows > 0 {
+            state.bypass_rows = state.bypass_rows.saturating_sub(batch.rows);
+            state.small_rows = state.small_rows.saturating_sub(batch.rows);
+            return emit(stream, batch.clone());
+        }
+        for step in batch.chunks(STEP_ROWS) {
+            self.with_table(stream, &step, emit, |table| table.add(&step))?;
+        }
+        Ok(())
+    }
+
+    /// Lends a stream's table, with room for all of the batch.
+    pub(crate) fn with_table(
+        &mut self,
+        stream: StreamId,
+        batch: &Batch,
+        emit: Emit,
+        work: impl FnOnce(&mut Table),
+    ) -> Result<(), TaskError> {
+        let at = stream.index();
+        if self.streams[at].small_rows > 0 && self.table(at).groups() >= SMALL_TABLE {
+            self.empty(stream, emit)?;
+        }
+        loop {
+            let limit = self.memory.saturating_sub(self.held - self.streams[at].bytes);
+            if self.table(at).make_room(batch, limit) {
+                break;
+            }
+            self.relieve(stream, emit)?;
+        }
+        work(self.table(at));
+        let state = &mut self.streams[at];
+        state.taken += batch.rows;
+        state.small_rows = state.small_rows.saturating_sub(batch.rows);
+        let bytes = state.table.as_ref().map_or(0, Table::bytes);
+        self.held = self.held - std::mem::replace(&mut state.bytes, bytes) + bytes;
+        // An empty table grows whatever the limit, so others may have to make way for it.
+        while self.held > bytes.max(self.memory + self.memory / 8) {
+            self.release(self.largest_but(stream), emit)?;
+        }
+        Ok(())
+    }
+
+    fn table(&mut self, at: usize) -> &mut Table {
+        self.streams[at].table.get_or_insert_with(|| Table::new(self.shapes[at].clone()))
+    }
+
+    /// The stream with the largest table, other than this one if there is any other.
+    fn largest_but(&self, stream: StreamId) -> StreamId {
+        let others = (0..self.streams.len()).filter(|&at| at != stream.index());
+        others.max_by_key(|&at| self.streams[at].bytes).map_or(stream, StreamId::at)
+    }
+
+    /// Frees memory for a table that is full. Tables that all want more end with about equal shares.
+    fn relieve(&mut self, stream: StreamId, emit: Emit) -> Result<(), TaskError> {
+        let largest = self.largest_but(stream);
+        if self.streams[largest.index()].bytes > 2 * self.streams[stream.index()].bytes {
+            return self.release(largest, emit);
+        }
+        self.empty(stream, emit)?;
+        if !std::mem::replace(&mut self.streams[stream.index()].is_settled, true) {
+            self.table(stream.index()).settle();
+        }
+        Ok(())
+    }
+
+    /// Empties a table, and judges by what it achieved how to go on.
+    fn empty(&mut self, stream: StreamId, emit: Emit) -> Result<(), TaskError> {
+        let state = &mut self.streams[stream.index()];
+        let table = state.table.as_mut().expect("a table in use");
+        let taken = std::mem::take(&mut state.taken);
+        let removed = 1.0 - table.groups() as f64 / taken.max(1) as f64;
+        if removed < self.hot_share {
+            state.bypass_rows = BYPASS_ROWS;
+        }
+        if removed < WORTHWHILE && state.small_rows == 0 && self.hot_share > 0.0 {
+            state.small_rows = taken * PATIENCE;
+            return self.release(stream, emit);
+        }
+        table.drain(|batch| emit(stream, batch))
+    }
+
+    fn release(&mut self, stream: StreamId, emit: Emit) -> Result<(), TaskError> {
+        let state = &mut self.streams[stream.index()];
+        self.held -= std::mem::take(&mut state.bytes);
+        (state.taken, state.is_settled) = (0, false);
+        state.table.take().map_or(Ok(()), |mut table| table.drain(|batch| emit(stream, batch)))
+    }
+
+    /// Gives up every group. The tables keep their memory for whatever is added next.
+    pub fn flush(&mut self, emit: Emit) -> Result<(), TaskError> {
+        for (at, state) in self.streams.iter_mut().enumerate() {
+            (state.taken, state.small_rows, state.bypass_rows) = (0, 0, 0);
+            if let Some(table) = state.table.as_mut().filter(|table| table.groups() > 0) {
+                table.drain(|batch| emit(StreamId::at(at), batch))?;
+            }
+        }
+        Ok(())
+    }
+}

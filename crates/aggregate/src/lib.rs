@@ -1,0 +1,30 @@
+//! Keys, accumulators and the combiner. No I/O.
+//!
+//! Whatever its SQL types, a record is a few *lanes* of 64-bit words or of byte strings: first its
+//! key's, then its state's. Two ideas keep the rest small:
+//!
+//! - **An input row is already a partial aggregate**, of one row. Updating a group and merging two
+//!   partials are the same operation, and passing rows by the combiner needs no conversion.
+//! - **A lane of zeros costs nothing**, in a table, in a hash or in a run. So null flags, carries and
+//!   the 45 limbs of an exact floating-point sum are always there, and are paid for only when used.
+//!
+//! [`Grouping`] turns Arrow arrays into records and back. [`Combiner`] adds up records with equal
+//! keys in a fixed amount of memory. [`DistinctCounter`] counts distinct values with no set per group.
+
+mod combiner;
+mod distinct;
+mod grouping;
+mod hash;
+mod key;
+mod lane;
+mod ordinal;
+mod state;
+mod sum;
+mod table;
+
+pub use combiner::{Combiner, Emit};
+pub use distinct::DistinctCounter;
+pub use grouping::{Encoded, Encoder, Grouping, Stream, StreamId};
+pub use hash::hash_lanes;
+pub use key::Dictionary;
+pub use lane::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};

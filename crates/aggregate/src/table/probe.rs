@@ -1,0 +1,143 @@
+//! Finding each record's group.
+
+use arrow::buffer::ScalarBuffer;
+use tidewater_machine::prefetch;
+
+use super::{Heap, Place, SLOTS_PER_GROUP, Table};
+use crate::{Batch, Lane, hash_lanes};
+
+/// Unrelated to the seeds that route records, or a range's records would crowd one end of the index.
+const SEED: u64 = 0x7ab1e;
+const GROUP_MASK: u32 = (1 << 24) - 1;
+/// A table smaller than this is in the cache already.
+const CACHED_BYTES: usize = 256 << 10;
+const PREFETCH_DISTANCE: usize = 12;
+
+/// The hash's high bits choose the slot...
+#[inline(always)]
+fn home(hash: u64, slots: usize) -> usize {
+    (((hash >> 32) * slots as u64) >> 32) as usize
+}
+
+/// ...and its low bits tag it. A tag is never zero, which marks an empty slot.
+#[inline(always)]
+fn tag(hash: u64) -> u32 {
+    (hash as u32 | 1) << 24
+}
+
+/// A batch's keys. The probe is compiled once for each kind, so that the usual ones need no loops.
+trait Keys {
+    fn matches(&self, record: usize, row: &[i64], heap: &Heap) -> bool;
+    fn store(&self, record: usize, row: &mut [i64], heap: &mut Heap);
+}
+
+/// Lanes of words, each with its position in a row.
+struct Words<T>(T);
+
+impl<'a, T: AsRef<[(usize, &'a [i64])]>> Keys for Words<T> {
+    #[inline(always)]
+    fn matches(&self, record: usize, row: &[i64], _: &Heap) -> bool {
+        self.0.as_ref().iter().all(|&(at, words)| row[at] == words[record])
+    }
+
+    #[inline(always)]
+    fn store(&self, record: usize, row: &mut [i64], _: &mut Heap) {
+        self.0.as_ref().iter().for_each(|&(at, words)| row[at] = words[record]);
+    }
+}
+
+struct WithStrings<'a>(Words<&'a [(usize, &'a [i64])]>, &'a [(usize, &'a Lane)]);
+
+impl Keys for WithStrings<'_> {
+    #[inline(always)]
+    fn matches(&self, record: usize, row: &[i64], heap: &Heap) -> bool {
+        self.0.matches(record, row, heap)
+            && self.1.iter().all(|&(at, lane)| heap.get(row[at]) == lane.string(record))
+    }
+
+    #[inline(always)]
+    fn store(&self, record: usize, row: &mut [i64], heap: &mut Heap) {
+        self.0.store(record, row, heap);
+        self.1.iter().for_each(|&(at, lane)| row[at] = heap.push(lane.string(record)));
+    }
+}
+
+impl Table {
+    /// Each record's group, made if need be. Groups are numbered from zero as they are made.
+    /// [`Table::make_room`] comes first.
+    pub fn find(&mut self, batch: &Batch) -> Vec<u32> {
+        let keys = &batch.lanes[..self.shape.keys];
+        let (mut buffers, mut strings): (Vec<(usize, ScalarBuffer<i64>)>, Vec<_>) = (Vec::new(), Vec::new());
+        for (place, lane) in self.places.iter().zip(keys) {
+            match *place {
+                Place::Absent => {}
+                Place::Word(at) => buffers.push((at, lane.words(batch.rows))),
+                Place::String(at) => strings.push((at, lane)),
+            }
+        }
+        let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
+        if words.is_empty() && strings.is_empty() && self.groups == 1 {
+            return vec![0; batch.rows];
+        }
+        hash_lanes(keys, batch.rows, SEED, &mut self.hashes);
+        match words[..] {
+            _ if !strings.is_empty() => self.probe(WithStrings(Words(&words), &strings)),
+            [a] => self.probe(Words([a])),
+            [a, b] => self.probe(Words([a, b])),
+            _ => self.probe(Words(&words[..])),
+        }
+    }
+
+    #[inline(never)]
+    fn probe(&mut self, keys: impl Keys) -> Vec<u32> {
+        let (width, is_large) = (self.blank.len(), self.groups * self.blank.len() * 8 > CACHED_BYTES);
+        let index = &mut self.index.half_words_mut()[..self.capacity * SLOTS_PER_GROUP];
+        let (rows, hashes, mut groups) = (self.rows.words_mut(), &self.hashes[..], self.groups);
+        let mut found = vec![0; hashes.len()];
+        for (record, (&hash, found)) in hashes.iter().zip(&mut found).enumerate() {
+            if is_large && let Some(&far) = hashes.get(record + 2 * PREFETCH_DISTANCE) {
+                prefetch(index, home(far, index.len()));
+                let near = index[home(hashes[record + PREFETCH_DISTANCE], index.len())];
+                prefetch(rows, (near & GROUP_MASK) as usize * width);
+            }
+            let mut at = home(hash, index.len());
+            *found = loop {
+                let (slot, group) = (index[at], index[at] & GROUP_MASK);
+                if slot & !GROUP_MASK == tag(hash)
+                    && keys.matches(record, &rows[group as usize * width..], &self.heap)
+                {
+                    break group;
+                }
+                if slot == 0 {
+                    let row = &mut rows[groups * width..][..width];
+                    row.copy_from_slice(&self.blank);
+                    keys.store(record, row, &mut self.heap);
+                    index[at] = tag(hash) | groups as u32;
+                    groups += 1;
+                    break groups as u32 - 1;
+                }
+                at = if at + 1 == index.len() { 0 } else { at + 1 };
+            };
+        }
+        self.groups = groups;
+        found
+    }
+
+    /// Enters every group in an empty index.
+    pub(super) fn rebuild_index(&mut self) {
+        let mut group = 0;
+        while group < self.groups {
+            let keys = self.batch(group, self.shape.keys);
+            hash_lanes(&keys.lanes, keys.rows, SEED, &mut self.hashes);
+            let index = &mut self.index.half_words_mut()[..self.capacity * SLOTS_PER_GROUP];
+            for &hash in &self.hashes {
+                let mut at = home(hash, index.len());
+                while index[at] != 0 {
+                    at = if at + 1 == index.len() { 0 } else { at + 1 };
+                }
+                index[at] = tag(hash) | group as u32;
+                group += 1;
+            }
+        }
+    }
+}
