@@ -1,0 +1,30 @@
+//! The run: records packed into checksummed blocks, in hash order.
+//!
+//! Records are sorted only as finely as their reader needs, into *buckets* by the top of their hash.
+//! That takes one pass and no comparisons. On the way in, each is packed into as few bits as its
+//! lanes need, and it keeps that form in memory, on disk and on the wire.
+//!
+//! ```text
+//! run    = spill, spill, ...               one for each time the buffer filled
+//! spill  = bucket, bucket, ..., index
+//! bucket = block, block, ...
+//! block  = length, layout, rows, checksum  whole in itself, so blocks of many runs can be mixed
+//! ```
+//!
+//! [`Partitioner`] is the buffer, [`RunWriter`] takes its spills, [`Run`] finds a range's blocks, and
+//! [`Unpacker`] turns them back into batches.
+
+mod block;
+mod layout;
+mod pack;
+mod partition;
+mod run;
+mod unpack;
+mod write;
+
+pub use block::{Block, BlockReader, Corrupt, Seal};
+pub use pack::packed_bytes;
+pub use partition::{Buckets, Partitioner};
+pub use run::{Run, Stretch, spans};
+pub use unpack::Unpacker;
+pub use write::{RunMemory, RunWriter};

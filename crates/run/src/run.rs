@@ -1,0 +1,211 @@
+//! A finished run, and finding the bytes of some of its buckets.
+
+use std::borrow::Cow;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidewater_machine::{DirectFile, Pages, Reservation, align_down};
+use tidewater_model::TaskError;
+
+use crate::block::{Block, BlockReader, CHECKSUM_BYTES, Seal};
+use crate::partition::Buckets;
+
+/// Immutable. Its file is removed when the last reader lets go.
+#[derive(Debug)]
+pub struct Run {
+    pub seal: Seal,
+    pub buckets: Buckets,
+    pub rows: u64,
+    pub(crate) spills: Vec<Spill>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Spill {
+    pub data: Data,
+    pub index: Index,
+    /// Of its blocks.
+    pub size: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Data {
+    Memory(Arc<(Pages, Reservation)>),
+    /// With the spill's offset in the file.
+    File(Arc<RunFile>, u64),
+}
+
+/// Where each bucket of a spill ends.
+#[derive(Debug)]
+pub(crate) enum Index {
+    Held(Box<[u32]>, #[expect(dead_code, reason = "held until dropped")] Reservation),
+    /// After the blocks, with a checksum, when there was no room for it in memory.
+    Stored,
+}
+
+#[derive(Debug)]
+pub(crate) struct RunFile {
+    pub direct: DirectFile,
+    path: PathBuf,
+}
+
+impl RunFile {
+    pub fn create(path: PathBuf) -> io::Result<Self> {
+        Ok(Self { direct: DirectFile::create(&path)?, path })
+    }
+}
+
+impl Drop for RunFile {
+    fn drop(&mut self) {
+        // What cannot be removed now goes when the worker next starts.
+        let _ = std::fs::remove_file(&self.path);
+    }
+}
+
+impl Run {
+    pub fn bytes(&self) -> u64 {
+        self.spills.iter().map(|spill| spill.size).sum()
+    }
+
+    /// For each spill, where `buckets` start, and then where each of them ends.
+    fn bounds(&self, buckets: &Range<u32>) -> impl Iterator<Item = io::Result<(&Spill, Vec<u32>)>> {
+        let span = &self.buckets.span;
+        assert!(span.start <= buckets.start && buckets.start <= buckets.end && buckets.end <= span.end);
+        let wanted = (buckets.start - span.start) as usize..=(buckets.end - span.start) as usize;
+        self.spills.iter().map(move |spill| {
+            let ends = self.index(spill)?;
+            Ok((spill, wanted.clone().map(|at| at.checked_sub(1).map_or(0, |before| ends[before])).collect()))
+        })
+    }
+
+    fn index<'a>(&self, spill: &'a Spill) -> io::Result<Cow<'a, [u32]>> {
+        if let Index::Held(ends, _) = &spill.index {
+            return Ok(Cow::Borrowed(ends));
+        }
+        let length = 4 * self.buckets.span.len() + CHECKSUM_BYTES;
+        let mut stored = Stretch { data: spill.data.clone(), bytes: spill.size..spill.size + length as u64 };
+        let mut buffer = Pages::new(length + 2 * tidewater_machine::ALIGN);
+        let at = stored.read(&mut buffer)?;
+        let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
+        if self.seal.checksum(ends) != checksum {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an index fails its checksum"));
+        }
+        Ok(ends.as_chunks().0.iter().map(|end| u32::from_le_bytes(*end)).collect())
+    }
+
+    /// Adds the size of each of `buckets` to `sizes`.
+    pub fn add_sizes(&self, buckets: &Range<u32>, sizes: &mut [u64]) -> io::Result<()> {
+        for bounds in self.bounds(buckets) {
+            for (size, bounds) in sizes.iter_mut().zip(bounds?.1.windows(2)) {
+                *size += u64::from(bounds[1] - bounds[0]);
+            }
+        }
+        Ok(())
+    }
+
+    /// The blocks of `buckets`: one stretch from each spill that has any.
+    pub fn stretches(&self, buckets: &Range<u32>) -> io::Result<Vec<Stretch>> {
+        let mut stretches = Vec::new();
+        for bounds in self.bounds(buckets) {
+            let (spill, bounds) = bounds?;
+            let bytes = u64::from(bounds[0])..u64::from(bounds[bounds.len() - 1]);
+            if !bytes.is_empty() {
+                stretches.push(Stretch { data: spill.data.clone(), bytes });
+            }
+        }
+        Ok(stretches)
+    }
+
+    /// Reads back some buckets of a run that a task made for itself.
+    pub fn read(
+        &self,
+        buckets: &Range<u32>,
+        mut visit: impl FnMut(Block) -> Result<(), TaskError>,
+    ) -> Result<(), TaskError> {
+        const READ_BYTES: usize = 256 << 10;
+        let (mut buffer, mut reader) = (Pages::new(READ_BYTES), BlockReader::new(self.longest_block()));
+        for mut stretch in self.stretches(buckets).map_err(unreadable)? {
+            while stretch.bytes() > 0 {
+                let at = stretch.read(&mut buffer).map_err(unreadable)?;
+                let mut piece = &buffer[at];
+                while let Some(block) = reader.next(&mut piece, self.seal, buckets)? {
+                    visit(block)?;
+                }
+            }
+        }
+        Ok(reader.end()?)
+    }
+
+    fn longest_block(&self) -> usize {
+        self.spills.iter().map(|spill| spill.size as usize).max().unwrap_or(0)
+    }
+
+    /// All its buckets, as spans of at most `bytes` each, but for single buckets that are larger.
+    pub fn spans(&self, bytes: u64) -> Result<Vec<Range<u32>>, TaskError> {
+        let mut sizes = vec![0; self.buckets.span.len()];
+        self.add_sizes(&self.buckets.span, &mut sizes).map_err(unreadable)?;
+        Ok(spans(self.buckets.span.start, &sizes, bytes))
+    }
+}
+
+fn unreadable(error: io::Error) -> TaskError {
+    TaskError::Local(format!("spilled data could not be read back: {error}"))
+}
+
+/// Joins consecutive buckets, numbered from `first`, while their sizes add up to at most `bytes`.
+pub fn spans(first: u32, sizes: &[u64], bytes: u64) -> Vec<Range<u32>> {
+    let (mut spans, mut filled): (Vec<Range<u32>>, u64) = (Vec::new(), 0);
+    for (bucket, &size) in (first..).zip(sizes) {
+        match spans.last_mut() {
+            Some(span) if filled + size <= bytes => (span.end, filled) = (bucket + 1, filled + size),
+            _ => {
+                spans.push(bucket..bucket + 1);
+                filled = size;
+            }
+        }
+    }
+    spans
+}
+
+/// Consecutive bytes of one spill.
+#[derive(Clone, Debug)]
+pub struct Stretch {
+    data: Data,
+    bytes: Range<u64>,
+}
+
+impl Stretch {
+    pub fn bytes(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+
+    /// The buffer that reading it in one go takes.
+    pub fn room(&self) -> usize {
+        DirectFile::room_for(&self.bytes)
+    }
+
+    /// Keeps only these of its bytes.
+    pub fn narrow(&mut self, within: Range<u64>) {
+        self.bytes = self.bytes.start + within.start..self.bytes.start + within.end;
+    }
+
+    /// Moves as much as fits from the front of the stretch into a buffer of whole, aligned pages, and
+    /// says where in the buffer it is.
+    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        let Range { start, end } = self.bytes;
+        let at = match &self.data {
+            Data::Memory(held) => {
+                let length = buffer.len().min((end - start) as usize);
+                buffer[..length].copy_from_slice(&held.0[start as usize..][..length]);
+                0..length
+            }
+            Data::File(file, offset) => {
+                let end = end.min(align_down(start) + buffer.len() as u64);
+                file.direct.read(offset + start..offset + end, buffer)?
+            }
+        };
+        self.bytes.start += at.len() as u64;
+        Ok(at)
+    }
+}
