@@ -1,0 +1,176 @@
+//! The runs that this worker has sealed, and reading them for others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_machine::{Pages, align_up};
+use tidewater_model::{AttemptId, Coverage, JobId, StageId};
+use tidewater_run::{Run, Stretch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::protocol::{Description, Lost, Piece, Selection};
+
+const CHUNK_BYTES: usize = 256 << 10;
+
+#[derive(Debug)]
+pub struct HeldRun {
+    pub run: Run,
+    pub stage: StageId,
+    pub covers: Coverage,
+}
+
+pub struct Holdings {
+    runs: Mutex<BTreeMap<(JobId, AttemptId), Arc<HeldRun>>>,
+    /// However many readers ask at once, they take turns with these buffers.
+    turns: Arc<Semaphore>,
+    spare: Mutex<Vec<Pages>>,
+}
+
+/// What is left to read of a transfer.
+pub(crate) type Unread = VecDeque<(AttemptId, Stretch)>;
+
+/// Some bytes of a transfer, in a borrowed buffer.
+pub(crate) struct Chunk {
+    holdings: Arc<Holdings>,
+    buffer: Option<Pages>,
+    filled: Vec<Range<usize>>,
+    _turn: OwnedSemaphorePermit,
+}
+
+impl Chunk {
+    pub fn parts(&self) -> Vec<&[u8]> {
+        let buffer = self.buffer.as_ref().expect("held until dropped");
+        self.filled.iter().map(|part| &buffer[part.clone()]).collect()
+    }
+
+    fn fill(&mut self, unread: &mut Unread) -> Result<(), Lost> {
+        let (buffer, mut used) = (self.buffer.as_mut().expect("held until dropped"), 0);
+        while let Some((run, stretch)) = unread.front_mut() {
+            // A stretch that would fit the next chunk whole is not cut into two reads.
+            if used > 0 && used + stretch.room() > buffer.len() {
+                break;
+            }
+            let at = stretch.read(&mut buffer[used..]).map_err(|error| Lost::new(*run, error))?;
+            self.filled.push(used + at.start..used + at.end);
+            used += align_up(at.end as u64) as usize;
+            if stretch.bytes() == 0 {
+                unread.pop_front();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        self.holdings.spare.lock().extend(self.buffer.take());
+    }
+}
+
+impl Holdings {
+    /// Serves in `memory` bytes.
+    pub fn new(memory: usize) -> Arc<Self> {
+        let turns = Arc::new(Semaphore::new((memory / CHUNK_BYTES).max(2)));
+        Arc::new(Self { runs: Mutex::default(), turns, spare: Mutex::default() })
+    }
+
+    pub fn insert(&self, job: JobId, attempt: AttemptId, run: HeldRun) {
+        self.runs.lock().insert((job, attempt), Arc::new(run));
+    }
+
+    /// Forgets those of a job's runs that `is_dropped` picks, and removes their files. It blocks.
+    pub fn remove(&self, job: JobId, is_dropped: impl Fn(AttemptId) -> bool) {
+        let dropped: Vec<_> =
+            self.runs.lock().extract_if(.., |key, _| key.0 == job && is_dropped(key.1)).collect();
+        // Outside the lock, since removing a file may wait for the disk.
+        drop(dropped);
+    }
+
+    fn select(&self, selection: &Selection) -> Result<Vec<(AttemptId, Arc<HeldRun>)>, Lost> {
+        let (runs, wanted) = (self.runs.lock(), &selection.buckets);
+        let find = |&attempt: &AttemptId| {
+            let held = runs
+                .get(&(selection.job, attempt))
+                .ok_or_else(|| Lost::new(attempt, "it is not held here"))?;
+            let has = &held.run.buckets.span;
+            if held.stage != selection.stage
+                || wanted.is_empty()
+                || wanted.start < has.start
+                || has.end < wanted.end
+            {
+                return Err(Lost::new(attempt, "it is of another stage or range"));
+            }
+            Ok((attempt, held.clone()))
+        };
+        selection.runs.iter().map(find).collect()
+    }
+
+    pub(crate) async fn describe(self: Arc<Self>, selection: Selection) -> Result<Description, Lost> {
+        on_disk_thread(move || {
+            let runs = self.select(&selection)?;
+            let buckets = if runs.is_empty() { 0 } else { selection.buckets.len() };
+            let (mut sizes, mut covers, mut rows) = (vec![0; buckets], Vec::new(), 0.0);
+            for (attempt, held) in runs {
+                let before: u64 = sizes.iter().sum();
+                held.run
+                    .add_sizes(&selection.buckets, &mut sizes)
+                    .map_err(|error| Lost::new(attempt, error))?;
+                let bytes = sizes.iter().sum::<u64>() - before;
+                rows += bytes as f64 * held.run.rows as f64 / held.run.bytes().max(1) as f64;
+                covers.push(held.covers.clone());
+            }
+            Ok(Description { covers, sizes, rows: rows.ceil() as u64 })
+        })
+        .await
+    }
+
+    /// Finds some of a selection's bytes.
+    pub(crate) async fn locate(
+        self: Arc<Self>,
+        selection: Selection,
+        wanted: Range<u64>,
+    ) -> Result<(Vec<Piece>, Unread), Lost> {
+        on_disk_thread(move || {
+            let (mut pieces, mut unread, mut position) = (Vec::<Piece>::new(), Unread::new(), 0);
+            for (run, held) in self.select(&selection)? {
+                for mut stretch in
+                    held.run.stretches(&selection.buckets).map_err(|error| Lost::new(run, error))?
+                {
+                    let (start, end) = (position, position + stretch.bytes());
+                    position = end;
+                    if wanted.start.max(start) < wanted.end.min(end) {
+                        stretch.narrow(wanted.start.max(start) - start..wanted.end.min(end) - start);
+                        match pieces.last_mut() {
+                            Some(piece) if piece.run == run => piece.bytes += stretch.bytes(),
+                            _ => pieces.push(Piece { run, bytes: stretch.bytes() }),
+                        }
+                        unread.push_back((run, stretch));
+                    }
+                }
+            }
+            Ok((pieces, unread))
+        })
+        .await
+    }
+
+    /// Reads the next bytes of a transfer, once a buffer is free.
+    pub(crate) async fn read(self: &Arc<Self>, unread: &mut Unread) -> Result<Chunk, Lost> {
+        let turn = self.turns.clone().acquire_owned().await.expect("never closed");
+        let buffer = self.spare.lock().pop().unwrap_or_else(|| Pages::new(CHUNK_BYTES));
+        let mut chunk =
+            Chunk { holdings: self.clone(), buffer: Some(buffer), filled: Vec::new(), _turn: turn };
+        let mut rest = std::mem::take(unread);
+        (chunk, *unread) = on_disk_thread(move || chunk.fill(&mut rest).map(|()| (chunk, rest))).await?;
+        Ok(chunk)
+    }
+}
+
+async fn on_disk_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(outcome) => outcome,
+        // A panic ends the process, so this is the runtime shutting down, and taking us with it.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,62 @@
+//! Answering readers on other workers.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_net::{Connection, NetError, PATIENCE};
+use tokio::time::timeout;
+
+use crate::Holdings;
+use crate::protocol::{Lost, MESSAGE_BYTES, Piece, Request, Selection};
+
+impl Holdings {
+    /// Answers one connection's requests until it ends.
+    pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
+        while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES).await {
+            // When a wait for the disk runs out, the reader has given up too, so we just hang up.
+            let answered = match request {
+                Request::Describe(selection) => {
+                    match timeout(PATIENCE, self.clone().describe(selection)).await {
+                        Ok(description) => connection.send_message(&description).await.map(|()| true),
+                        Err(_) => Ok(false),
+                    }
+                }
+                Request::Transfer(selection, bytes) => {
+                    self.send_transfer(&mut connection, selection, bytes).await
+                }
+            };
+            if !answered
+                .inspect_err(|error| tracing::debug!("a reader of runs went away: {error}"))
+                .unwrap_or(false)
+            {
+                return;
+            }
+        }
+    }
+
+    /// Whether the connection is fit for another request.
+    async fn send_transfer(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        selection: Selection,
+        bytes: Range<u64>,
+    ) -> Result<bool, NetError> {
+        let Ok(located) = timeout(PATIENCE, self.clone().locate(selection, bytes)).await else {
+            return Ok(false);
+        };
+        let answer: Result<&[Piece], &Lost> = located.as_ref().map(|(pieces, _)| &pieces[..]);
+        connection.send_message(&answer).await?;
+        let Ok((_, mut unread)) = located else { return Ok(true) };
+        while !unread.is_empty() {
+            match timeout(PATIENCE, self.read(&mut unread)).await {
+                Ok(Ok(chunk)) => connection.send(&chunk.parts()).await?,
+                Ok(Err(lost)) => {
+                    connection.send(&[]).await?;
+                    return connection.send_message(&lost).await.map(|()| true);
+                }
+                Err(_) => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+}
