@@ -16,7 +16,6 @@ mod leader;
 mod lease;
 mod query;
 mod staged;
-mod tidewater_plan;
 mod upload;
 
 use std::sync::Arc;

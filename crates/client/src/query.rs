@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use crate::tidewater_plan::{self, Overrides, Planned};
 use tidewater_control::protocol::{Readable, Request, Submission, Version, WorkerState};
 use tidewater_format::{Open, Paths, Source, pin};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, Member};
+use tidewater_plan::{Overrides, Planned};
 use tidewater_sql::{Explain, Statement};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,0 +1,175 @@
+//! A plan in words: its stages, its memory, and the reason for each choice.
+
+use tidewater_model::{ByteCount, JobPlan, Member, MemoryPlan, Splits};
+
+use crate::sample::Sample;
+use crate::shape::{Cluster, Shaped};
+use crate::strategy::{Strategy, size};
+use crate::{Program, Purpose, Shares};
+
+/// A count, to about three digits.
+pub fn amount(count: f64) -> String {
+    match count {
+        ..1e4 => format!("{count:.0}"),
+        ..1e6 => format!("{:.0} thousand", count / 1e3),
+        ..1e9 => format!("{:.1} million", count / 1e6),
+        _ => format!("{:.1} billion", count / 1e9),
+    }
+}
+
+fn counted(count: u32, what: &str) -> String {
+    format!("{count} {what}{}", if count == 1 { "" } else { "s" })
+}
+
+pub fn explain(
+    plan: &JobPlan,
+    program: &Program,
+    sample: &Sample,
+    strategy: &Strategy,
+    shaped: &[Shaped],
+    worker: &Member,
+    cluster: Cluster,
+) -> String {
+    let mut lines = vec![
+        format!(
+            "Input: {} in {}, about {} rows",
+            plan.input.size(),
+            counted(plan.input.files.len() as u32, "file"),
+            amount(sample.input_rows)
+        ),
+        format!(
+            "Cluster: {}, running {} at once",
+            counted(cluster.workers, "worker"),
+            counted(cluster.slots, "task")
+        ),
+        format!(
+            "Estimates come from a sample of {} rows. The job needs about {} of disk.",
+            amount(sample.sampled_rows as f64),
+            plan.disk
+        ),
+        String::new(),
+        format!(
+            "Stage map: {} of about {}",
+            counted(Splits::of(&plan.input).count(), "split"),
+            plan.input.split_size
+        ),
+        "  Splits are many to a worker, so that fast workers take more and lost work is redone by many."
+            .into(),
+    ];
+    lines.extend(
+        groups(program, sample)
+            .into_iter()
+            .chain(strategy.reasons.iter().cloned())
+            .map(|line| format!("  {line}")),
+    );
+    lines.push(memory(Shares::map(program)));
+    for shaped in shaped {
+        lines.extend(exchange(shaped, cluster));
+    }
+    let MemoryPlan { process, serving, store, runs, slots, task } =
+        MemoryPlan::divide(worker.memory, worker.cores);
+    lines.push(format!(
+        "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes,\n  \
+         {serving} for serving runs, {store} for table files and {process} for the program itself.\n  \
+         This job's tasks use up to {} each, and spill what does not fit.",
+        worker.memory, program.task_memory,
+    ));
+    lines.join("\n") + "\n"
+}
+
+fn groups(program: &Program, sample: &Sample) -> Vec<String> {
+    const MOST_SHOWN: usize = 8;
+    let (keys, sets) = (program.query.keys(), program.query.sets());
+    let describe = |(set, spread): (&Vec<usize>, &crate::sample::Spread)| {
+        let names: Vec<_> = set.iter().map(|&key| keys[key].name().as_str()).collect();
+        format!(
+            "Grouping set ({}): up to about {} groups.",
+            names.join(", "),
+            amount(spread.distinct_in(sample.rows))
+        )
+    };
+    let mut lines: Vec<_> = sets.iter().zip(&sample.groups).take(MOST_SHOWN).map(describe).collect();
+    lines.extend(
+        (sets.len() > MOST_SHOWN).then(|| format!("And {} more grouping sets.", sets.len() - MOST_SHOWN)),
+    );
+    for (key, dictionary) in
+        keys.iter().zip(&program.key_dictionaries).filter(|(_, dictionary)| dictionary.entries() > 0)
+    {
+        lines.push(format!(
+            "The {} commonest values of {} travel as numbers.",
+            dictionary.entries(),
+            key.name()
+        ));
+    }
+    lines
+}
+
+fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
+    let (exchange, flow) = (&shaped.exchange, shaped.flow);
+    let mut lines = Vec::new();
+    for (number, (level, bytes)) in (1..).zip(exchange.merges.iter().zip(&shaped.level_bytes)) {
+        lines.push(format!(
+            "\nStage {} merge {number}: fan-in {}, {}, batches of {}, reads about {}",
+            exchange.name,
+            level.fan_in,
+            counted(level.parts, "part"),
+            counted(level.batch_pieces, "piece"),
+            size(*bytes),
+        ));
+        lines.push(memory(flow.merger));
+    }
+    let fan_in = exchange.merges.first().map_or(cluster.workers, |level| level.fan_in);
+    let (ranges, levels) = (counted(exchange.ranges, "range"), counted(exchange.levels(), "level"));
+    let bytes = size(shaped.level_bytes[exchange.merges.len()]);
+    lines
+        .push(format!("\nStage {}: {ranges}, {levels}, fan-in {fan_in}, reads about {bytes}", exchange.name));
+    lines.push(format!("  {}", levels_reason(shaped)));
+    lines.push(match (flow.purpose, shaped.is_one_pass) {
+        (Purpose::Order, _) => "  Each task of the stage before sends only the rows that could be among the first.".into(),
+        (_, true) => format!("  A range comes as {}, each small enough to finish in memory.", counted(shaped.buckets_per_range, "bucket")),
+        (_, false) => "  A range is sorted again on its worker's disk: buckets that fit memory would make reads too small.".into(),
+    });
+    lines.push(memory(flow.reducer));
+    lines
+}
+
+fn levels_reason(shaped: &Shaped) -> String {
+    let kind = match (shaped.exchange.merges.is_empty(), shaped.exchange.ranges) {
+        (true, _) => "A direct exchange",
+        (false, 1) => "A tree",
+        (false, _) => "A grid",
+    };
+    if shaped.flow.purpose == Purpose::Order {
+        return format!("{kind} to one task, which writes the result in order.");
+    }
+    if shaped.considered.is_empty() {
+        return format!("{kind}, as --levels or --fan-in asked.");
+    }
+    let times: Vec<_> = shaped
+        .considered
+        .iter()
+        .map(|(levels, seconds)| format!("{} {seconds:.2} s", counted(*levels, "level")))
+        .collect();
+    let direct =
+        if shaped.considered[0].0 > 1 { " A direct one would give each worker too many peers." } else { "" };
+    format!("{kind}, which the model finds quickest: {}.{direct}", times.join(", "))
+}
+
+fn memory(shares: Shares) -> String {
+    let Shares { input, rows, table, overflow, combiner, buffer, result } = shares;
+    let parts = [
+        (input, "input"),
+        (rows, "rows"),
+        (table, "table"),
+        (overflow, "overflow"),
+        (combiner, "combiner"),
+        (buffer, "run buffer"),
+        (result, "result"),
+    ];
+    let parts: Vec<_> = parts
+        .iter()
+        .filter(|(bytes, _)| *bytes > 0)
+        .map(|(bytes, name)| format!("{name} {}", ByteCount(*bytes as u64)))
+        .collect();
+    format!("  Memory: {}.", parts.join(", "))
+}

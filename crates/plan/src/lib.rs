@@ -1,0 +1,111 @@
+//! From a query and a sample of its input to a job's plan.
+//!
+//! The planner runs in the client. It looks at a sample (`sample`), chooses how records are routed
+//! (`strategy`), divides a task's memory (`memory`), and gives each exchange its ranges and levels
+//! (`shape`). A wrong estimate costs time, and never memory or a right answer: tasks measure what
+//! they really get, and spill.
+
+mod explain;
+mod memory;
+mod program;
+mod sample;
+mod shape;
+mod strategy;
+
+use tidewater_format::{Open, Source};
+use tidewater_model::{ByteCount, Destination, Failure, JobPlan, Member, MemoryPlan, Splits};
+use tidewater_sql::Query;
+
+pub use memory::Shares;
+pub use program::{Program, Purpose, Route};
+
+use crate::sample::Sample;
+use crate::shape::{Cluster, Shaped};
+use crate::strategy::Strategy;
+
+/// The user's word against the planner's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    pub fan_in: Option<u32>,
+    pub levels: Option<u32>,
+    /// Less than the workers could give a task.
+    pub task_memory: Option<ByteCount>,
+    pub split_size: Option<ByteCount>,
+}
+
+pub struct Request<'a> {
+    pub sql: &'a str,
+    pub query: Query,
+    pub source: &'a Source,
+    pub open: &'a dyn Open,
+    /// Those that are up.
+    pub workers: &'a [Member],
+    pub destination: Destination,
+    pub overrides: Overrides,
+}
+
+pub struct Planned {
+    pub plan: JobPlan,
+    /// What `EXPLAIN` prints.
+    pub explanation: String,
+}
+
+/// Reads a sample of the input, so it blocks.
+pub fn plan(request: Request) -> Result<Planned, Failure> {
+    let Request { sql, query, source, open, workers, destination, overrides } = request;
+    overrides.check()?;
+    let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
+    let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
+    let task_memory = memory_of(smallest).task.min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
+    let cluster = Cluster { workers: workers.len() as u32, slots: workers.iter().map(Member::slots).sum() };
+
+    let size = source.files.iter().map(|file| file.size).sum();
+    let split_size = overrides.split_size.unwrap_or_else(|| cluster.split_size(size, task_memory));
+    let input = tidewater_format::cut(source, split_size, open)?;
+    let splits = Splits::of(&input).count();
+
+    let mut program = Program::new(query, task_memory, cluster.workers);
+    let sample = Sample::take(&mut program, source, open)?;
+    let strategy = Strategy::choose(&sample, &mut program, splits);
+    let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
+    program.exchanges = shaped.iter().map(|shaped| (shaped.flow.purpose, shaped.buckets_per_range)).collect();
+
+    let shuffled: f64 = shaped.iter().map(Shaped::bytes_written).sum();
+    let result = if program.query.limit().is_some() { 0.0 } else { sample.result_bytes() };
+    let plan = JobPlan {
+        sql: sql.into(),
+        input,
+        exchanges: shaped.iter().map(|shaped| shaped.exchange.clone()).collect(),
+        program: program.to_bytes().into(),
+        result_schema: tidewater_format::encode_schema(&program.query.result_schema()),
+        grouping_sets: program.query.sets().len() as u32,
+        disk: ByteCount((shuffled + result * f64::from(destination.copies)) as u64),
+        destination,
+    };
+    let explanation = explain::explain(&plan, &program, &sample, &strategy, &shaped, smallest, cluster);
+    Ok(Planned { plan, explanation })
+}
+
+fn memory_of(worker: &Member) -> MemoryPlan {
+    MemoryPlan::divide(worker.memory, worker.cores)
+}
+
+impl Overrides {
+    const SMALLEST_TASK: ByteCount = ByteCount::mib(1);
+    const SMALLEST_SPLIT: ByteCount = ByteCount::kib(1);
+
+    fn check(&self) -> Result<(), Failure> {
+        let refusal = if self.fan_in.is_some_and(|fan_in| fan_in < 2) {
+            "--fan-in must be at least 2".into()
+        } else if self.levels.is_some_and(|levels| !(1..=shape::MOST_LEVELS).contains(&levels)) {
+            format!("--levels must be from 1 to {}", shape::MOST_LEVELS)
+        } else if self.task_memory.is_some_and(|memory| memory < Self::SMALLEST_TASK) {
+            format!("--task-memory is too small to work: give at least {}", Self::SMALLEST_TASK)
+        } else if self.split_size.is_some_and(|size| size < Self::SMALLEST_SPLIT) {
+            format!("--split-size must be at least {}", Self::SMALLEST_SPLIT)
+        } else {
+            return Ok(());
+        };
+        Err(Failure::invalid(refusal))
+    }
+}

@@ -1,0 +1,86 @@
+//! How each kind of task divides its memory.
+
+use crate::{Program, Purpose};
+
+/// Batches in flight, and the staging of a spill.
+const WORKING_BYTES: usize = 3 << 20;
+/// Reading further ahead than this gains nothing.
+const AMPLE_READ_AHEAD: usize = 24 << 20;
+/// A combiner that is not paying shows it only when it fills, so at the map it fills soon.
+const AMPLE_COMBINER: usize = 64 << 20;
+
+/// Bytes for each of a task's parts. Those that it does not have are zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shares {
+    /// The input's decoder, or transfers under way.
+    pub input: usize,
+    /// Rows of some buckets, sorted finely enough that their values can be counted in the cache.
+    pub rows: usize,
+    /// The table in which groups or pairs are completed...
+    pub table: usize,
+    /// ...and the buffer for what does not fit in it.
+    pub overflow: usize,
+    /// Combines records on their way out.
+    pub combiner: usize,
+    /// Sorts the records of the task's run.
+    pub buffer: usize,
+    /// The result's sorter, or its Parquet writer.
+    pub result: usize,
+}
+
+impl Shares {
+    /// The most that one record's strings may take. Every buffer has room for one.
+    pub fn record(program: &Program) -> usize {
+        program.task_memory.as_usize() / 16
+    }
+
+    /// What a task has for the parts, and a way to take a percentage of it.
+    fn usable(program: &Program) -> (usize, impl Fn(usize) -> usize) {
+        let task = program.task_memory.as_usize();
+        let usable = task.saturating_sub(WORKING_BYTES).max(task / 2);
+        (usable, move |percent| usable / 100 * percent)
+    }
+
+    fn buffer(program: &Program, bytes: usize) -> usize {
+        bytes.max(Self::record(program) + (64 << 10))
+    }
+
+    pub fn map(program: &Program) -> Self {
+        let (usable, part) = Self::usable(program);
+        let input = part(30).min(4 * AMPLE_READ_AHEAD);
+        let combiner = part(if program.sends_only_rows() { 6 } else { 35 }).min(AMPLE_COMBINER);
+        Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
+    }
+
+    pub fn merge(program: &Program, purpose: Purpose) -> Self {
+        let (usable, part) = Self::usable(program);
+        let input = part(12).min(AMPLE_READ_AHEAD);
+        let combiner = part(if purpose == Purpose::Distinct && program.sends_only_rows() { 6 } else { 45 });
+        Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
+    }
+
+    pub fn reduce(program: &Program, purpose: Purpose) -> Self {
+        let (_, part) = Self::usable(program);
+        let (input, buffer) =
+            (part(10).min(AMPLE_READ_AHEAD), |percent| Self::buffer(program, part(percent)));
+        let none = Self { input, ..Self::default() };
+        match purpose {
+            Purpose::Distinct if program.routes_by_value() => Self {
+                rows: buffer(36),
+                table: part(5),
+                overflow: buffer(5),
+                combiner: part(34),
+                buffer: buffer(10),
+                ..none
+            },
+            Purpose::Distinct => {
+                Self { table: part(45), overflow: buffer(15), combiner: part(20), buffer: buffer(10), ..none }
+            }
+            Purpose::Group if program.query.is_ordered() => {
+                Self { table: part(50), overflow: buffer(15), result: part(10), buffer: buffer(15), ..none }
+            }
+            Purpose::Group => Self { table: part(55), overflow: buffer(18), result: part(17), ..none },
+            Purpose::Order => Self { table: part(65), result: part(25), ..none },
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The part of a job's plan that only the engine reads.
+//!
+//! Everything that decides *where* a record goes is fixed here, so that every attempt agrees on it.
+
+use serde::{Deserialize, Serialize};
+use tidewater_aggregate::{Dictionary, Grouping, StreamId};
+use tidewater_model::{ByteCount, Failure};
+use tidewater_sql::Query;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub query: Query,
+    pub(crate) key_dictionaries: Vec<Dictionary>,
+    pub(crate) argument_dictionaries: Vec<Dictionary>,
+    /// For each DISTINCT column.
+    pub routes: Vec<Route>,
+    /// The DISTINCT column whose rows carry the measures through the first exchange. With none, they
+    /// are combined at the map.
+    pub carrier: Option<usize>,
+    /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
+    pub exchanges: Vec<(Purpose, u32)>,
+    pub task_memory: ByteCount,
+    /// A key or value with this share of the rows is too much to send to one worker.
+    pub hot_share: f64,
+}
+
+/// How the rows of one DISTINCT column meet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Route {
+    /// Each row goes once, by its value. Those whose value has one of these hashes go as pairs.
+    ByValue { hot: Vec<u64> },
+    /// Each row makes a pair for every grouping set, and equal pairs are combined at the map.
+    ByPair,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Count each value once for each group.
+    Distinct,
+    /// Add up each group's partials.
+    Group,
+    /// Sort the result.
+    Order,
+}
+
+impl Program {
+    /// The seed of the hashes in [`Route::ByValue`].
+    pub const HOT_SEED: u64 = 0x407;
+
+    pub(crate) fn new(query: Query, task_memory: ByteCount, workers: u32) -> Self {
+        Self {
+            key_dictionaries: vec![Dictionary::default(); query.keys().len()],
+            argument_dictionaries: vec![Dictionary::default(); query.arguments().len()],
+            query,
+            routes: Vec::new(),
+            carrier: None,
+            exchanges: Vec::new(),
+            task_memory,
+            hot_share: 1.0 / (16.0 * f64::from(workers)),
+        }
+    }
+
+    pub fn grouping(&self) -> Grouping {
+        let keys = self.query.keys().into_iter().zip(self.key_dictionaries.iter().cloned());
+        let arguments = self.query.arguments().into_iter().zip(self.argument_dictionaries.iter().cloned());
+        Grouping::new(keys, self.query.sets(), arguments, self.query.aggregates())
+    }
+
+    pub fn routes_by_value(&self) -> bool {
+        self.routes.iter().any(|route| matches!(route, Route::ByValue { .. }))
+    }
+
+    /// Whether all of the first exchange's records are rows, but for those of hot and NULL values.
+    pub fn sends_only_rows(&self) -> bool {
+        self.carrier.is_some() && self.routes.iter().all(|route| matches!(route, Route::ByValue { .. }))
+    }
+
+    /// The seed that routes a stream in an exchange. A task that sorts its range again does so at a
+    /// greater `depth`, since all its records share the top of the first hash.
+    pub fn seed(exchange: usize, depth: u32, stream: StreamId) -> u64 {
+        (1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(stream.0)
+    }
+
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Failure> {
+        let misread =
+            |error| Failure::internal(format!("the plan is from another version of Tidewater: {error}"));
+        postcard::from_bytes(bytes).map_err(misread)
+    }
+}

@@ -1,0 +1,177 @@
+//! What a sample of the input says about the whole.
+
+use std::collections::HashSet;
+
+use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
+use tidewater_format::{Open, Source};
+use tidewater_model::Failure;
+use tidewater_run::packed_bytes;
+use tidewater_sql::{RowEvaluator, Rows};
+
+use crate::Program;
+
+const MOST_ROWS: usize = 128 << 10;
+/// Over all streams, so that a query with many grouping sets is still planned at once.
+const MOST_RECORDS: usize = 1 << 20;
+/// Fewer sightings than this may be chance.
+const HOT_SIGHTINGS: usize = 8;
+
+pub struct Sample {
+    pub sampled_rows: usize,
+    pub input_rows: f64,
+    /// Of the input's rows, those that pass the filter.
+    pub rows: f64,
+    /// For each grouping set.
+    pub groups: Vec<Spread>,
+    pub columns: Vec<DistinctColumn>,
+}
+
+pub struct DistinctColumn {
+    /// As rows without measures.
+    pub values: Spread,
+    /// What carrying the measures adds to a row.
+    pub measure_bytes: f64,
+    /// For each grouping set.
+    pub pairs: Vec<Spread>,
+    /// The hashes of the values that are too common to route by, and their share of the rows.
+    pub hot: Vec<u64>,
+    pub hot_share: f64,
+}
+
+/// How varied the keys of one stream are, and how large its records.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spread {
+    records: f64,
+    distinct: f64,
+    seen_once: f64,
+    /// One record, packed, as an input row gives it.
+    pub packed_bytes: f64,
+    /// One record, as a group in a table.
+    pub table_bytes: f64,
+}
+
+impl Spread {
+    /// How many different keys this many records have.
+    ///
+    /// The share of keys seen only once is the slope of that curve on logarithmic axes, by the
+    /// Good-Turing argument. The slope is taken to hold, which errs on the high side.
+    pub fn distinct_in(&self, records: f64) -> f64 {
+        if self.records == 0.0 {
+            return records.min(1.0);
+        }
+        (self.distinct * (records / self.records).powf(self.seen_once / self.distinct)).min(records)
+    }
+
+    /// How many records are left of this many, after a combiner with `memory`.
+    pub fn combined(&self, records: f64, memory: f64) -> f64 {
+        let room = memory / self.table_bytes.max(1.0);
+        if self.distinct_in(records) <= room {
+            return self.distinct_in(records);
+        }
+        let mut per_fill = room.max(1.0);
+        while per_fill < records && self.distinct_in(per_fill) < room {
+            per_fill *= 1.25;
+        }
+        records * self.distinct_in(per_fill) / per_fill
+    }
+}
+
+/// The sorted hashes of a stream's keys, and their spread.
+fn survey(grouping: &Grouping, stream: Stream, batches: impl Iterator<Item = Batch>) -> (Vec<u64>, Spread) {
+    let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
+    for batch in batches {
+        hash_lanes(
+            grouping.routing_lanes(grouping.id(stream), &batch),
+            batch.rows,
+            Program::HOT_SEED,
+            &mut hashes,
+        );
+        all.extend_from_slice(&hashes);
+        packed += packed_bytes(&batch);
+        table += batch.group_bytes() * batch.rows;
+    }
+    all.sort_unstable();
+    let (keys, records) = (|| all.chunk_by(u64::eq), all.len() as f64);
+    let spread = Spread {
+        records,
+        distinct: keys().count() as f64,
+        seen_once: keys().filter(|sightings| sightings.len() == 1).count() as f64,
+        packed_bytes: packed as f64 / records.max(1.0),
+        table_bytes: table as f64 / records.max(1.0),
+    };
+    (all, spread)
+}
+
+impl Sample {
+    /// Also gives the program its dictionaries.
+    pub fn take(program: &mut Program, source: &Source, open: &dyn Open) -> Result<Self, Failure> {
+        let wanted = (MOST_RECORDS / program.grouping().streams()).clamp(1024, MOST_ROWS);
+        let sample = tidewater_format::sample(source, &program.query.columns(), wanted, open)?;
+        let evaluator = RowEvaluator::new(&program.query)?;
+        // A value that the query cannot take is for the job to report.
+        let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
+        let evaluated: Vec<Rows> = evaluated.filter(|rows| rows.count > 0).collect();
+        learn_dictionaries(program, &evaluated);
+
+        let grouping = program.grouping();
+        let mut encoder = Encoder::new(&grouping, usize::MAX);
+        let encode = |rows: &Rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
+        let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
+        let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
+        let kept: usize = evaluated.iter().map(|rows| rows.count).sum();
+        let groups = |set| {
+            survey(&grouping, Stream::Partials { set }, encoded.iter().map(|rows| rows.partials(set))).1
+        };
+        let column = |column| DistinctColumn::survey(&grouping, column, &encoded, program.hot_share);
+        Ok(Self {
+            sampled_rows,
+            input_rows: sample.estimated_rows as f64,
+            // A filter that lets none of the sample through may still let much of the input through.
+            rows: sample.estimated_rows as f64
+                * if kept == 0 { 0.1 } else { kept as f64 / sampled_rows as f64 },
+            groups: (0..grouping.sets()).map(groups).collect(),
+            columns: (0..grouping.distinct_columns()).map(column).collect(),
+        })
+    }
+
+    pub fn result_bytes(&self) -> f64 {
+        self.groups.iter().map(|groups| groups.distinct_in(self.rows) * groups.packed_bytes).sum()
+    }
+}
+
+fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {
+    for (at, field) in program.query.keys().iter().enumerate() {
+        let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
+        program.key_dictionaries[at] = Dictionary::learn(field, &arrays);
+    }
+    let counted = program.query.aggregates().iter().filter(|aggregate| aggregate.distinct);
+    for at in counted.filter_map(|aggregate| aggregate.argument).collect::<HashSet<_>>() {
+        let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
+        program.argument_dictionaries[at] = Dictionary::learn(&program.query.arguments()[at], &arrays);
+    }
+}
+
+impl DistinctColumn {
+    fn survey(grouping: &Grouping, column: usize, sample: &[Encoded], hot_share: f64) -> Self {
+        let rows = |with_measures| sample.iter().map(move |rows| rows.rows(column, with_measures));
+        let (hashes, values) = survey(grouping, Stream::Rows { column }, rows(false));
+        let with_measures: usize = rows(true).map(|batch| packed_bytes(&batch)).sum();
+        let pairs = |set| {
+            survey(
+                grouping,
+                Stream::Pairs { column, set },
+                rows(false).map(|rows| grouping.pairs_of(column, set, &rows)),
+            )
+            .1
+        };
+        let least = HOT_SIGHTINGS.max((hot_share * values.records) as usize);
+        let hot = || hashes.chunk_by(u64::eq).filter(|sightings| sightings.len() >= least);
+        Self {
+            values,
+            measure_bytes: with_measures as f64 / values.records.max(1.0) - values.packed_bytes,
+            pairs: (0..grouping.sets()).map(pairs).collect(),
+            hot: hot().map(|sightings| sightings[0]).collect(),
+            hot_share: hot().map(<[u64]>::len).sum::<usize>() as f64 / values.records.max(1.0),
+        }
+    }
+}
