@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use crate::engine::Engine;
 use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
+use tidewater_engine::Engine;
 use tidewater_model::ByteCount;
 use tidewater_net::{Arrival, Connection, NetError, Service};
 use tidewater_store::Store;

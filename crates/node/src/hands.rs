@@ -11,10 +11,10 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::engine::Engine;
 use parking_lot::Mutex;
 use tidewater_consensus::Write;
 use tidewater_control::{Event, Vitals};
+use tidewater_engine::Engine;
 use tidewater_machine::{Cancel, process};
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, StoredFile, Task, TaskError};
 use tidewater_store::Store;

@@ -19,7 +19,6 @@
 mod callers;
 mod config;
 mod driver;
-mod engine;
 mod folder;
 mod hands;
 mod log_file;
@@ -32,8 +31,8 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::engine::{Engine, EngineConfig};
 use tidewater_control::{Control, Event};
+use tidewater_engine::{Engine, EngineConfig};
 use tidewater_machine::process;
 use tidewater_model::{Member, MemoryPlan};
 use tidewater_net::{Dialer, Identity, Listener};

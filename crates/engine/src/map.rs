@@ -1,0 +1,125 @@
+//! Map: from a split of the input to a run for the first exchange.
+
+use arrow::array::RecordBatch;
+use hashbrown::HashSet;
+use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lanes};
+use tidewater_model::{Failure, TaskError, TaskStats};
+use tidewater_plan::{Program, Route, Shares};
+use tidewater_sql::RowEvaluator;
+
+use crate::attempt::{Attempt, Job, Made};
+use crate::outlet::Outlet;
+
+pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
+    let Job { plan, program, grouping, splits, .. } = attempt.job;
+    let split =
+        attempt.task.covers.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
+    let shares = Shares::map(program);
+    let mut mapper = Mapper::new(attempt, shares)?;
+    if split == 0 {
+        for (set, group) in (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?))) {
+            mapper.outlet.add(Stream::Partials { set }, &group)?;
+        }
+    }
+    let (columns, store) = (program.query.columns(), attempt.engine.store.clone());
+    let scan =
+        tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, store);
+    for batch in scan.spilling_to(&attempt.engine.folder) {
+        attempt.check()?;
+        mapper.map(&batch?)?;
+    }
+    let run = mapper.outlet.finish()?;
+    Ok(Made { covers: attempt.task.covers.clone(), run: Some(run), files: Vec::new(), stats: mapper.stats })
+}
+
+struct Mapper<'a> {
+    job: &'a Job,
+    evaluator: RowEvaluator,
+    encoder: Encoder<'a>,
+    /// For each DISTINCT column, the hashes of its hot values.
+    hot: Vec<HashSet<u64>>,
+    /// Fewer for a query with many keys and aggregates, each of which makes lanes of its own.
+    step_rows: usize,
+    outlet: Outlet<'a>,
+    stats: TaskStats,
+}
+
+impl<'a> Mapper<'a> {
+    fn new(attempt: &'a Attempt, shares: Shares) -> Result<Self, Failure> {
+        let job @ Job { program, .. } = attempt.job;
+        let hot = |route: &Route| match route {
+            Route::ByValue { hot } => hot.iter().copied().collect(),
+            Route::ByPair => HashSet::new(),
+        };
+        let columns = program.query.keys().len() + program.query.aggregates().len();
+        Ok(Self {
+            job,
+            evaluator: RowEvaluator::new(&program.query)?,
+            encoder: Encoder::new(&job.grouping, Shares::record(program)),
+            hot: program.routes.iter().map(hot).collect(),
+            step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
+            outlet: Outlet::new(attempt, 0, 0, None, shares),
+            stats: TaskStats::default(),
+        })
+    }
+
+    fn map(&mut self, input: &RecordBatch) -> Result<(), TaskError> {
+        self.stats.input_rows += input.num_rows() as u64;
+        for start in (0..input.num_rows()).step_by(self.step_rows) {
+            let rows =
+                self.evaluator.evaluate(&input.slice(start, self.step_rows.min(input.num_rows() - start)))?;
+            if rows.count > 0 {
+                self.stats.kept_rows += rows.count as u64;
+                let encoded = self.encoder.encode(rows.count, &rows.keys, &rows.arguments)?;
+                self.route(&encoded)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn route(&mut self, encoded: &Encoded) -> Result<(), TaskError> {
+        let Job { program, grouping, .. } = self.job;
+        if program.carrier.is_none() {
+            for set in 0..grouping.sets() {
+                self.outlet.add(Stream::Partials { set }, &encoded.partials(set))?;
+            }
+        }
+        for (column, route) in program.routes.iter().enumerate() {
+            let rows = encoded.rows(column, program.carrier == Some(column));
+            let [by_value, by_pair, null] = self.divide(column, route, encoded, rows);
+            self.outlet.add(Stream::Rows { column }, &by_value)?;
+            for rows in [&by_pair, &null].into_iter().filter(|rows| rows.rows > 0) {
+                self.outlet.add_measures(column, rows)?;
+            }
+            for set in (0..grouping.sets()).filter(|_| by_pair.rows > 0) {
+                self.outlet.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Divides rows into those that go by their value, those that go as pairs, and those whose value is
+    /// NULL. It depends on the value and the plan alone, so a value never goes both ways.
+    fn divide(&self, column: usize, route: &Route, encoded: &Encoded, rows: Batch) -> [Batch; 3] {
+        let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.job.grouping);
+        let usual = usize::from(matches!(route, Route::ByPair));
+        if hot.is_empty() && nulls.is_none() {
+            let mut ways = std::array::from_fn(|_| Batch { rows: 0, lanes: Vec::new() });
+            ways[usual] = rows;
+            return ways;
+        }
+        let mut hashes = Vec::new();
+        if !hot.is_empty() {
+            let values = grouping.routing_lanes(grouping.id(Stream::Rows { column }), &rows);
+            hash_lanes(values, rows.rows, Program::HOT_SEED, &mut hashes);
+        }
+        let mut ways = [const { Vec::new() }; 3];
+        for row in 0..rows.rows {
+            let is_hot = hashes.get(row).is_some_and(|hash| hot.contains(hash));
+            let way =
+                if nulls.is_some_and(|nulls| nulls.is_null(row)) { 2 } else { usual.max(is_hot.into()) };
+            ways[way].push(row as u32);
+        }
+        ways.map(|way| rows.take(&way))
+    }
+}

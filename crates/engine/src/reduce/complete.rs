@@ -1,0 +1,96 @@
+//! Combining records until each key appears once, in fixed memory.
+//!
+//! If the keys fit the table, that is all. If not, what overflows is sorted by another hash into a run
+//! on this worker, and each part of that run is completed in turn, in as many passes as it takes.
+
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, Combiner, Emit, StreamId};
+use tidewater_model::{Failure, TaskError};
+use tidewater_plan::Shares;
+use tidewater_run::{Buckets, Unpacker};
+
+use super::Reduce;
+use crate::outlet::Spool;
+
+/// Each pass divides the keys by at least eight.
+const MOST_PASSES: u32 = 16;
+/// Depth 1 is where a DISTINCT reducer sorts its rows.
+const FIRST_DEPTH: u32 = 2;
+const BLOCK_BYTES: usize = 16 << 10;
+
+pub struct Completer<'a> {
+    table: Combiner,
+    overflow: Overflow<'a>,
+}
+
+struct Overflow<'a> {
+    reduce: Reduce<'a>,
+    pass: u32,
+    spool: Option<Spool<'a>>,
+    /// The streams that have overflowed in this pass. The others' keys are complete in the table.
+    streams: Vec<bool>,
+    /// What the records that overflowed would take in the table.
+    table_bytes: u64,
+}
+
+impl Overflow<'_> {
+    fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+        self.streams[stream.index()] = true;
+        self.table_bytes += (batch.group_bytes() * batch.rows) as u64;
+        let Reduce { attempt, exchange, shares, .. } = self.reduce;
+        let buckets = Buckets::all((shares.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
+        let start = || Spool::new(attempt, exchange, FIRST_DEPTH + self.pass, buckets, shares.overflow);
+        self.spool.get_or_insert_with(start).push(stream, batch)
+    }
+}
+
+impl<'a> Completer<'a> {
+    pub fn new(reduce: Reduce<'a>) -> Self {
+        let job = reduce.attempt.job;
+        let streams = vec![false; job.grouping.streams()];
+        Self {
+            table: Combiner::new(&job.grouping, reduce.shares.table, job.program.hot_share),
+            overflow: Overflow { reduce, pass: 0, spool: None, streams, table_bytes: 0 },
+        }
+    }
+
+    pub fn add(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+        self.table.add(stream, batch, &mut |stream, batch| self.overflow.push(stream, &batch))
+    }
+
+    /// Gives each key that was added exactly once, and is then ready for other keys.
+    pub fn finish(&mut self, complete: Emit) -> Result<(), TaskError> {
+        let Self { table, overflow } = self;
+        table.flush(&mut |stream, batch| match overflow.streams[stream.index()] {
+            true => overflow.push(stream, &batch),
+            false => complete(stream, batch),
+        })?;
+        let Some(spool) = overflow.spool.take() else { return Ok(()) };
+        overflow.streams.fill(false);
+        let (run, table_bytes) = (spool.finish()?, std::mem::take(&mut overflow.table_bytes));
+        let Reduce { attempt, shares, .. } = overflow.reduce;
+
+        overflow.pass += 1;
+        match overflow.pass {
+            MOST_PASSES => {
+                return Err(Failure::data(
+                    "one group is too large for the memory cap: give the workers more memory",
+                )
+                .into());
+            }
+            // Keys that are still too many are giants, and two must fit before they can be combined.
+            3 => table.set_memory(shares.table.max(4 * Shares::record(&attempt.job.program))),
+            _ => {}
+        }
+        let fitting = run.bytes() as f64 * 0.6 * shares.table as f64 / table_bytes as f64;
+        for span in run.spans(fitting as u64)? {
+            attempt.check()?;
+            let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
+            let mut add = |stream, batch: Batch| self.add(stream, &batch);
+            run.read(&span, |block| unpacker.feed(block, &mut add))?;
+            unpacker.flush(&mut add)?;
+            self.finish(complete)?;
+        }
+        self.overflow.pass -= 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! The reduce that adds up each group's partials, and makes the result's rows of them.
+
+use tidewater_aggregate::Stream;
+use tidewater_model::{TaskError, TaskStats};
+use tidewater_sql::{Finished, GroupEvaluator};
+
+use super::complete::Completer;
+use super::order::Contenders;
+use super::result::ResultFiles;
+use super::{Reduce, read_batches};
+use crate::attempt::Made;
+
+/// A group in a table is about this many times the size of a packed partial.
+const UNPACKED_GROWTH: usize = 4;
+/// Spans are kept this small where the buckets allow, so that the table stays near the processor.
+const AMPLE_SPAN_BYTES: usize = 8 << 20;
+
+pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
+    if reduce.attempt.job.program.query.is_ordered() {
+        let mut contenders = Contenders::new(reduce);
+        finish_groups(reduce, &mut made.stats, |finished| contenders.add(&finished))?;
+        made.run = Some(contenders.finish()?);
+    } else {
+        let mut files = ResultFiles::new(reduce);
+        finish_groups(reduce, &mut made.stats, |finished| files.write(&finished.rows))?;
+        made.files = files.finish()?;
+    }
+    Ok(())
+}
+
+fn finish_groups(
+    reduce: Reduce,
+    stats: &mut TaskStats,
+    mut emit: impl FnMut(Finished) -> Result<(), TaskError>,
+) -> Result<(), TaskError> {
+    let job = reduce.attempt.job;
+    let spans = reduce.spans((reduce.shares.table / UNPACKED_GROWTH).min(AMPLE_SPAN_BYTES));
+    let mut reader = reduce.read(&spans);
+    let (evaluator, mut groups) = (GroupEvaluator::new(&job.program.query)?, Completer::new(reduce));
+    for span in &spans {
+        read_batches(&mut reader, span, stats, &mut |id, partials| groups.add(id, &partials))?;
+        groups.finish(&mut |id, groups| {
+            reduce.attempt.check()?;
+            let Stream::Partials { set } = job.grouping.stream(id) else {
+                unreachable!("only partials come this far")
+            };
+            stats.grouped_rows += job.grouping.rows_in(set, &groups);
+            let (keys, aggregates) = job.grouping.finish(set, &groups)?;
+            let finished = evaluator.evaluate(set, groups.rows, keys, aggregates)?;
+            if finished.rows.num_rows() == 0 { Ok(()) } else { emit(finished) }
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,109 @@
+//! ORDER BY and LIMIT. Rows travel as a sort key and a payload, to one task that sorts them.
+
+use arrow::array::{Array, BinaryArray};
+use tidewater_aggregate::{Batch, Lane, StreamId};
+use tidewater_model::{Failure, TaskError};
+use tidewater_order::Sorter;
+use tidewater_run::Run;
+use tidewater_sql::Finished;
+
+use super::result::ResultFiles;
+use super::{Reduce, read_batches};
+use crate::attempt::Made;
+use crate::outlet::Spool;
+
+/// Keeps the rows that OFFSET and LIMIT reach.
+fn sorter(reduce: Reduce, memory: usize) -> Sorter {
+    let query = &reduce.attempt.job.program.query;
+    Sorter::new(query.limit().map(|limit| limit + query.offset()), memory, &reduce.attempt.engine.folder)
+}
+
+/// Visits a sorter's rows in order.
+fn drain(
+    reduce: Reduce,
+    sorter: Sorter,
+    mut visit: impl FnMut(BinaryArray, BinaryArray) -> Result<(), TaskError>,
+) -> Result<(), TaskError> {
+    let mut sorted = sorter.finish()?;
+    for rows in &mut sorted {
+        reduce.attempt.check()?;
+        let (keys, payloads) = rows?;
+        visit(keys, payloads)?;
+    }
+    reduce.attempt.count_spill(sorted.spilled_bytes());
+    Ok(())
+}
+
+/// Those of one range's rows that may be in the result, on their way to the task that sorts them.
+pub struct Contenders<'a> {
+    reduce: Reduce<'a>,
+    /// Without a limit every row is one, and sorting them here would gain nothing.
+    first: Option<Sorter>,
+    spool: Spool<'a>,
+}
+
+impl<'a> Contenders<'a> {
+    pub fn new(reduce: Reduce<'a>) -> Self {
+        let Reduce { attempt, exchange, shares, .. } = reduce;
+        let spool =
+            Spool::new(attempt, exchange + 1, 0, attempt.job.buckets(exchange + 1, 0, None), shares.buffer);
+        Self {
+            reduce,
+            first: attempt.job.program.query.limit().map(|_| sorter(reduce, shares.result)),
+            spool,
+        }
+    }
+
+    pub fn add(&mut self, finished: &Finished) -> Result<(), TaskError> {
+        let keys = finished
+            .sort_keys
+            .as_ref()
+            .ok_or_else(|| Failure::internal("an ordered query has no sort keys"))?;
+        let payloads = tidewater_order::encode(&finished.rows)?;
+        match &mut self.first {
+            Some(sorter) => sorter.push(keys, &payloads),
+            None => send(&mut self.spool, keys.clone(), payloads),
+        }
+    }
+
+    pub fn finish(mut self) -> Result<Run, TaskError> {
+        if let Some(sorter) = self.first {
+            drain(self.reduce, sorter, |keys, payloads| send(&mut self.spool, keys, payloads))?;
+        }
+        self.spool.finish()
+    }
+}
+
+fn send(spool: &mut Spool, keys: BinaryArray, payloads: BinaryArray) -> Result<(), TaskError> {
+    spool.push_by(
+        &[],
+        StreamId(0),
+        &Batch { rows: keys.len(), lanes: vec![Lane::Bytes(keys), Lane::Bytes(payloads)] },
+    )
+}
+
+pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
+    let query = &reduce.attempt.job.program.query;
+    let mut sorter = sorter(reduce, reduce.shares.table);
+    let spans = [reduce.survey.buckets.clone()];
+    read_batches(
+        &mut reduce.read(&spans),
+        &spans[0],
+        &mut made.stats,
+        &mut |_, rows| match &rows.lanes[..] {
+            [Lane::Bytes(keys), Lane::Bytes(payloads)] => sorter.push(keys, payloads),
+            _ => unreachable!("rows are sent as two lanes of strings"),
+        },
+    )?;
+    let (mut files, mut to_skip) = (ResultFiles::new(reduce), query.offset());
+    drain(reduce, sorter, |_, payloads| {
+        let skipped = to_skip.min(payloads.len() as u64) as usize;
+        to_skip -= skipped as u64;
+        files.write(&tidewater_order::decode(
+            query.result_schema(),
+            &payloads.slice(skipped, payloads.len() - skipped),
+        )?)
+    })?;
+    made.files = files.finish()?;
+    Ok(())
+}
