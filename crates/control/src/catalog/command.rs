@@ -60,7 +60,7 @@ pub(crate) struct Ending {
     pub result: Result<Manifest, FailureKind>,
     pub progress: f64,
     pub seconds: f64,
-    /// Encoded: about 300 bytes, and 20 for each worker that took part.
+    /// Encoded: about 300 bytes, and 10 to 20 for each worker that took part.
     pub report: Bytes,
 }
 

@@ -11,9 +11,14 @@ use crate::protocol::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStat
 
 /// A failure may quote a value from the input, and goes to every worker.
 const MOST_FAILURE_BYTES: usize = 4096;
+/// In a larger cluster, a report leaves out the workers that moved no data, to keep a small job's entry small.
+const MOST_IDLE_WORKERS_LISTED: usize = 64;
 
 /// Completes a job's report, and packs it for the log with the result.
 pub(super) fn ending(mut report: JobReport, outcome: Result<Finished, Failure>) -> Ending {
+    if report.workers.len() > MOST_IDLE_WORKERS_LISTED {
+        report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
+    }
     let result = match outcome {
         Ok(Finished { manifest, receipt }) => {
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
