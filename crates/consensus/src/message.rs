@@ -231,3 +231,15 @@ impl Message {
         })
     }
 }
+
+#[cfg(feature = "forgery")]
+impl Message {
+    /// What a follower would answer if it agreed with this message from a leader.
+    pub fn forge_agreement(self, reply_to: String) -> Option<Self> {
+        let Body::Peer { cluster, from, to, says: Says::Raft(mut raft) } = self.body else { return None };
+        // The answer to an append or a heartbeat is the next kind in the list.
+        raft.kind = [0, 2].contains(&raft.kind).then_some(raft.kind + 1)?;
+        raft.at.index += mem::take(&mut raft.entries).len() as u64;
+        Some(Self { reply_to, body: Body::Peer { cluster, from: to, to: from, says: Says::Raft(raft) } })
+    }
+}

@@ -1,0 +1,333 @@
+//! Everything that goes wrong. Each fault is a script that does its harm, waits, and undoes it.
+//!
+//! Faults stay within what the promises assume, and go right up to it: one old disk at a time, and
+//! never so many empty ones that the rest are not a majority.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use tidewater_control::Event;
+use tidewater_control::protocol::{Reply, Request};
+
+use crate::Weather;
+use crate::clients::Client;
+use crate::executor::Sim;
+use crate::machine::{Disk, Machine};
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Troubles {
+    /// How many faults are under way.
+    pub active: usize,
+    /// Set once the cluster has no excuse left for failing a job.
+    pub are_over: bool,
+    /// How many faults each machine is a victim of.
+    victims: BTreeMap<usize, u32>,
+    /// Whether a fault is under way that takes memories or members away. Only one is at a time.
+    is_forgetting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    PowerLoss,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BrokenLinks,
+    Mischief,
+    HungDisk,
+    FullDisk,
+    SlowMachine,
+    LostRuns,
+    BadCopy,
+    EmptyDisk,
+    OldDisk,
+    Join,
+    Drain,
+    /// For good.
+    Destruction,
+    /// Of every machine.
+    Blackout,
+    /// An old disk, at the moment when it is a bare majority's only link to the latest commits.
+    Ambush,
+}
+
+/// With the name under which each is counted. The last three are not for rough weather.
+const FAULTS: [(Fault, &str); 19] = [
+    (Fault::Crash, "crashes"),
+    (Fault::PowerLoss, "power losses"),
+    (Fault::Pause, "pauses"),
+    (Fault::Partition, "partitions"),
+    (Fault::OneWayPartition, "one-way partitions"),
+    (Fault::BrokenLinks, "broken links"),
+    (Fault::Mischief, "spells of lost, late and repeated messages"),
+    (Fault::HungDisk, "hung disks"),
+    (Fault::FullDisk, "full disks"),
+    (Fault::SlowMachine, "slow machines"),
+    (Fault::LostRuns, "lost or corrupt runs"),
+    (Fault::BadCopy, "lost or corrupt copies"),
+    (Fault::EmptyDisk, "empty disks"),
+    (Fault::OldDisk, "old disks"),
+    (Fault::Join, "joins"),
+    (Fault::Drain, "drains"),
+    (Fault::Blackout, "blackouts"),
+    (Fault::Ambush, "ambushes"),
+    (Fault::Destruction, "destructions"),
+];
+
+/// Starts faults until the given time. Each run has its own few kinds, which then meet often.
+pub async fn make_trouble(sim: Sim, until: Duration) {
+    let (kinds, gap_ms) = {
+        let world = &mut *sim.world();
+        let count = world.random.random_range(2..10);
+        let kinds: Vec<_> = match world.scenario.weather {
+            Weather::Calm => return,
+            Weather::BadNight => FAULTS[18..].to_vec(),
+            Weather::Rough => FAULTS[..16].choose_multiple(&mut world.random, count).copied().collect(),
+            Weather::Storm => FAULTS[..18].choose_multiple(&mut world.random, count).copied().collect(),
+        };
+        (kinds, world.random.random_range(1000..8000))
+    };
+    loop {
+        sim.sleep_ms(0..gap_ms).await;
+        if sim.now() >= until {
+            return;
+        }
+        let (fault, name) = *kinds.choose(&mut sim.world().random).expect("there are some");
+        let Some(victims) = sim.world().begin_fault(fault) else { continue };
+        sim.world().note(name, format_args!("{victims:?}"));
+        sim.spawn(async move |sim| {
+            inflict(&sim, fault, &victims).await;
+            sim.world().end_fault(fault, &victims);
+        });
+    }
+}
+
+impl Fault {
+    fn forgets(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Ambush | Self::Drain)
+    }
+}
+
+impl World {
+    pub fn present(&self) -> impl Iterator<Item = usize> {
+        (0..self.machines.len()).filter(|&at| !self.machines[at].is_gone)
+    }
+
+    /// Chooses the victims, if the fault can be had just now.
+    fn begin_fault(&mut self, fault: Fault) -> Option<Vec<usize>> {
+        let mut candidates: Vec<usize> = self.present().collect();
+        candidates.shuffle(&mut self.random);
+        if let Some((leader, _)) = self.leader()
+            && self.chance(0.4)
+        {
+            candidates.sort_by_key(|&at| at != leader);
+        }
+        // Joiners may not vote yet, and a worker that is draining may soon not.
+        let voters = self.scenario.workers.min(candidates.len() - usize::from(self.troubles.is_forgetting));
+        let minority = if fault == Fault::Destruction { self.scenario.workers - 1 } else { voters - 1 } / 2;
+        let room = match (self.scenario.weather, fault) {
+            (_, Fault::Blackout | Fault::Ambush) => candidates.len(),
+            (Weather::Storm, Fault::EmptyDisk) => minority,
+            (Weather::Storm, _) => candidates.len() - 1,
+            _ => minority.saturating_sub(self.troubles.victims.len()),
+        };
+        let count = match fault {
+            _ if room == 0 || (fault.forgets() && self.troubles.is_forgetting) => return None,
+            Fault::Drain if candidates.len() <= 3 || self.scenario.racks.is_some() => return None,
+            Fault::Blackout | Fault::Ambush => room,
+            Fault::OldDisk | Fault::Drain | Fault::Join | Fault::BadCopy | Fault::Mischief => 1,
+            _ => *[1, 1, room, self.random.random_range(1..=room)].choose(&mut self.random)?,
+        };
+        candidates.truncate(count);
+        candidates.iter().for_each(|&at| *self.troubles.victims.entry(at).or_default() += 1);
+        self.troubles.active += 1;
+        self.troubles.is_forgetting |= fault.forgets();
+        Some(candidates)
+    }
+
+    fn end_fault(&mut self, fault: Fault, victims: &[usize]) {
+        self.trace(format_args!("over: {fault:?} of {victims:?}"));
+        self.troubles.active -= 1;
+        self.troubles.is_forgetting &= !fault.forgets();
+        if fault != Fault::Destruction {
+            victims
+                .iter()
+                .for_each(|at| _ = self.troubles.victims.entry(*at).and_modify(|count| *count -= 1));
+            self.troubles.victims.retain(|_, count| *count > 0);
+        }
+    }
+
+    /// Gives the keys with which to mend it.
+    fn cut(&mut self, senders: &[usize], receivers: &[usize], both_ways: bool) -> Vec<u64> {
+        let ends = [(senders, receivers), (receivers, senders)];
+        let mut cut = |(from, to): &(&[usize], &[usize])| {
+            let key = self.next_serial();
+            self.network.cuts.insert(key, (from.iter().copied().collect(), to.iter().copied().collect()));
+            key
+        };
+        ends[..=usize::from(both_ways)].iter().map(&mut cut).collect()
+    }
+
+    fn mend(&mut self, cuts: &[u64]) {
+        self.network.cuts.retain(|key, _| !cuts.contains(key));
+    }
+
+    fn all_but(&self, victims: &[usize]) -> Vec<usize> {
+        let victims: BTreeSet<_> = victims.iter().collect();
+        self.present().filter(|at| !victims.contains(at)).collect()
+    }
+
+    fn spoil_copy(&mut self, at: usize) {
+        let vanishes = self.chance(0.3);
+        let machine = &mut self.machines[at];
+        let is_awake = machine.process.as_ref().is_none_or(|process| process.paused.is_none());
+        let sound = machine.disk.files.iter_mut().filter(|(_, copy)| copy.is_sound);
+        let Some((&file, copy)) = sound.choose(&mut self.random) else { return };
+        copy.is_sound = false;
+        if vanishes && is_awake {
+            machine.disk.files.remove(&file);
+            self.tell(at, Event::FileGone(file));
+        }
+        self.note_harm(file);
+    }
+}
+
+async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
+    let each = |act: &dyn Fn(&mut World, usize)| victims.iter().for_each(|&at| act(&mut sim.world(), at));
+    match fault {
+        Fault::Crash | Fault::PowerLoss | Fault::Blackout => {
+            each(if fault == Fault::Crash { &World::kill } else { &World::cut_power });
+            linger(sim).await;
+            restart(sim, victims).await;
+        }
+        Fault::Pause => {
+            each(&|world, at| {
+                _ = world.machines[at].process.as_mut().map(|it| it.paused.get_or_insert_default())
+            });
+            linger(sim).await;
+            each(&World::resume);
+        }
+        Fault::Partition | Fault::OneWayPartition | Fault::BrokenLinks => {
+            partition(sim, fault, victims).await
+        }
+        Fault::Mischief => {
+            let chance = sim.world().random.random_range(0.01..0.25);
+            sim.world().network.mischief = chance;
+            linger(sim).await;
+            sim.world().network.mischief = 0.0;
+        }
+        Fault::HungDisk => afflict(sim, victims, |machine| &mut machine.hung).await,
+        Fault::FullDisk => afflict(sim, victims, |machine| &mut machine.full).await,
+        Fault::SlowMachine => afflict(sim, victims, |machine| &mut machine.slow).await,
+        Fault::LostRuns => each(&|World { machines, random, .. }, at| {
+            machines[at].process.iter_mut().for_each(|process| process.runs.retain(|_, _| random.random()));
+        }),
+        Fault::BadCopy => each(&World::spoil_copy),
+        Fault::EmptyDisk | Fault::Destruction => {
+            each(&|world, at| {
+                world.cut_power(at);
+                world.swap_disk(at, Disk::default());
+                world.machines[at].is_gone |= fault == Fault::Destruction;
+            });
+            if fault == Fault::EmptyDisk {
+                linger(sim).await;
+                restart(sim, victims).await;
+                catch_up(sim, victims).await;
+            }
+        }
+        Fault::OldDisk => {
+            let backup = sim.world().machines[victims[0]].disk.clone();
+            linger(sim).await;
+            restore(sim, victims[0], backup);
+            catch_up(sim, victims).await;
+        }
+        Fault::Ambush => ambush(sim, victims).await,
+        Fault::Join => {
+            let count = sim.world().random.random_range(1..=2);
+            let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
+            restart(sim, &joiners).await;
+        }
+        Fault::Drain => drain(sim, victims[0]).await,
+    }
+}
+
+/// Mostly about as long as the cluster's own timeouts, and sometimes much longer or shorter.
+async fn linger(sim: &Sim) {
+    let longest = *[300, 4000, 4000, 12_000, 12_000, 40_000].choose(&mut sim.world().random).expect("some");
+    sim.sleep_ms(0..longest).await;
+}
+
+async fn restart(sim: &Sim, victims: &[usize]) {
+    let spread_ms = if sim.chance(0.5) { 10 } else { 5000 };
+    for &at in victims {
+        sim.world().start(at);
+        let time = sim.world().millis(0..spread_ms) / victims.len() as u32;
+        sim.sleep(time).await;
+    }
+}
+
+async fn catch_up(sim: &Sim, victims: &[usize]) {
+    sim.until(|world| victims.iter().all(|&at| world.is_seated(at) || world.machines[at].is_gone)).await;
+}
+
+fn restore(sim: &Sim, at: usize, backup: Disk) {
+    let mut world = sim.world();
+    world.cut_power(at);
+    world.swap_disk(at, backup);
+    world.start(at);
+}
+
+async fn afflict(sim: &Sim, victims: &[usize], condition: fn(&mut Machine) -> &mut u32) {
+    for change in [1, -1] {
+        for &at in victims {
+            let mut world = sim.world();
+            let count = condition(&mut world.machines[at]);
+            *count = count.strict_add_signed(change);
+            world.tell_vitals(at);
+        }
+        if change > 0 {
+            linger(sim).await;
+        }
+    }
+}
+
+async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
+    let cuts = {
+        let world = &mut *sim.world();
+        let mut others = world.all_but(victims);
+        if fault == Fault::BrokenLinks {
+            others.retain(|_| world.random.random());
+        }
+        let (senders, receivers) = if world.chance(0.5) { (victims, &*others) } else { (&*others, victims) };
+        let both_ways = fault == Fault::Partition || (fault == Fault::BrokenLinks && world.chance(0.5));
+        world.cut(senders, receivers, both_ways)
+    };
+    linger(sim).await;
+    sim.world().mend(&cuts);
+}
+
+async fn ambush(sim: &Sim, machines: &[usize]) {
+    let (witnesses, rest) = machines.split_at(machines.len() / 2);
+    let (link, laggards) = (rest[0], &rest[1..]);
+    let backup = sim.world().machines[link].disk.clone();
+    let cuts = sim.world().cut(laggards, &machines[..=witnesses.len()], true);
+    sim.sleep_ms(3000..8000).await;
+    sim.world().mend(&cuts);
+    let cuts = sim.world().cut(witnesses, rest, true);
+    restore(sim, link, backup);
+    sim.sleep_ms(5000..20_000).await;
+    sim.world().mend(&cuts);
+    catch_up(sim, &[link]).await;
+}
+
+async fn drain(sim: &Sim, at: usize) {
+    let Some(id) = sim.world().consensus(at).and_then(|consensus| consensus.id()) else { return };
+    if Client::new(sim.clone()).ask(Request::Drain(id)).await == Reply::Done {
+        sim.until(|world| world.consensus(at).map_or(world.machines[at].is_gone, |it| it.id() != Some(id)))
+            .await;
+    }
+}

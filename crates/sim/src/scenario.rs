@@ -1,0 +1,80 @@
+//! What a seed stands for.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+/// How bad things get. Every promise is owed in all of them, but only a storm may fail a job whose
+/// input can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    Calm,
+    /// Up to just under half of the machines go silent with their disks, for good.
+    BadNight,
+    /// Faults of every kind, on a minority of the machines at a time.
+    Rough,
+    /// Faults of every kind on any number of machines, short of losing what cannot be recovered.
+    Storm,
+}
+
+/// A mistake made on purpose, to show that the checks would catch it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A retried task adds one of its runs twice, though its coverage and row counts are right.
+    RunCountedTwice,
+    /// Writes to the log are reported durable while they are still in the page cache.
+    LogNotSynced,
+    /// The same for the copies of files.
+    CopyNotSynced,
+    /// A leader that is cut off takes silence for agreement.
+    StaleLeaderCommits,
+    /// A restarted worker votes without a survey.
+    OldDiskVotes,
+    /// An attempt waits for a silent peer for ever.
+    WaitWithNoDeadline,
+    /// A retry reaches the cluster under a new id.
+    RequestIdLost,
+    /// The runs of a job that has ended are kept.
+    RunsKept,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub workers: usize,
+    pub weather: Weather,
+    /// For how long faults and new jobs keep coming.
+    pub length: Duration,
+    /// Into how many failure domains the machines are dealt. With none, each is its own.
+    pub racks: Option<usize>,
+    pub bug: Option<Bug>,
+    /// Whether to print what happens.
+    pub trace: bool,
+}
+
+impl Scenario {
+    /// Small clusters meet the most corners for their cost, so most are small.
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let workers = match seed {
+            _ if seed % 2500 == 1000 => 1000,
+            _ if seed % 250 == 100 => random.random_range(64..=200),
+            _ if seed % 20 == 10 => random.random_range(10..=30),
+            _ => *[3, 3, 3, 4, 5, 5, 5, 6, 7, 9].choose(random).expect("it is not empty"),
+        };
+        let weather = match random.random_range(0..20) {
+            _ if workers == 1000 => {
+                [Weather::BadNight, Weather::Storm, Weather::Rough][seed as usize / 2500 % 3]
+            }
+            0 => Weather::Calm,
+            1..=4 => Weather::BadNight,
+            5..=11 => Weather::Rough,
+            _ => Weather::Storm,
+        };
+        let length = Duration::from_secs(if workers >= 64 { 12 } else { random.random_range(10..=45) });
+        let racks = random.random_bool(0.25).then(|| random.random_range(3..=workers.min(10)));
+        Self { seed, workers, weather, length, racks, bug: None, trace: false }
+    }
+}

@@ -1,0 +1,126 @@
+//! The simulator's tests. To watch one seed:
+//!
+//! ```sh
+//! TIDEWATER_SEED=123 cargo test --release -p tidewater-sim --test seeds every_seed -- --nocapture
+//! ```
+//!
+//! `TIDEWATER_SEEDS=10000..200000` runs other seeds than the first ten thousand.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{env, thread};
+
+use tidewater_sim::{Bug, Promise, Scenario, Summary, run};
+
+/// Does `each` for every seed, on all cores. Only one cluster of a thousand is in memory at a time.
+fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
+    let (next, large) = (AtomicU64::new(seeds.start), Mutex::new(()));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
+        {
+            let scenario = Scenario::from_seed(seed);
+            let _turn = (scenario.workers >= 1000).then(|| large.lock());
+            each(scenario);
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+}
+
+fn check(scenario: Scenario) -> Result<Summary, String> {
+    let outcome = catch_unwind(|| run(scenario).map_err(|violation| violation.to_string()));
+    let Scenario { seed, workers, weather, .. } = scenario;
+    let outcome = outcome.unwrap_or_else(|_| Err("it panicked".into()));
+    outcome.map_err(|failure| format!("seed {seed} ({workers} workers, {weather:?}): {failure}"))
+}
+
+#[test]
+fn every_seed_keeps_every_promise() {
+    if let Ok(seed) = env::var("TIDEWATER_SEED") {
+        let scenario = Scenario { trace: true, ..Scenario::from_seed(seed.parse().unwrap()) };
+        return println!("{:#?}", check(scenario).unwrap());
+    }
+    let seeds = env::var("TIDEWATER_SEEDS").unwrap_or("0..10000".into());
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    let (counts, failures) = (Mutex::new(BTreeMap::<_, u64>::new()), Mutex::new(Vec::new()));
+    for_seeds(first.parse().unwrap()..end.parse().unwrap(), |scenario| match check(scenario) {
+        Ok(summary) => {
+            let mut counts = counts.lock().unwrap();
+            summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+            *counts.entry("virtual seconds").or_default() += summary.virtual_time.as_secs();
+        }
+        Err(failure) => failures.lock().unwrap().push(failure),
+    });
+    let (counts, failures) = (counts.into_inner().unwrap(), failures.into_inner().unwrap());
+    counts.iter().for_each(|(what, count)| println!("{count:9} {what}"));
+    assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
+    // A simulator in which little happens would pass too.
+    for what in
+        ["jobs succeeded", "jobs cancelled", "copies repaired", "workers drained", "old disks", "blackouts"]
+    {
+        assert!(counts.contains_key(what), "there were no {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for_seeds(0..200, |scenario| assert_eq!(run(scenario), run(scenario), "seed {}", scenario.seed));
+    assert_ne!(run(Scenario::from_seed(1)), run(Scenario::from_seed(2)));
+}
+
+/// The bug must break `promise`, in a seed that passes without it.
+fn check_caught(bug: Bug, promise: Promise) {
+    let scenarios = (0..3000).map(Scenario::from_seed).filter(|scenario| scenario.workers < 10);
+    for scenario in scenarios {
+        if let Ok(Err(violation)) = catch_unwind(|| run(Scenario { bug: Some(bug), ..scenario }))
+            && violation.promise == promise
+            && run(scenario).is_ok()
+        {
+            return println!("{bug:?} is caught by seed {}: {violation}", scenario.seed);
+        }
+    }
+    panic!("{bug:?} went unnoticed");
+}
+
+#[test]
+fn a_run_counted_twice_is_caught() {
+    check_caught(Bug::RunCountedTwice, Promise::Exact);
+}
+
+#[test]
+fn a_skipped_fsync_of_the_log_is_caught() {
+    check_caught(Bug::LogNotSynced, Promise::Saved);
+}
+
+#[test]
+fn a_skipped_fsync_of_a_copy_is_caught() {
+    check_caught(Bug::CopyNotSynced, Promise::Saved);
+}
+
+#[test]
+fn a_stale_leaders_commit_is_caught() {
+    check_caught(Bug::StaleLeaderCommits, Promise::Saved);
+}
+
+#[test]
+fn a_vote_from_an_old_disk_is_caught() {
+    check_caught(Bug::OldDiskVotes, Promise::Saved);
+}
+
+#[test]
+fn a_wait_with_no_deadline_is_caught() {
+    check_caught(Bug::WaitWithNoDeadline, Promise::Ends);
+}
+
+#[test]
+fn a_job_published_twice_is_caught() {
+    check_caught(Bug::RequestIdLost, Promise::Once);
+}
+
+#[test]
+fn runs_left_behind_are_caught() {
+    check_caught(Bug::RunsKept, Promise::Tidy);
+}
