@@ -1,76 +1,33 @@
-//! Input and output files.
+//! Input and output files: Parquet and CSV, read and written within a cap.
+//!
+//! The client [`pin`]s a path to a list of files with one schema, takes a [`sample`] for the planner,
+//! and [`cut`]s the files into a job's input. Workers [`scan`] its splits, and write the result with
+//! a [`ResultWriter`]. Bytes come through [`ReadAt`], so a file may be on another machine.
+//!
+//! Invariants:
+//!
+//! - Every row of a file is in exactly one of the slices that tile it, wherever they are cut.
+//! - A scan's memory does not grow with a file, a row group, a page or a footer. What is too large
+//!   goes to disk, or is refused before it is allocated.
+//! - No bytes can cause a panic. Bad ones give an error that names the file, and the column or line.
 
+mod budget;
+mod csv;
+mod lane;
 mod open;
+mod parallel;
+mod parquet;
+mod sample;
+mod scan;
 mod schema;
+mod source;
+mod stream;
+mod trouble;
 mod writer;
 
-use std::path::Path;
-use std::sync::Arc;
-
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use tidewater_model::{ByteCount, Failure, Format, Input, InputFile, Split, TaskError};
-
 pub use open::{Open, Paths, ReadAt};
+pub use sample::{Sample, sample};
+pub use scan::{Scan, scan};
 pub use schema::{conform, decode_schema, encode_schema};
+pub use source::{Source, cut, pin};
 pub use writer::ResultWriter;
-
-/// A table's files and its columns, with their logical types.
-#[derive(Clone, Debug)]
-pub struct Source {
-    pub format: Format,
-    pub files: Vec<InputFile>,
-    pub schema: SchemaRef,
-}
-
-#[derive(Clone, Debug)]
-pub struct Sample {
-    pub batches: Vec<RecordBatch>,
-    pub estimated_rows: u64,
-    /// About how much of the whole input a scan of these columns reads.
-    pub column_bytes: ByteCount,
-}
-
-pub fn pin(_path: &str) -> Result<Source, Failure> {
-    todo!()
-}
-
-pub fn cut(_source: &Source, _split_size: ByteCount, _open: &dyn Open) -> Result<Input, Failure> {
-    todo!()
-}
-
-pub fn sample(
-    _source: &Source,
-    _columns: &SchemaRef,
-    _rows: usize,
-    _open: &dyn Open,
-) -> Result<Sample, Failure> {
-    todo!()
-}
-
-pub struct Scan;
-
-pub fn scan(
-    _input: &Input,
-    _split: Split,
-    _columns: SchemaRef,
-    _memory: usize,
-    _open: Arc<dyn Open>,
-) -> Scan {
-    todo!()
-}
-
-impl Scan {
-    /// Where a dictionary too large for memory goes, as a file with no name.
-    pub fn spilling_to(self, _folder: &Path) -> Self {
-        self
-    }
-}
-
-impl Iterator for Scan {
-    type Item = Result<RecordBatch, TaskError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        todo!()
-    }
-}

@@ -1,0 +1,138 @@
+//! CSV as in RFC 4180, with a header.
+//!
+//! An empty field is NULL, quoted or not. Empty lines are passed over, unless there is only one
+//! column. Types are inferred in the client from the first rows of every file, and a later value that
+//! does not fit its column's type fails the job: it is never made NULL or rounded.
+
+mod records;
+mod types;
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use arrow::array::BinaryBuilder;
+use arrow::datatypes::SchemaRef;
+
+use self::records::Records;
+pub(crate) use self::records::find_cuts;
+pub(crate) use self::types::Evidence;
+use crate::budget::{BATCH_ROWS, Budget};
+use crate::lane::OpenFile;
+use crate::scan::{Columns, Density, SliceReader};
+use crate::trouble::{Result, Trouble};
+
+/// For a lane that reads only a file's first lines.
+const GLANCE_BYTES: usize = 128 << 10;
+
+/// A file's column names, and what its first `rows` show of their types.
+pub(crate) fn glance(file: &OpenFile, rows: usize, budget: &Budget) -> Result<Vec<(String, Evidence)>> {
+    let (names, mut records) = read_header(file, budget)?;
+    let mut evidence = vec![Evidence::default(); names.len()];
+    for _ in 0..rows {
+        if !next_row(&mut records, names.len())? {
+            break;
+        }
+        evidence.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
+    }
+    Ok(names.into_iter().zip(evidence).collect())
+}
+
+/// The column names, and the records after them. Empty and repeated names are mended as DuckDB does.
+fn read_header(file: &OpenFile, budget: &Budget) -> Result<(Vec<String>, Records)> {
+    let mut records = Records::open(file, 0..file.size, GLANCE_BYTES, budget)?;
+    Ok((names(&mut records)?, records))
+}
+
+fn names(records: &mut Records) -> Result<Vec<String>> {
+    if !records.advance().map_err(|trouble| records.blame(records.start, trouble))? {
+        return Ok(Vec::new());
+    }
+    records.keeps_empty_lines = records.fields == 1;
+    let mut taken = HashSet::new();
+    let name = |index| {
+        let given = str::from_utf8(records.field(index).trim_ascii());
+        let given = given.map_err(|_| Trouble::Unfit("it is neither Parquet nor CSV in UTF-8".into()))?;
+        let base = if given.is_empty() { format!("column{index}") } else { given.into() };
+        let mut names = [base.clone()].into_iter().chain((1..).map(|copy| format!("{base}_{copy}")));
+        Ok(names.find(|name| taken.insert(name.clone())).expect("endless names"))
+    };
+    (0..records.fields).map(name).collect()
+}
+
+fn next_row(records: &mut Records, columns: usize) -> Result<bool> {
+    let trouble = match records.advance() {
+        Ok(true) if records.fields != columns => {
+            Trouble::Unfit(format!("it has {} fields, but the header has {columns}", records.fields))
+        }
+        Ok(is_row) => return Ok(is_row),
+        Err(trouble) => trouble,
+    };
+    Err(records.blame(records.start, trouble))
+}
+
+pub(crate) struct CsvSlice {
+    records: Records,
+    columns: usize,
+    wanted: SchemaRef,
+    /// Of the wanted columns, among the file's.
+    positions: Vec<usize>,
+    batch_bytes: usize,
+    density: Density,
+}
+
+impl CsvSlice {
+    pub fn open(file: &OpenFile, slice: &Range<u64>, wanted: &SchemaRef, budget: &Budget) -> Result<Self> {
+        let mut records = Records::open(file, slice.clone(), budget.read_ahead, budget)?;
+        let names = if slice.start == 0 { names(&mut records)? } else { read_header(file, budget)?.0 };
+        records.keeps_empty_lines = names.len() == 1;
+        let positions =
+            wanted.fields().iter().map(|field| match names.iter().position(|name| name == field.name()) {
+                // A file with no header has no rows either.
+                None if names.is_empty() => Ok(0),
+                None => Err(Trouble::Unfit("the file has no such column".into()).in_column(field.name())),
+                Some(position) => Ok(position),
+            });
+        Ok(Self {
+            positions: positions.collect::<Result<_>>()?,
+            records,
+            columns: names.len(),
+            wanted: wanted.clone(),
+            batch_bytes: budget.batch / 3,
+            density: Density::default(),
+        })
+    }
+}
+
+impl SliceReader for CsvSlice {
+    fn next(&mut self) -> Result<Option<Columns>> {
+        let mut texts: Vec<_> = self.positions.iter().map(|_| BinaryBuilder::with_capacity(0, 0)).collect();
+        let (mut starts, mut bytes, from) = (Vec::new(), 0, self.records.position());
+        while starts.len() < BATCH_ROWS
+            && bytes < self.batch_bytes
+            && next_row(&mut self.records, self.columns)?
+        {
+            starts.push(self.records.start);
+            for (text, &position) in texts.iter_mut().zip(&self.positions) {
+                let field = self.records.field(position);
+                text.append_option((!field.is_empty()).then_some(field));
+                bytes += field.len() + size_of::<i64>();
+            }
+        }
+        let (rows, file_bytes) = (starts.len(), self.records.position() - from);
+        self.density = self.density.plus(Density { file_bytes, rows: rows as u64, wanted_bytes: file_bytes });
+        let arrays = texts.iter_mut().zip(self.wanted.fields()).map(|(text, field)| {
+            let (text, kind) = (text.finish(), field.data_type());
+            types::parse(text.clone(), kind).map_err(|row| {
+                let value = String::from_utf8_lossy(&text.value(row)[..text.value(row).len().min(80)]);
+                let unfit =
+                    format!("{value:?} is not a value of type {kind}, which the first rows gave the column");
+                self.records.blame(starts[row], Trouble::Unfit(unfit).in_column(field.name()))
+            })
+        });
+        Ok(Some(Columns { rows, arrays: arrays.collect::<Result<_>>()? }).filter(|_| rows > 0))
+    }
+
+    fn density(&self) -> Density {
+        self.density
+    }
+}

@@ -1,0 +1,17 @@
+//! The client's few threads.
+
+use std::thread;
+
+/// The client mostly waits for small reads, so this does not depend on its cores.
+pub(crate) const THREADS: usize = 16;
+
+/// Works on each item on a thread of its own. The answers, and the error if any, are in their order.
+pub(crate) fn in_parallel<I: Send, T: Send, E: Send>(
+    items: impl Iterator<Item = I>,
+    work: impl Fn(I) -> Result<T, E> + Sync,
+) -> Result<Vec<T>, E> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
+    })
+}

@@ -1,0 +1,242 @@
+//! One column of a slice: from chunk to chunk, and from page to page.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+
+use super::encodings::{Encoded, PLAIN, PLAIN_DICTIONARY, RLE};
+use super::footer::{Chunk, Leaf};
+use super::hybrid::Presence;
+use super::inflate::{Codec, Page};
+use super::thrift::{Kind, Thrift, required};
+use super::values::{Rows, Values, big_endian, values_for};
+use crate::budget::Budget;
+use crate::lane::Lane;
+use crate::schema::stored_type;
+use crate::stream::{Stream, ends_early};
+use crate::trouble::{Result, Trouble, corrupt};
+
+pub(super) struct Column {
+    leaf: Leaf,
+    logical: DataType,
+    chunks: std::vec::IntoIter<Chunk>,
+    /// What is left of the current chunk, after the current page.
+    chunk: Chunk,
+    page: Page,
+    checksum: Option<u32>,
+    presence: Option<Presence>,
+    encoded: Encoded,
+    values: Box<dyn Values>,
+    /// Rows whose presence has been read, and whose values have not.
+    marked: Rows,
+    /// The page's rows after those.
+    unmarked: usize,
+    /// Values that were decoded for a batch that a wider column then cut short.
+    surplus: Option<ArrayRef>,
+}
+
+impl Column {
+    pub fn new(
+        leaf: Leaf,
+        logical: &DataType,
+        chunks: Vec<Chunk>,
+        lane: Lane,
+        share: usize,
+        budget: &Budget,
+    ) -> Result<Self> {
+        Ok(Self {
+            values: values_for(&leaf, &stored_type(logical), share, budget)?,
+            leaf,
+            logical: logical.clone(),
+            chunks: chunks.into_iter(),
+            chunk: Chunk { bytes: 0..0, codec: Codec::None, rows: 0 },
+            page: Page::new(lane, budget.clone()),
+            checksum: None,
+            presence: None,
+            encoded: Encoded::Plain,
+            marked: Rows { count: 0, nulls: None },
+            unmarked: 0,
+            surplus: None,
+        })
+    }
+
+    /// How many rows it can give without starting another page. It must have rows left.
+    pub fn ready(&mut self) -> Result<usize> {
+        if let Some(surplus) = &self.surplus {
+            return Ok(surplus.len());
+        }
+        while self.marked.count + self.unmarked == 0 {
+            self.next_page()?;
+        }
+        Ok(if self.marked.count > 0 { self.marked.count } else { self.unmarked })
+    }
+
+    /// At least one row, and no more than `count`, which is no more than is [`Column::ready`].
+    pub fn read(&mut self, count: usize) -> Result<ArrayRef> {
+        if let Some(surplus) = self.surplus.take() {
+            return Ok(surplus);
+        }
+        if self.marked.count == 0 {
+            let nulls = self.presence.as_mut().map_or(Ok(None), |presence| presence.read(count))?;
+            (self.marked, self.unmarked) = (Rows { count, nulls }, self.unmarked - count);
+        }
+        let array = self.values.read(&mut self.page, &mut self.encoded, &self.marked)?;
+        self.marked.count -= array.len();
+        self.marked.nulls = self.marked.nulls.take().map(|nulls| nulls.slice(array.len(), self.marked.count));
+        if self.marked.count + self.unmarked == 0 {
+            self.end_page()?;
+        }
+        self.as_logical(array)
+    }
+
+    /// Cuts what was just read to `count` rows, and keeps the rest for the next batch.
+    pub fn keep_surplus(&mut self, array: &mut ArrayRef, count: usize) {
+        if array.len() > count {
+            self.surplus = Some(array.slice(count, array.len() - count));
+            *array = array.slice(0, count);
+        }
+    }
+
+    fn as_logical(&self, array: ArrayRef) -> Result<ArrayRef> {
+        match &self.logical {
+            DataType::Decimal128(..) if self.leaf.width.is_none() => {
+                let bytes = cast(&array, &DataType::Binary).map_err(corrupt)?;
+                let numbers: Decimal128Array =
+                    bytes.as_binary::<i32>().iter().map(|one| one.map(big_endian)).collect();
+                Ok(Arc::new(numbers.with_data_type(self.logical.clone())))
+            }
+            logical if stored_type(logical) != *logical => cast(&array, logical).map_err(corrupt),
+            _ => Ok(array),
+        }
+    }
+
+    fn next_page(&mut self) -> Result<()> {
+        if self.chunk.rows == 0 {
+            self.chunk = self.chunks.next().ok_or_else(ends_early)?;
+            self.values.forget_dictionary();
+        }
+        let lane = &mut self.page.lane;
+        lane.enter(self.chunk.bytes.clone())?;
+        let header = Header::read(lane)?;
+        let body = lane.rest().start..lane.rest().start + header.packed_size;
+        if body.end > self.chunk.bytes.end {
+            return Err(corrupt("a page runs past its column chunk"));
+        }
+        self.chunk.bytes.start = body.end;
+        lane.enter(body)?;
+        (self.checksum, lane.checksum) = (header.checksum, header.checksum.map(|_| crc32fast::Hasher::new()));
+        match header.contents {
+            Contents::Dictionary { count, encoding } => self.load_dictionary(header.size, count, encoding)?,
+            Contents::Data(data) => self.start_data(header.size, &data)?,
+            Contents::Other => {}
+        }
+        if self.unmarked == 0 { self.end_page() } else { Ok(()) }
+    }
+
+    fn load_dictionary(&mut self, size: usize, count: usize, encoding: u64) -> Result<()> {
+        if !matches!(encoding, PLAIN | PLAIN_DICTIONARY) || count > size / self.leaf.width.unwrap_or(4).max(1)
+        {
+            return Err(corrupt("a dictionary has a bad header"));
+        }
+        self.page.start(self.chunk.codec, size)?;
+        self.values.load_dictionary(&mut self.page, count)
+    }
+
+    fn start_data(&mut self, size: usize, data: &Data) -> Result<()> {
+        let rows_left = self.chunk.rows.checked_sub(data.rows as u64);
+        self.chunk.rows =
+            rows_left.ok_or_else(|| corrupt("a column chunk has more rows than its row group"))?;
+        let (budget, page) = (&self.page.budget.clone(), &mut self.page);
+        match data.levels {
+            Levels::Within { encoding } => {
+                page.start(self.chunk.codec, size)?;
+                if self.leaf.is_optional && encoding != RLE {
+                    return Err(Trouble::Unsupported(format!("encoding {encoding} of NULLs")));
+                } else if self.leaf.is_optional {
+                    let length = u32::from_le_bytes(page.array()?) as usize;
+                    self.presence = Some(Presence::load(page, length.min(page.left()), budget)?);
+                }
+            }
+            Levels::Before { repetition, definition, is_compressed } => {
+                let size = size.checked_sub(repetition + definition).ok_or_else(ends_early)?;
+                page.lane.skip(repetition)?;
+                let presence = Presence::load(&mut page.lane, definition, budget)?;
+                self.presence = self.leaf.is_optional.then_some(presence);
+                page.start(if is_compressed { self.chunk.codec } else { Codec::None }, size)?;
+            }
+        }
+        self.encoded = Encoded::start(data.encoding, &self.leaf, data.rows, page)?;
+        self.unmarked = data.rows;
+        Ok(())
+    }
+
+    /// Earlier rows of the page have been handed out by now, but a task that fails keeps nothing.
+    fn end_page(&mut self) -> Result<()> {
+        (self.presence, self.encoded) = (None, Encoded::Plain);
+        let lane = &mut self.page.lane;
+        lane.skip((lane.rest().end - lane.rest().start) as usize)?;
+        if lane.checksum.take().map(crc32fast::Hasher::finalize) != self.checksum {
+            return Err(corrupt("a page does not match its checksum"));
+        }
+        Ok(())
+    }
+}
+
+struct Header {
+    size: usize,
+    packed_size: u64,
+    checksum: Option<u32>,
+    contents: Contents,
+}
+
+enum Contents {
+    Dictionary { count: usize, encoding: u64 },
+    Data(Data),
+    Other,
+}
+
+struct Data {
+    rows: usize,
+    encoding: u64,
+    levels: Levels,
+}
+
+/// Where a page marks its NULLs: the first version compresses the marks, and the second does not.
+enum Levels {
+    Within { encoding: u64 },
+    Before { repetition: usize, definition: usize, is_compressed: bool },
+}
+
+impl Header {
+    fn read(lane: &mut Lane) -> Result<Self> {
+        let (mut own, mut inner) = ([None; 5], [None; 8]);
+        lane.fields(|lane, id, kind| match (id, kind) {
+            (1..=4, _) => lane.zigzag().map(|number| own[id as usize] = Some(number)),
+            (5 | 7 | 8, Kind::STRUCT) => lane.numbers().map(|numbers| inner = numbers),
+            _ => lane.pass(kind),
+        })?;
+        // Each of these is an `i32` in a sound file.
+        let size =
+            |number: Option<i64>| required(number.filter(|&n| n <= i32::MAX.into())).map(|n| n as usize);
+        let [_, page_type, inflated, packed, checksum] = own;
+        let contents = match (required(page_type)?, inner) {
+            (0, [_, rows, encoding, levels, ..]) => {
+                let levels = Levels::Within { encoding: required(levels)? };
+                Contents::Data(Data { rows: size(rows)?, encoding: required(encoding)?, levels })
+            }
+            (2, [_, count, encoding, ..]) => {
+                Contents::Dictionary { count: size(count)?, encoding: required(encoding)? }
+            }
+            (3, [_, rows, _, _, encoding, definition, repetition, compressed]) => {
+                let (repetition, definition) = (size(repetition)?, size(definition)?);
+                let levels = Levels::Before { repetition, definition, is_compressed: compressed != Some(0) };
+                Contents::Data(Data { rows: size(rows)?, encoding: required(encoding)?, levels })
+            }
+            _ => Contents::Other,
+        };
+        let checksum = checksum.map(|sum| sum as u32);
+        Ok(Self { size: size(inflated)?, packed_size: size(packed)? as u64, checksum, contents })
+    }
+}

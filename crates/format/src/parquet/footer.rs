@@ -1,0 +1,269 @@
+//! A file's footer: its schema, and where the wanted column chunks lie.
+//!
+//! The footer is read as a stream, and only what one slice needs is kept. Decoded whole, that of a
+//! wide file with many row groups would be larger than a worker.
+
+use std::ops::Range;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use parquet::arrow::parquet_to_arrow_schema;
+use parquet::basic::{ConvertedType, Type};
+use parquet::file::metadata::ParquetMetaDataReader;
+use parquet::schema::types::ColumnDescriptor;
+use tidewater_machine::Reservation;
+
+use super::inflate::Codec;
+use super::thrift::{Kind, Thrift, required};
+use crate::budget::Budget;
+use crate::lane::{Lane, OpenFile};
+use crate::stream::Stream;
+use crate::trouble::{Result, Trouble, corrupt};
+
+pub(crate) const MAGIC: &[u8; 4] = b"PAR1";
+/// Enough for most footers, and for the whole of a tiny file.
+const TAIL_BYTES: usize = 64 << 10;
+/// About what the library allocates for each element of a schema.
+const ELEMENT_BYTES: usize = 640;
+/// The library decodes a schema by recursion.
+const DEEPEST_SCHEMA: usize = 64;
+
+/// One of a file's top-level columns.
+pub(crate) struct FileColumn {
+    pub name: String,
+    pub logical: DataType,
+    /// Absent for lists, maps and structures.
+    pub(super) leaf: Option<Leaf>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Leaf {
+    /// Its place among a row group's chunks.
+    pub index: usize,
+    pub physical: Type,
+    /// The bytes of a value, where all are alike.
+    pub width: Option<usize>,
+    pub is_optional: bool,
+    pub is_half_float: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Chunk {
+    pub bytes: Range<u64>,
+    pub codec: Codec,
+    pub rows: u64,
+}
+
+/// The row groups of one slice.
+#[derive(Default)]
+pub(super) struct Layout {
+    /// For each wanted leaf, its chunks in the file's order.
+    pub chunks: Vec<Vec<Chunk>>,
+    pub rows: u64,
+    /// These two are of the whole file.
+    pub file_rows: u64,
+    pub wanted_bytes: u64,
+}
+
+pub(crate) struct Footer {
+    pub columns: Vec<FileColumn>,
+    leaves: usize,
+    /// Just past the schema.
+    lane: Lane,
+    data: Range<u64>,
+    _reserved: Reservation,
+}
+
+impl Footer {
+    pub fn read(file: &mut OpenFile, budget: &Budget) -> Result<Self> {
+        let size = file.size;
+        let length = match file.hold_tail(TAIL_BYTES, budget)?.last_chunk::<8>() {
+            Some(&[a, b, c, d, ref magic @ ..]) if magic == MAGIC => {
+                u64::from(u32::from_le_bytes([a, b, c, d]))
+            }
+            Some([.., b'P', b'A', b'R', b'E']) => {
+                return Err(Trouble::Unsupported("encrypted Parquet".into()));
+            }
+            _ => return Err(corrupt("it does not end as a Parquet file does")),
+        };
+        let start =
+            (size - 8).checked_sub(length).ok_or_else(|| corrupt("its footer is longer than itself"))?;
+        let mut lane = file.lane(start..size - 8, budget.read_ahead / 2, budget)?;
+        let mut last = 0;
+        loop {
+            match lane.field(last)?.ok_or_else(|| corrupt("its footer has no schema"))? {
+                (2, _) => break,
+                (id, kind) => last = lane.pass(kind).map(|()| id)?,
+            }
+        }
+        let schema_start = lane.rest().start;
+        let elements = pass_schema(&mut lane)?;
+        let schema = schema_start..lane.rest().start;
+        let length = (schema.end - schema.start) as usize;
+        let reserved = budget.reserve(elements * ELEMENT_BYTES + 4 * length, "a schema")?;
+        // The header of field 2, a list: the library then takes this for the start of a footer.
+        let mut encoded = vec![0x29];
+        file.lane(schema, 0, budget)?.append_to(&mut encoded, length)?;
+        let (columns, leaves) = decode_schema(&encoded)?;
+        Ok(Self { columns, leaves, lane, data: MAGIC.len() as u64..start, _reserved: reserved })
+    }
+
+    /// Finds the row groups whose middle lies in `slice`, so that each belongs to exactly one.
+    pub(super) fn layout(mut self, wanted: &[Leaf], slice: &Range<u64>, budget: &Budget) -> Result<Layout> {
+        let mut layout = Layout { chunks: vec![Vec::new(); wanted.len()], ..Layout::default() };
+        let (mut last, mut stated_rows) = (2, None);
+        let mut chunks = Vec::new();
+        while let Some((id, kind)) = self.lane.field(last)? {
+            last = id;
+            match id {
+                3 => stated_rows = Some(required(Some(self.lane.zigzag()?))?),
+                4 => {
+                    for _ in 0..self.lane.list()?.0 {
+                        let Some((rows, middle)) = self.row_group(&mut chunks)? else { continue };
+                        layout.add(wanted, &chunks, rows, slice.contains(&middle))?;
+                        let kept_bytes =
+                            layout.chunks.iter().map(|kept| kept.capacity() * size_of::<Chunk>()).sum();
+                        if kept_bytes > 2 * budget.read_ahead {
+                            return Err(budget.too_large(kept_bytes, "a list of row groups"));
+                        }
+                    }
+                }
+                _ => self.lane.pass(kind)?,
+            }
+        }
+        if stated_rows != Some(layout.file_rows) {
+            return Err(corrupt("its row groups do not add up to its count of rows"));
+        }
+        Ok(layout)
+    }
+
+    /// Reads a row group's chunks, and gives its rows and its middle, unless it is empty.
+    fn row_group(&mut self, chunks: &mut Vec<[Option<i64>; 12]>) -> Result<Option<(u64, u64)>> {
+        let (mut rows, leaves) = (None, self.leaves);
+        chunks.clear();
+        self.lane.fields(|lane, id, kind| match id {
+            1 if lane.list()?.0 == leaves as u64 && chunks.is_empty() => {
+                (0..leaves).try_for_each(|_| column_chunk(lane).map(|chunk| chunks.push(chunk)))
+            }
+            1 => Err(corrupt("a row group's columns are not the schema's")),
+            3 => lane.zigzag().map(|count| rows = Some(count)),
+            _ => lane.pass(kind),
+        })?;
+        let rows = required(rows)?;
+        if rows == 0 {
+            return Ok(None);
+        }
+        let (mut start, mut end) = (self.data.end, self.data.start);
+        for chunk in chunks.iter() {
+            let bytes = chunk_bytes(chunk)?;
+            (start, end) = (start.min(bytes.start), end.max(bytes.end));
+        }
+        if chunks.len() != leaves || start < self.data.start || end > self.data.end {
+            return Err(corrupt("a row group lies outside the file"));
+        }
+        Ok(Some((rows, start.midpoint(end))))
+    }
+}
+
+impl Layout {
+    fn add(&mut self, wanted: &[Leaf], chunks: &[[Option<i64>; 12]], rows: u64, is_kept: bool) -> Result<()> {
+        self.file_rows = self.file_rows.saturating_add(rows);
+        self.rows = self.rows.saturating_add(if is_kept { rows } else { 0 });
+        for (leaf, kept) in wanted.iter().zip(&mut self.chunks) {
+            let chunk = &chunks[leaf.index];
+            let bytes = chunk_bytes(chunk)?;
+            self.wanted_bytes += bytes.end - bytes.start;
+            if is_kept {
+                kept.push(Chunk { bytes, codec: Codec::numbered(required(chunk[CODEC])?)?, rows });
+            }
+        }
+        Ok(())
+    }
+}
+
+// The fields of Thrift's `ColumnMetaData`.
+const CODEC: usize = 4;
+const COMPRESSED_SIZE: usize = 7;
+const DATA_OFFSET: usize = 9;
+const DICTIONARY_OFFSET: usize = 11;
+
+fn column_chunk(lane: &mut Lane) -> Result<[Option<i64>; 12]> {
+    let mut numbers = [None; 12];
+    lane.fields(|lane, id, kind| match (id, kind) {
+        (1, _) if lane.fill(1)?.first() != Some(&0) => {
+            Err(Trouble::Unsupported("a column in another file".into()))
+        }
+        (3, Kind::STRUCT) => lane.numbers().map(|read| numbers = read),
+        _ => lane.pass(kind),
+    })?;
+    Ok(numbers)
+}
+
+fn chunk_bytes(chunk: &[Option<i64>; 12]) -> Result<Range<u64>> {
+    let data = required(chunk[DATA_OFFSET])?;
+    // Some writers say that there is no dictionary with an offset of 0.
+    let start =
+        chunk[DICTIONARY_OFFSET].filter(|&offset| offset > 0).map_or(data, |offset| data.min(offset as u64));
+    Ok(start..start + required(chunk[COMPRESSED_SIZE])?)
+}
+
+/// Passes the schema's elements and counts them, making sure that the library can bear them.
+fn pass_schema(lane: &mut Lane) -> Result<usize> {
+    let elements = lane.list()?.0;
+    let mut children_left: Vec<i64> = Vec::new();
+    for _ in 0..elements {
+        let [.., children] = lane.numbers::<6>()?;
+        if let Some(siblings) = children_left.last_mut() {
+            *siblings -= 1;
+        }
+        children_left.push(children.unwrap_or(0));
+        if children_left.len() > DEEPEST_SCHEMA {
+            return Err(corrupt("its schema is nested too deeply"));
+        }
+        while children_left.pop_if(|left| *left <= 0).is_some() {}
+    }
+    Ok(elements as usize)
+}
+
+/// Types come from Parquet's own schema alone, as in DuckDB, and not from any that Arrow left there.
+fn decode_schema(encoded: &[u8]) -> Result<(Vec<FileColumn>, usize)> {
+    let schema = ParquetMetaDataReader::decode_schema(encoded).map_err(corrupt)?;
+    let fields = parquet_to_arrow_schema(&schema, None).map_err(corrupt)?.fields;
+    let flat = schema.columns().iter().enumerate();
+    let mut flat =
+        flat.filter(|(_, leaf)| leaf.path().parts().len() == 1 && leaf.max_rep_level() == 0).peekable();
+    let columns = fields.iter().map(|field| {
+        let leaf = flat.next_if(|(_, leaf)| leaf.name() == field.name() && !field.data_type().is_nested());
+        let logical =
+            leaf.map_or(field.data_type().clone(), |(_, leaf)| logical_type(field.data_type(), leaf));
+        let leaf = leaf.map(|(index, leaf)| Leaf {
+            index,
+            physical: leaf.physical_type(),
+            width: match leaf.physical_type() {
+                Type::BOOLEAN => Some(1),
+                Type::INT32 | Type::FLOAT => Some(4),
+                Type::INT64 | Type::DOUBLE => Some(8),
+                Type::INT96 => Some(12),
+                Type::FIXED_LEN_BYTE_ARRAY => Some(leaf.type_length() as usize),
+                Type::BYTE_ARRAY => None,
+            },
+            is_optional: leaf.max_def_level() > 0,
+            is_half_float: *field.data_type() == DataType::Float16,
+        });
+        FileColumn { name: field.name().clone(), logical, leaf }
+    });
+    Ok((columns.collect(), schema.num_columns()))
+}
+
+fn logical_type(arrow: &DataType, leaf: &ColumnDescriptor) -> DataType {
+    match *arrow {
+        // Spark's timestamps. Nanoseconds would not reach its years 1 and 9999.
+        DataType::Timestamp(..) if leaf.physical_type() == Type::INT96 => {
+            DataType::Timestamp(TimeUnit::Microsecond, None)
+        }
+        DataType::Binary if leaf.converted_type() == ConvertedType::ENUM => DataType::Utf8,
+        DataType::FixedSizeBinary(_) => DataType::Binary,
+        DataType::Float16 => DataType::Float32,
+        DataType::Decimal256(precision, scale) if precision <= 38 => DataType::Decimal128(precision, scale),
+        ref other => other.clone(),
+    }
+}

@@ -1,0 +1,255 @@
+//! A page's contents as a stream, through a window of 64 KiB.
+//!
+//! DuckDB writes pages of up to 100 MB, so no page is assumed to fit in memory. Snappy and plain
+//! pages flow straight through the window. The other codecs need a large window of their own, which
+//! a scan cannot afford for every column, so each such page is first inflated into a [`Stash`].
+
+use std::io::{self, BufRead, Read};
+use std::ops::Range;
+
+use tidewater_machine::Reservation;
+
+use super::snappy::{self, BLOCK};
+use crate::budget::{Budget, Stash};
+use crate::lane::Lane;
+use crate::stream::{LOOK_AHEAD, Stream};
+use crate::trouble::{Result, Trouble, corrupt};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Codec {
+    None,
+    Snappy,
+    Gzip,
+    Brotli,
+    Lz4Hadoop,
+    Zstd,
+    Lz4,
+}
+
+impl Codec {
+    pub fn numbered(number: u64) -> Result<Self> {
+        Ok(match number {
+            0 => Self::None,
+            1 => Self::Snappy,
+            2 => Self::Gzip,
+            3 => return Err(Trouble::Unsupported("LZO compression".into())),
+            4 => Self::Brotli,
+            5 => Self::Lz4Hadoop,
+            6 => Self::Zstd,
+            7 => Self::Lz4,
+            _ => return Err(corrupt("it names an unknown codec")),
+        })
+    }
+}
+
+enum Origin {
+    Plain,
+    /// With the page's place in the file, in case it must be read again.
+    Snappy(Range<u64>),
+    Stashed(Stash),
+}
+
+pub(super) struct Page {
+    pub lane: Lane,
+    pub budget: Budget,
+    origin: Origin,
+    size: usize,
+    /// How much of the page has entered the window.
+    inflated: usize,
+    /// Room for bytes left from the block before, and then a block.
+    window: Vec<u8>,
+    unread: Range<usize>,
+    reserved: Option<Reservation>,
+}
+
+impl Page {
+    pub fn new(lane: Lane, budget: Budget) -> Self {
+        Self {
+            lane,
+            budget,
+            origin: Origin::Plain,
+            size: 0,
+            inflated: 0,
+            window: vec![],
+            unread: 0..0,
+            reserved: None,
+        }
+    }
+
+    /// Starts on the page that is the rest of the lane's stream.
+    pub fn start(&mut self, codec: Codec, size: usize) -> Result<()> {
+        (self.origin, self.size, self.inflated, self.unread) = (Origin::Plain, size, 0, 0..0);
+        let window = LOOK_AHEAD + size.min(BLOCK);
+        if self.window.len() < window {
+            self.reserved = None;
+            self.reserved = Some(self.budget.reserve(window, "a window for yet another column")?);
+            self.window = vec![0; window];
+        }
+        self.origin = match codec {
+            _ if size == 0 => Origin::Plain,
+            Codec::None => Origin::Plain,
+            Codec::Snappy if self.lane.varint()? == size as u64 => Origin::Snappy(self.lane.rest()),
+            Codec::Snappy => return Err(wrong_size()),
+            Codec::Lz4 | Codec::Lz4Hadoop => {
+                Origin::Stashed(inflate_lz4(&mut self.lane, codec, size, &self.budget)?)
+            }
+            Codec::Gzip | Codec::Brotli | Codec::Zstd => Origin::Stashed(self.inflate_stream(codec)?),
+        };
+        Ok(())
+    }
+
+    /// The bytes of the page that are not yet consumed.
+    pub fn left(&self) -> usize {
+        self.size - self.inflated + self.unread.len()
+    }
+
+    /// Moves the rest of the page to where it can be read at random.
+    pub fn stash_rest(&mut self) -> Result<Stash> {
+        let mut stash = Stash::new(self.left(), &self.budget)?;
+        self.pour(self.left(), |piece| stash.append(piece))?;
+        Ok(stash)
+    }
+
+    #[cold]
+    fn next_block(&mut self) -> Result<()> {
+        let (kept, length) = (self.unread.len(), (self.size - self.inflated).min(BLOCK));
+        self.window.copy_within(self.unread.clone(), LOOK_AHEAD - kept);
+        let block = &mut self.window[LOOK_AHEAD..LOOK_AHEAD + length];
+        match &mut self.origin {
+            Origin::Plain => self.lane.copy_to(block)?,
+            Origin::Stashed(stash) => stash.read(self.inflated, block)?,
+            Origin::Snappy(bytes) => {
+                if !snappy::inflate(&mut self.lane, block)? {
+                    let mut again = self.lane.file.lane(bytes.clone(), 4 * BLOCK, &self.budget)?;
+                    let whole = |out: &mut [u8]| snappy::inflate(&mut again, out);
+                    let mut stash = inflate_at_once(self.size, &self.budget, whole)?;
+                    stash.read(self.inflated, block)?;
+                    self.origin = Origin::Stashed(stash);
+                }
+            }
+        }
+        self.inflated += length;
+        self.unread = LOOK_AHEAD - kept..LOOK_AHEAD + length;
+        Ok(())
+    }
+
+    fn inflate_stream(&mut self, codec: Codec) -> Result<Stash> {
+        let history = history_bytes(codec, self.lane.fill(6)?).min(self.size.next_power_of_two());
+        let _reserved = self.budget.reserve(history + (384 << 10), "a compressed page's window")?;
+        let mut stash = Stash::new(self.size, &self.budget)?;
+        let mut input = Reader { lane: &mut self.lane, trouble: None };
+        let mut decoder: Box<dyn Read> = match codec {
+            Codec::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(&mut input)),
+            Codec::Brotli => Box::new(brotli::Decompressor::new(&mut input, 16 << 10)),
+            _ => Box::new(zstd::Decoder::with_buffer(&mut input).map_err(corrupt)?),
+        };
+        let mut left = self.size;
+        // It reads on to the end, where the codec checks its own sum.
+        let ended = loop {
+            match decoder.read(&mut self.window) {
+                Ok(0) if left == 0 => break Ok(()),
+                Ok(count) if count == 0 || count > left => break Err(wrong_size()),
+                Ok(count) => left -= stash.append(&self.window[..count]).map(|()| count)?,
+                Err(error) => break Err(corrupt(error)),
+            }
+        };
+        drop(decoder);
+        input.trouble.map_or(ended, Err).map(|()| stash)
+    }
+}
+
+impl Stream for Page {
+    #[inline]
+    fn fill(&mut self, at_least: usize) -> Result<&[u8]> {
+        if self.unread.len() < at_least && self.inflated < self.size {
+            self.next_block()?;
+        }
+        Ok(&self.window[self.unread.clone()])
+    }
+
+    #[inline]
+    fn consume(&mut self, count: usize) {
+        self.unread.start += count;
+    }
+}
+
+/// How far back a stream that starts with these bytes may refer.
+fn history_bytes(codec: Codec, start: &[u8]) -> usize {
+    match (codec, start) {
+        (Codec::Gzip, _) => 32 << 10,
+        (Codec::Zstd, [_, _, _, _, flags, window, ..]) if flags & 0x20 == 0 => {
+            (128 << (window >> 3)) * (8 + usize::from(window & 7))
+        }
+        (Codec::Brotli, [first, ..]) => 1 << (17 + if first & 1 == 1 { first >> 1 & 7 } else { 0 }),
+        _ => usize::MAX,
+    }
+}
+
+fn inflate_lz4(lane: &mut Lane, codec: Codec, size: usize, budget: &Budget) -> Result<Stash> {
+    let length = (lane.rest().end - lane.rest().start) as usize;
+    let _reserved = budget.reserve(length, "an LZ4 page")?;
+    let mut packed = Vec::with_capacity(length);
+    lane.append_to(&mut packed, length)?;
+    inflate_at_once(size, budget, |out| {
+        // Under Hadoop's number, some writers left out Hadoop's frames.
+        Ok(codec == Codec::Lz4Hadoop && inflate_hadoop_frames(&packed, out).is_some()
+            || lz4_flex::block::decompress_into(&packed, out).is_ok_and(|count| count == size))
+    })
+}
+
+/// Each frame has its size, the size of its block, and the block.
+fn inflate_hadoop_frames(mut packed: &[u8], mut out: &mut [u8]) -> Option<()> {
+    while !out.is_empty() {
+        let [size, length] =
+            [packed.array().ok()?, packed.array().ok()?].map(|n| u32::from_be_bytes(n) as usize);
+        let count = lz4_flex::block::decompress_into(packed.split_off(..length)?, out.split_off_mut(..size)?);
+        count.ok().filter(|&count| count == size)?;
+    }
+    Some(())
+}
+
+/// For a codec that needs all of its output in memory. `fill` says whether it made sense of the page.
+fn inflate_at_once(
+    size: usize,
+    budget: &Budget,
+    fill: impl FnOnce(&mut [u8]) -> Result<bool>,
+) -> Result<Stash> {
+    let _reserved = budget.reserve(size, "a compressed page")?;
+    let mut bytes = vec![0; size];
+    if !fill(&mut bytes)? {
+        return Err(corrupt("a page cannot be decompressed"));
+    }
+    let mut stash = Stash::new(size, budget)?;
+    stash.append(&bytes).map(|()| stash)
+}
+
+fn wrong_size() -> Trouble {
+    corrupt("a page is not of the size that it says")
+}
+
+/// A lane for the codecs' libraries. It keeps the lane's own errors, which are not corruption.
+struct Reader<'a> {
+    lane: &'a mut Lane,
+    trouble: Option<Trouble>,
+}
+
+impl BufRead for Reader<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        self.lane.fill(1).map_err(|trouble| {
+            self.trouble.get_or_insert(trouble);
+            io::ErrorKind::Other.into()
+        })
+    }
+
+    fn consume(&mut self, count: usize) {
+        self.lane.consume(count);
+    }
+}
+
+impl Read for Reader<'_> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        let count = self.fill_buf()?.read(out)?;
+        self.lane.consume(count);
+        Ok(count)
+    }
+}

@@ -1,0 +1,340 @@
+//! A page's values as Arrow arrays, in the cheapest form that the engine takes.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayData, ArrayRef, BinaryArray, BooleanArray, DictionaryArray, Int32Array, StringArray, make_array,
+};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, DataType, Float16Type};
+use parquet::basic::Type;
+
+use super::encodings::{Encoded, Scratch, SpilledDictionary, bad_index, plain_length};
+use super::footer::Leaf;
+use super::inflate::Page;
+use crate::budget::{Budget, Granted};
+use crate::stream::{Stream, ends_early};
+use crate::trouble::{Result, Trouble, corrupt};
+
+/// The next rows of a page: how many, and which of them are NULL.
+pub(super) struct Rows {
+    pub count: usize,
+    pub nulls: Option<NullBuffer>,
+}
+
+impl Rows {
+    fn present(&self) -> usize {
+        self.count - self.nulls.as_ref().map_or(0, NullBuffer::null_count)
+    }
+
+    /// Moves the values that are present to their rows.
+    fn spread<T: Copy + Default>(&self, present: Vec<T>) -> Vec<T> {
+        let Some(nulls) = &self.nulls else { return present };
+        let (mut all, mut rest) = (Vec::with_capacity(self.count), &present[..]);
+        for (start, end) in nulls.valid_slices() {
+            all.resize(start, T::default());
+            all.extend_from_slice(rest.split_off(..end - start).expect("a value for each row that has one"));
+        }
+        all.resize(self.count, T::default());
+        all
+    }
+}
+
+pub(super) trait Values: Send {
+    fn forget_dictionary(&mut self);
+
+    /// The page is known to be long enough for `count` values, had they no bytes of their own.
+    fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()>;
+
+    /// Gives all the rows, or if they are wide, the first few.
+    fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef>;
+}
+
+/// The decoder for a leaf whose values have this type, and whose batches may take `share` bytes.
+pub(super) fn values_for(
+    leaf: &Leaf,
+    kind: &DataType,
+    share: usize,
+    budget: &Budget,
+) -> Result<Box<dyn Values>> {
+    fn fixed<T: ArrowNativeType>(
+        kind: DataType,
+        width: usize,
+        convert: Convert<T>,
+        scratch: Scratch,
+    ) -> Box<dyn Values> {
+        Box::new(Fixed { kind, width, convert, dictionary: Dictionary::None, indices: Vec::new(), scratch })
+    }
+    let (same, width, scratch) = (kind.clone(), leaf.width.unwrap_or(0), Scratch::new(share, budget));
+    Ok(match (leaf.physical, kind) {
+        (Type::BOOLEAN, _) => fixed(same, 1, |plain, _, out| out.extend_from_slice(plain), scratch),
+        (Type::INT32, DataType::Int8 | DataType::UInt8) => {
+            fixed(same, 4, |p, _, out| each(p, out, |[a, _, _, _]| a), scratch)
+        }
+        (Type::INT32, DataType::Int16 | DataType::UInt16) => fixed(
+            same,
+            4,
+            |plain, _, out| each(plain, out, |bytes| i32::from_le_bytes(bytes) as i16),
+            scratch,
+        ),
+        (Type::INT32 | Type::FLOAT, _) => {
+            fixed(narrow(kind, 4), 4, |plain, _, out| each(plain, out, i32::from_le_bytes), scratch)
+        }
+        (Type::INT64 | Type::DOUBLE, _) => {
+            fixed(narrow(kind, 8), 8, |plain, _, out| each(plain, out, i64::from_le_bytes), scratch)
+        }
+        (Type::INT96, _) => fixed(same, 12, |plain, _, out| each(plain, out, int96_microseconds), scratch),
+        _ if leaf.is_half_float => {
+            let widen: Convert<f32> = |plain, _, out| {
+                each(plain, out, |bytes| {
+                    <Float16Type as ArrowPrimitiveType>::Native::from_le_bytes(bytes).into()
+                })
+            };
+            fixed(same, 2, widen, scratch)
+        }
+        (_, DataType::Decimal128(..=18, _)) if (1..=8).contains(&width) => {
+            let convert: Convert<i64> = |plain, width, out| {
+                out.extend(plain.chunks_exact(width).map(|bytes| big_endian(bytes) as i64))
+            };
+            fixed(narrow(kind, 8), width, convert, scratch)
+        }
+        (_, DataType::Decimal128(..)) if width > 0 => fixed(
+            same,
+            width,
+            |plain, width, out| out.extend(plain.chunks_exact(width).map(big_endian)),
+            scratch,
+        ),
+        (_, DataType::Utf8 | DataType::Binary | DataType::Decimal128(..)) => {
+            let is_text = *kind == DataType::Utf8;
+            Box::new(Varying {
+                is_text,
+                width: leaf.width,
+                dictionary: Dictionary::None,
+                longest: 0,
+                scratch,
+            })
+        }
+        _ => return Err(Trouble::Unsupported(format!("the type {kind}"))),
+    })
+}
+
+/// The decimal type that is as wide as its integers are in the file.
+fn narrow(kind: &DataType, width: usize) -> DataType {
+    match (kind, width) {
+        (&DataType::Decimal128(precision, scale), 4) => DataType::Decimal32(precision, scale),
+        (&DataType::Decimal128(precision, scale), _) => DataType::Decimal64(precision, scale),
+        _ => kind.clone(),
+    }
+}
+
+#[inline]
+fn each<const N: usize, T>(plain: &[u8], out: &mut Vec<T>, convert: impl Fn([u8; N]) -> T) {
+    out.extend(plain.as_chunks().0.iter().map(|&bytes| convert(bytes)));
+}
+
+pub(super) fn big_endian(bytes: &[u8]) -> i128 {
+    let sign = bytes.first().map_or(0, |&first| i128::from(first as i8 >> 7));
+    bytes.iter().fold(sign, |number, &byte| number << 8 | i128::from(byte))
+}
+
+/// Nanoseconds into the day, and then the Julian day.
+fn int96_microseconds([nanoseconds @ .., a, b, c, d]: [u8; 12]) -> i64 {
+    let days = i64::from(i32::from_le_bytes([a, b, c, d])) - 2_440_588;
+    days.wrapping_mul(86_400_000_000).wrapping_add(i64::from_le_bytes(nanoseconds) / 1000)
+}
+
+enum Dictionary<T> {
+    None,
+    InMemory { values: T, _granted: Granted },
+    Spilled(SpilledDictionary),
+}
+
+/// Adds the next value to `out`, in any encoding.
+#[inline]
+fn next_value<T>(
+    page: &mut Page,
+    encoded: &mut Encoded,
+    dictionary: &mut Dictionary<T>,
+    width: Option<usize>,
+    out: &mut Scratch,
+) -> Result<()> {
+    match (encoded, dictionary) {
+        (Encoded::Plain, _) => {
+            let length = plain_length(page, width)?;
+            page.append_to(out.room_for(length)?, length)
+        }
+        (Encoded::Other(decoder), _) => decoder.next(page, out),
+        (Encoded::Indices(indices), Dictionary::Spilled(dictionary)) => {
+            let mut index = [0];
+            indices.read(page, &mut index)?;
+            dictionary.get(index[0], out)
+        }
+        (Encoded::Indices(_), _) => Err(bad_index()),
+    }
+}
+
+/// Turns whole plain values of the given width into Arrow's.
+type Convert<T> = fn(&[u8], usize, &mut Vec<T>);
+
+/// Numbers, times and booleans.
+struct Fixed<T> {
+    kind: DataType,
+    width: usize,
+    convert: Convert<T>,
+    dictionary: Dictionary<Vec<T>>,
+    indices: Vec<u32>,
+    scratch: Scratch,
+}
+
+impl<T: ArrowNativeType> Fixed<T> {
+    fn read_plain(&self, page: &mut Page, count: usize) -> Result<Vec<T>> {
+        let mut values = Vec::with_capacity(count);
+        while values.len() < count {
+            let bytes = page.fill(self.width)?;
+            let length = (bytes.len() / self.width).min(count - values.len()) * self.width;
+            if length == 0 {
+                return Err(ends_early());
+            }
+            (self.convert)(&bytes[..length], self.width, &mut values);
+            page.consume(length);
+        }
+        Ok(values)
+    }
+
+    fn read_present(&mut self, page: &mut Page, encoded: &mut Encoded, count: usize) -> Result<Vec<T>> {
+        match (encoded, &mut self.dictionary) {
+            (Encoded::Plain, _) => self.read_plain(page, count),
+            (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) => {
+                self.indices.resize(count, 0);
+                indices.read(page, &mut self.indices)?;
+                if self.indices.iter().fold(0, |most, &index| most.max(index)) as usize >= values.len()
+                    && count > 0
+                {
+                    return Err(bad_index());
+                }
+                Ok(self.indices.iter().map(|&index| values[index as usize]).collect())
+            }
+            (encoded, dictionary) => {
+                self.scratch.clear();
+                for done in 1..=count {
+                    next_value(page, encoded, dictionary, Some(self.width), &mut self.scratch)?;
+                    if self.scratch.bytes.len() != done * self.width {
+                        return Err(corrupt("a value is not of its column's width"));
+                    }
+                }
+                let mut values = Vec::with_capacity(count);
+                (self.convert)(&self.scratch.bytes, self.width, &mut values);
+                Ok(values)
+            }
+        }
+    }
+}
+
+impl<T: ArrowNativeType> Values for Fixed<T> {
+    fn forget_dictionary(&mut self) {
+        self.dictionary = Dictionary::None;
+    }
+
+    fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()> {
+        self.dictionary = match page.budget.ask(count * size_of::<T>()) {
+            Some(granted) => {
+                Dictionary::InMemory { values: self.read_plain(page, count)?, _granted: granted }
+            }
+            None => Dictionary::Spilled(SpilledDictionary::load(page, count, Some(self.width))?),
+        };
+        Ok(())
+    }
+
+    fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
+        let values = Buffer::from_vec(rows.spread(self.read_present(page, encoded, rows.present())?));
+        if self.kind == DataType::Boolean {
+            let bits = BooleanBuffer::collect_bool(rows.count, |row| values[row] != 0);
+            return Ok(Arc::new(BooleanArray::new(bits, rows.nulls.clone())));
+        }
+        let data = ArrayData::builder(self.kind.clone()).len(rows.count).add_buffer(values);
+        data.nulls(rows.nulls.clone()).build().map(make_array).map_err(corrupt)
+    }
+}
+
+/// Strings and bytes.
+struct Varying {
+    is_text: bool,
+    width: Option<usize>,
+    dictionary: Dictionary<ArrayRef>,
+    /// Of the dictionary's values.
+    longest: usize,
+    scratch: Scratch,
+}
+
+impl Varying {
+    fn array(&self, ends: Vec<i32>, bytes: Vec<u8>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let (offsets, bytes) = (OffsetBuffer::new(ends.into()), Buffer::from_vec(bytes));
+        if self.is_text {
+            let text = StringArray::try_new(offsets, bytes, nulls);
+            return Ok(Arc::new(text.map_err(|_| corrupt("a string is not UTF-8"))?));
+        }
+        Ok(Arc::new(BinaryArray::try_new(offsets, bytes, nulls).map_err(corrupt)?))
+    }
+
+    fn read_each(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
+        self.scratch.clear();
+        let mut ends = Vec::with_capacity(rows.count + 1);
+        ends.push(0);
+        for row in 0..rows.count {
+            if rows.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                next_value(page, encoded, &mut self.dictionary, self.width, &mut self.scratch)?;
+            }
+            let end = self.scratch.bytes.len();
+            ends.push(end.try_into().map_err(|_| page.budget.too_large(end, "a single value"))?);
+            if end >= self.scratch.share {
+                break;
+            }
+        }
+        let nulls = rows.nulls.as_ref().map(|nulls| nulls.slice(0, ends.len() - 1));
+        // The next batch will be much like this one.
+        let next = Vec::with_capacity(self.scratch.bytes.len().min(self.scratch.share) / 8 * 9);
+        let bytes = std::mem::replace(&mut self.scratch.bytes, next);
+        self.array(ends, bytes, nulls)
+    }
+}
+
+impl Values for Varying {
+    fn forget_dictionary(&mut self) {
+        self.dictionary = Dictionary::None;
+    }
+
+    fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()> {
+        let size = page.left() - if self.width.is_none() { 4 * count } else { 0 };
+        let Some(granted) = page.budget.ask(size + 4 * count) else {
+            self.dictionary = Dictionary::Spilled(SpilledDictionary::load(page, count, self.width)?);
+            return Ok(());
+        };
+        let (mut ends, mut bytes) = (Vec::with_capacity(count + 1), Vec::with_capacity(size));
+        ends.push(0);
+        self.longest = 1;
+        for _ in 0..count {
+            let length = plain_length(page, self.width)?;
+            page.append_to(&mut bytes, length)?;
+            ends.push(bytes.len() as i32);
+            self.longest = self.longest.max(length);
+        }
+        self.dictionary = Dictionary::InMemory { values: self.array(ends, bytes, None)?, _granted: granted };
+        Ok(())
+    }
+
+    fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
+        let (indices, values) = match (&mut *encoded, &self.dictionary) {
+            (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) if !values.is_empty() => {
+                (indices, values)
+            }
+            _ => return self.read_each(page, encoded, rows),
+        };
+        // Whoever takes the batch may expand it, so it is cut as if that had been done.
+        let count = rows.count.min((self.scratch.share / self.longest).max(1));
+        let rows = Rows { count, nulls: rows.nulls.as_ref().map(|nulls| nulls.slice(0, count)) };
+        let mut keys = vec![0; rows.present()];
+        indices.read(page, &mut keys)?;
+        let keys = Int32Array::new(ScalarBuffer::from(Buffer::from_vec(rows.spread(keys))), rows.nulls);
+        Ok(Arc::new(DictionaryArray::try_new(keys, values.clone()).map_err(|_| bad_index())?))
+    }
+}

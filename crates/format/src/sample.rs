@@ -1,0 +1,115 @@
+//! A few rows from all over the input, for the planner.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::SchemaRef;
+use tidewater_model::{ByteCount, Failure, Format, InputFile, TaskError};
+
+use crate::budget::Budget;
+use crate::open::Open;
+use crate::parallel::{THREADS, in_parallel};
+use crate::scan::{Density, Slices};
+use crate::source::Source;
+use crate::trouble::for_good;
+
+/// A sample stops at about this size, however few rows it has.
+const MOST_BYTES: usize = 48 << 20;
+/// Of tiny files, no more than this many are opened at each place.
+const FILES_PER_PLACE: usize = 32;
+
+#[derive(Clone, Debug)]
+pub struct Sample {
+    /// In the input's order, and in the forms that a scan gives.
+    pub batches: Vec<RecordBatch>,
+    pub estimated_rows: u64,
+    /// About how much of the whole input a scan of these columns reads.
+    pub column_bytes: ByteCount,
+}
+
+/// About `rows` rows, from the starts of 16 even stretches of the input: the same ones every time.
+/// A Parquet file can be entered only at a row group, and a CSV file only at its start.
+pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open) -> Result<Sample, Failure> {
+    let total: u64 = source.files.iter().map(|file| file.size.0).sum();
+    let bound = |place: usize| (u128::from(total) * place as u128 / THREADS as u128) as u64;
+    let place = |place| {
+        let slices = slices_within(source, bound(place)..bound(place + 1));
+        let slices = Slices::new(source.format, slices, columns.clone(), Budget::for_a_glance());
+        Place { slices, batches: Vec::new(), rows: 0, bytes: 0, has_more: true }
+    };
+    let mut places: Vec<Place> = (0..THREADS).map(place).collect();
+    // What a place lacks is made up by the others. Each round ends a place, or else the sample.
+    for _ in 0..THREADS {
+        let going = places.iter().filter(|place| place.has_more).count();
+        let rows_left = rows.max(1).saturating_sub(places.iter().map(|place| place.rows).sum());
+        let bytes_left = MOST_BYTES.saturating_sub(places.iter().map(|place| place.bytes).sum());
+        if going == 0 || rows_left == 0 || bytes_left == 0 {
+            break;
+        }
+        let read =
+            |place: &mut Place| place.read(rows_left.div_ceil(going), bytes_left.div_ceil(going), open);
+        in_parallel(places.iter_mut().filter(|place| place.has_more), read).map_err(for_good)?;
+    }
+    let seen = places.iter().map(|place| place.slices.density()).fold(Density::default(), Density::plus);
+    let scale =
+        |count: u64| (u128::from(count) * u128::from(total) / u128::from(seen.file_bytes.max(1))) as u64;
+    Ok(Sample {
+        batches: places.into_iter().flat_map(|place| place.batches).collect(),
+        estimated_rows: scale(seen.rows),
+        column_bytes: ByteCount(scale(seen.wanted_bytes)),
+    })
+}
+
+struct Place {
+    slices: Slices,
+    batches: Vec<RecordBatch>,
+    rows: usize,
+    bytes: usize,
+    has_more: bool,
+}
+
+impl Place {
+    fn read(&mut self, more_rows: usize, more_bytes: usize, open: &dyn Open) -> Result<(), TaskError> {
+        let (rows, bytes) = (self.rows + more_rows, self.bytes + more_bytes);
+        while self.has_more && self.rows < rows && self.bytes < bytes {
+            match self.slices.next(open)? {
+                Some(batch) => {
+                    self.rows += batch.num_rows();
+                    self.bytes += new_bytes(&batch, self.batches.last());
+                    self.batches.push(batch);
+                }
+                None => self.has_more = false,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The memory of a batch, but for the dictionaries that it shares with the one before.
+fn new_bytes(batch: &RecordBatch, before: Option<&RecordBatch>) -> usize {
+    let shared = batch.columns().iter().zip(before.map_or(&[][..], RecordBatch::columns)).filter_map(
+        |(now, before)| {
+            let (now, before) =
+                (now.as_any_dictionary_opt()?.values(), before.as_any_dictionary_opt()?.values());
+            Arc::ptr_eq(now, before).then(|| now.get_array_memory_size())
+        },
+    );
+    batch.get_array_memory_size().saturating_sub(shared.sum())
+}
+
+/// The first slices of a stretch of the input, with its files laid end to end.
+fn slices_within(source: &Source, stretch: Range<u64>) -> Vec<(InputFile, Range<u64>)> {
+    let mut end = 0;
+    let slice = |file: &InputFile| {
+        let start = end;
+        end += file.size.0;
+        let bytes = match source.format {
+            Format::Parquet => stretch.start.clamp(start, end) - start..stretch.end.clamp(start, end) - start,
+            Format::Csv if stretch.contains(&start) => 0..file.size.0,
+            Format::Csv => 0..0,
+        };
+        (!bytes.is_empty()).then(|| (file.clone(), bytes))
+    };
+    source.files.iter().filter_map(slice).take(FILES_PER_PLACE).collect()
+}

@@ -1,0 +1,161 @@
+//! Reading a split as batches.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use tidewater_model::{Failure, Format, Input, InputFile, Split, TaskError};
+
+use crate::budget::Budget;
+use crate::csv::CsvSlice;
+use crate::lane::ReadAhead;
+use crate::open::Open;
+use crate::parquet::ParquetSlice;
+use crate::trouble::Result;
+
+/// Reads these columns of a split, within `memory` or 6 MiB, whichever is more.
+///
+/// Batches have up to 4,096 rows, and fewer when rows are wide. Where it is cheaper, a column comes
+/// as `Dictionary(Int32, _)`, with the same values from batch to batch, or as `Decimal32` or
+/// `Decimal64`. The form can change from one batch to the next. After an error there is nothing.
+pub fn scan(input: &Input, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn Open>) -> Scan {
+    let slices = split.into_iter().map(|slice| (input.files[slice.file as usize].clone(), slice.bytes));
+    Scan { slices: Slices::new(input.format, slices.collect(), columns, Budget::new(memory)), open }
+}
+
+pub struct Scan {
+    slices: Slices,
+    open: Arc<dyn Open>,
+}
+
+impl Scan {
+    /// Where a page or dictionary that is too large for memory goes, as a file with no name.
+    /// By default, that is the system's folder for temporary files.
+    pub fn spilling_to(mut self, folder: &Path) -> Self {
+        self.slices.budget.spill_folder = folder.into();
+        self
+    }
+}
+
+impl Iterator for Scan {
+    type Item = Result<RecordBatch, TaskError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let next = self.slices.next(&*self.open);
+        if next.is_err() {
+            (self.slices.current, self.slices.waiting) = (None, Vec::new().into_iter());
+        }
+        next.transpose()
+    }
+}
+
+pub(crate) struct Columns {
+    pub rows: usize,
+    pub arrays: Vec<ArrayRef>,
+}
+
+/// So many bytes of input were seen to hold so many rows, and so many bytes of the wanted columns.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Density {
+    pub file_bytes: u64,
+    pub rows: u64,
+    pub wanted_bytes: u64,
+}
+
+impl Density {
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            file_bytes: self.file_bytes + other.file_bytes,
+            rows: self.rows.saturating_add(other.rows),
+            wanted_bytes: self.wanted_bytes + other.wanted_bytes,
+        }
+    }
+}
+
+/// One slice of a file, in its format.
+pub(crate) trait SliceReader: Send {
+    fn next(&mut self) -> Result<Option<Columns>>;
+
+    fn density(&self) -> Density;
+}
+
+/// Slices, read one after another.
+pub(crate) struct Slices {
+    format: Format,
+    waiting: std::vec::IntoIter<(InputFile, Range<u64>)>,
+    current: Option<(String, Box<dyn SliceReader>)>,
+    read_ahead: Option<ReadAhead>,
+    logical: SchemaRef,
+    /// The forms of the last batch.
+    physical: SchemaRef,
+    budget: Budget,
+    ended: Density,
+}
+
+impl Slices {
+    pub fn new(
+        format: Format,
+        slices: Vec<(InputFile, Range<u64>)>,
+        columns: SchemaRef,
+        budget: Budget,
+    ) -> Self {
+        Self {
+            format,
+            waiting: slices.into_iter(),
+            current: None,
+            read_ahead: None,
+            physical: Arc::new(Schema::empty()),
+            logical: columns,
+            budget,
+            ended: Density::default(),
+        }
+    }
+
+    pub fn next(&mut self, open: &dyn Open) -> Result<Option<RecordBatch>, TaskError> {
+        loop {
+            if let Some((name, reader)) = &mut self.current {
+                if let Some(columns) = reader.next().map_err(|trouble| trouble.in_file(name))? {
+                    return self.batch(columns).map(Some);
+                }
+                self.ended = self.density();
+                self.current = None;
+            }
+            let Some((file, bytes)) = self.waiting.next() else { return Ok(None) };
+            let reader = self.open(&file, &bytes, open).map_err(|trouble| trouble.in_file(&file.name()))?;
+            self.current = Some((file.name(), reader));
+        }
+    }
+
+    /// Of all that has been opened so far.
+    pub fn density(&self) -> Density {
+        self.current.as_ref().map_or(self.ended, |(_, reader)| self.ended.plus(reader.density()))
+    }
+
+    fn open(
+        &mut self,
+        file: &InputFile,
+        bytes: &Range<u64>,
+        open: &dyn Open,
+    ) -> Result<Box<dyn SliceReader>> {
+        let read_ahead = self.read_ahead.take().map_or_else(ReadAhead::start, Ok)?;
+        let file = self.read_ahead.insert(read_ahead).open(file, open)?;
+        Ok(match self.format {
+            Format::Parquet => Box::new(ParquetSlice::open(file, bytes, &self.logical, &self.budget)?),
+            Format::Csv => Box::new(CsvSlice::open(&file, bytes, &self.logical, &self.budget)?),
+        })
+    }
+
+    fn batch(&mut self, Columns { rows, arrays }: Columns) -> Result<RecordBatch, TaskError> {
+        let forms = arrays.iter().map(|array| array.data_type());
+        if !forms.clone().eq(self.physical.fields().iter().map(|field| field.data_type())) {
+            let fields = self.logical.fields().iter().zip(forms);
+            let fields = fields.map(|(field, form)| Field::new(field.name(), form.clone(), true));
+            self.physical = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        }
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        RecordBatch::try_new_with_options(self.physical.clone(), arrays, &options)
+            .map_err(|error| Failure::internal(format!("a scan made a bad batch: {error}")).into())
+    }
+}
