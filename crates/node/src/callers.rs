@@ -3,17 +3,19 @@
 //! Peers' control messages and clients' requests are read on the control thread and queued for the
 //! driver. Data connections move to the data runtime as soon as they have said hello.
 
+use std::pin::Pin;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
 use tidewater_engine::Engine;
 use tidewater_model::ByteCount;
-use tidewater_net::{Arrival, Connection, NetError, Service};
+use tidewater_net::{Arrival, Connection, Service};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
 /// When this many wait for the driver, callers are read no further and TCP holds them back.
 const MOST_QUEUED: usize = 128;
@@ -80,52 +82,62 @@ impl Callers {
         let callers = self.clone();
         runtime.spawn(async move {
             let _seat = seat;
-            match arrival.open() {
-                Ok(connection) => callers.serve(connection).await,
+            match arrival.open().map(|connection| callers.serve(connection)) {
+                Ok(serving) => serving.await,
                 Err(error) => tracing::warn!(?service, %error, "could not take a connection"),
             }
         });
     }
 
-    /// Each is boxed, so that a connection takes the memory of its own kind and not of the largest.
-    async fn serve(&self, connection: Connection) {
-        let served = match connection.service() {
-            Service::Control => Box::pin(self.hear_peer(connection)).await,
-            Service::Client => Box::pin(self.serve_client(connection)).await,
-            Service::Shuffle => return Box::pin(self.engine.serve(connection)).await,
-            Service::Store => return Box::pin(self.store.serve(connection)).await,
-        };
-        if let Err(error) = served {
-            tracing::debug!(%error, "dropped a caller");
+    /// Boxed, so that a connection takes the memory of its own kind and not of the largest.
+    fn serve(&self, connection: Connection) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        match connection.service() {
+            Service::Control => Box::pin(self.hear_peer(connection)),
+            Service::Client => Box::pin(self.serve_client(connection)),
+            Service::Shuffle => Box::pin(self.engine.serve(connection)),
+            Service::Store => Box::pin(self.store.serve(connection)),
         }
     }
 
-    async fn hear_peer(&self, mut connection: Connection) -> Result<(), NetError> {
-        while let Some((frame, _room)) = connection.next_frame(self.peer_frame_bytes, &self.peer_room).await?
+    async fn hear_peer(&self, mut connection: Connection) {
+        while let Some((frame, _room)) =
+            next_frame(&mut connection, self.peer_frame_bytes, &self.peer_room).await
         {
-            let Some(message) = Message::decode(frame) else {
-                tracing::warn!("dropped a peer whose message makes no sense");
-                break;
+            let Some(call) = Message::decode(frame).map(|message| Box::new(Call::Peer(message))) else {
+                return tracing::warn!("dropped a peer whose message makes no sense");
             };
-            let _ = self.calls.send(Box::new(Call::Peer(message))).await;
+            let _ = self.calls.send(call).await;
         }
-        Ok(())
     }
 
-    async fn serve_client(&self, mut connection: Connection) -> Result<(), NetError> {
-        while let Some((frame, room)) = connection.next_frame(MOST_MESSAGE_BYTES, &self.client_room).await? {
+    async fn serve_client(&self, mut connection: Connection) {
+        while let Some((frame, room)) =
+            next_frame(&mut connection, MOST_MESSAGE_BYTES, &self.client_room).await
+        {
             let Ok(request) = postcard::from_bytes(&frame) else {
-                tracing::warn!("dropped a client whose request makes no sense");
-                break;
+                return tracing::warn!("dropped a client whose request makes no sense");
             };
             drop(frame);
             let (reply_to, reply) = oneshot::channel();
             let _ = self.calls.send(Box::new(Call::Client(request, reply_to))).await;
             // The control plane answers every request in bounded time.
-            let Ok(reply) = reply.await else { break };
+            let Ok(reply) = reply.await else { return };
             drop(room);
-            connection.send_message(&reply).await?;
+            if connection.send_message(&reply).await.is_err() {
+                return;
+            }
         }
-        Ok(())
     }
+}
+
+async fn next_frame<'a>(
+    connection: &mut Connection,
+    limit: usize,
+    room: &'a Semaphore,
+) -> Option<(Bytes, SemaphorePermit<'a>)> {
+    connection
+        .next_frame(limit, room)
+        .await
+        .inspect_err(|error| tracing::warn!(%error, "dropped a caller"))
+        .ok()?
 }

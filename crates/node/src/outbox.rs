@@ -109,3 +109,65 @@ impl Outbox {
         act(&mut self.queues.lock().get_mut(address).expect("its task is running").letters)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_consensus::Config;
+    use tidewater_control::{Action, Control};
+    use tidewater_model::{ByteCount, Member};
+    use tidewater_net::Listener;
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// What a worker with an empty disk says first.
+    fn knock() -> Message {
+        let me = Member {
+            id: NOBODY,
+            address: "a:1".into(),
+            label: "a".into(),
+            memory: ByteCount::mib(64),
+            cores: 1,
+        };
+        let mut control = Control::new(Config::new(me, vec!["b:1".into()], 1), None, Duration::ZERO);
+        let mut actions = std::iter::from_fn(|| control.poll_action());
+        actions
+            .find_map(|action| if let Action::Send { message, .. } = action { Some(message) } else { None })
+            .unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_frozen_peer_costs_a_bounded_queue_and_is_reached_when_it_wakes() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, outbox) = (listener.address().unwrap().to_string(), Outbox::new());
+        for _ in 0..10 * MOST_QUEUED {
+            outbox.post(&address, knock());
+            tokio::task::yield_now().await;
+        }
+        assert!(outbox.with_letters(&address, |letters| letters.len()) <= MOST_QUEUED);
+
+        let (arrived, mut arrivals) = mpsc::unbounded_channel();
+        let dialer = Dialer::new(Identity::UNKNOWN, None);
+        tokio::spawn(listener.serve(dialer, move |arrival| arrived.send(arrival).unwrap()));
+        let repeat = async {
+            loop {
+                outbox.post(&address, knock());
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        // Each connection is dropped after one message, as by a peer that restarts.
+        let hear = async {
+            let mut heard = 0;
+            while heard < 3 {
+                if let Ok(frame) = arrivals.recv().await.unwrap().open().unwrap().receive(1 << 10).await {
+                    assert!(Message::decode(frame).is_some());
+                    heard += 1;
+                }
+            }
+        };
+        tokio::select! {
+            () = repeat => {}
+            () = hear => {}
+        }
+    }
+}
