@@ -6,3 +6,4 @@ Each has a test in `crates/control/tests/scenarios`.
 |---|---|---|---|
 | A scripted story that crashed the leader the moment that all workers were up | No leader was ever elected again | Workers counted as up once the leader had promoted them, but in the joint configuration the founder's vote was still needed. Each now says for itself when it has seen its promotion through | `a_cluster_that_has_just_said_it_is_up_survives_its_founder` |
 | Reading the code | A worker whose runs filled its disk could keep them for ever | Runs are dropped when the log says that the job has ended, and the log could not be written. A worker whose log is stalled now gives up its runs | `a_worker_whose_runs_leave_no_room_for_its_log_gives_them_up` |
+| Reading the code | A table could be confirmed as saved when two of a file's three holders had died in the last 3 s | The leader trusted every holder that it had not yet declared dead, and for an upload even those that it had. It now calls the roll of the holders first, and a job whose result has lost its copies goes back to work | `a_result_is_not_saved_on_holders_that_have_just_died`, `an_upload_is_not_saved_on_holders_that_have_just_died` |

@@ -107,6 +107,7 @@ pub(crate) enum Order {
     },
     Cancel(JobId, AttemptId),
     Drop(JobId, AttemptId),
+    RollCall(u64),
     /// Answers [`News::AskVersion`]: nothing later than `version` was committed when it was asked.
     Current {
         question: u64,
@@ -132,6 +133,8 @@ pub(crate) enum News {
         attempt: AttemptId,
         result: Result<Arc<Sealed>, TaskError>,
     },
+    /// Answers [`Order::RollCall`].
+    Present(u64),
     AskVersion {
         question: u64,
     },

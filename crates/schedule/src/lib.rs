@@ -281,9 +281,19 @@ impl Schedule {
         self.orders.pop_front()
     }
 
-    /// Once there is one it never changes, and the caller drops all of the job's attempts and runs.
+    /// Only [`Schedule::reconsider`] changes one. The caller drops all of the job's attempts and runs.
     pub fn outcome(&self) -> Option<&Result<Finished, Failure>> {
         self.outcome.as_ref()
+    }
+
+    /// Tells the schedule something even if it has succeeded, for a caller that has not committed the
+    /// result yet. The success stands unless `change` leaves a file with too few copies.
+    pub fn reconsider(&mut self, change: impl FnOnce(&mut Self)) {
+        let had_succeeded = self.outcome.take_if(|outcome| outcome.is_ok()).is_some();
+        change(self);
+        if had_succeeded {
+            self.finish_if_complete();
+        }
     }
 
     /// The worker, if it is known and the job has not ended.

@@ -196,7 +196,9 @@ impl Jobs {
 }
 
 pub(super) fn upload_ended(id: JobId) -> Failure {
-    let message =
-        format!("upload {id} was given up, or went {LEASE:?} without word from its client: start it again");
+    let message = format!(
+        "upload {id} has ended unpublished, because its client was silent for {LEASE:?} or the holders of a \
+         file died: start it again"
+    );
     Failure::new(FailureKind::Faults, message)
 }

@@ -19,6 +19,7 @@ use tidewater_schedule::{Finished, Order as Wish, Schedule};
 
 use super::links::{Link, Links};
 use super::reports;
+use super::roll_call::RollCall;
 use crate::catalog::{Command, OpenJob, refusal};
 use crate::context::Context;
 use crate::message::Order;
@@ -45,6 +46,26 @@ struct Running {
     accepted: Version,
     disk: ByteCount,
     attempts: usize,
+    /// Between the success of a job that saves a table, and the proposal of its end.
+    roll_call: Option<RollCall>,
+}
+
+impl Running {
+    /// Until the end is proposed, a fault can still send a job back to work.
+    fn tell(&mut self, change: impl FnOnce(&mut Schedule)) {
+        self.schedule.reconsider(change);
+        self.roll_call = self.roll_call.take().filter(|_| self.schedule.outcome().is_some());
+    }
+
+    fn outcome(&mut self, links: &mut Links, saves: bool) -> Option<Result<Finished, Failure>> {
+        let outcome = self.schedule.outcome()?;
+        if let (Ok(finished), true) = (outcome, saves) {
+            let roll_call =
+                self.roll_call.get_or_insert_with(|| RollCall::begin(links, &finished.manifest.files));
+            return roll_call.is_answered(links).then(|| outcome.clone());
+        }
+        Some(outcome.clone())
+    }
 }
 
 impl Jobs {
@@ -59,7 +80,7 @@ impl Jobs {
     pub fn worker_up(&mut self, cx: &Context, worker: WorkerId) {
         let Some(member) = cx.catalog.members.get(worker) else { return };
         for job in self.running.values_mut() {
-            job.schedule.worker_up(member, cx.awake);
+            job.tell(|schedule| schedule.worker_up(member, cx.awake));
         }
         if takes_no_tasks(cx, worker) {
             self.worker_draining(cx, worker);
@@ -74,7 +95,9 @@ impl Jobs {
         for (id, job) in &mut self.running {
             job.attempts =
                 job.attempts.saturating_sub(link.attempts.iter().filter(|(of, _)| of == id).count());
-            job.schedule.worker_lost(worker, cx.awake);
+            job.tell(|schedule| schedule.worker_lost(worker, cx.awake));
+            // Its answer no longer counts, since the schedule has struck it from the result's holders.
+            job.roll_call = None;
         }
     }
 
@@ -100,12 +123,12 @@ impl Jobs {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.attempts = job.attempts.saturating_sub(1);
         match result {
-            Ok(sealed) => job.schedule.sealed(worker, sealed, cx.awake),
+            Ok(sealed) => job.tell(|schedule| schedule.sealed(worker, sealed, cx.awake)),
             Err(error) => {
                 if error != TaskError::Cancelled {
                     tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
                 }
-                job.schedule.failed(worker, attempt, error, cx.awake);
+                job.tell(|schedule| schedule.failed(worker, attempt, error, cx.awake));
             }
         }
     }
@@ -192,9 +215,10 @@ impl Jobs {
                 self.grant_wishes(links);
             }
         }
-        let undecided = self.running.iter().filter(|(id, _)| !self.ending.contains(id));
+        let saves = |id| cx.catalog.jobs.open(id).is_some_and(|open| open.job.destination.table.is_some());
+        let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
         let done: Vec<_> =
-            undecided.filter_map(|(&id, job)| Some((id, job.schedule.outcome()?.clone()))).collect();
+            undecided.filter_map(|(&id, job)| Some((id, job.outcome(links, saves(id))?))).collect();
         for (id, outcome) in done {
             self.end(cx, links, id, outcome);
         }
@@ -237,7 +261,7 @@ impl Jobs {
                     self.offers.insert(worker);
                 }
             }
-            Running { schedule, accepted: open.accepted, disk: open.job.disk, attempts: 0 }
+            Running { schedule, accepted: open.accepted, disk: open.job.disk, attempts: 0, roll_call: None }
         })
     }
 

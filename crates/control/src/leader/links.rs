@@ -33,6 +33,7 @@ pub(super) struct Links {
     /// Those with something to send.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
+    roll_calls: u64,
     ready: usize,
 }
 
@@ -44,6 +45,8 @@ pub(super) struct Link {
     channel: Channel<Order>,
     heard_at: Duration,
     phase: Phase,
+    /// The latest roll call that it has answered, or that came before its session.
+    pub present: u64,
     pub votes: bool,
     pub vitals: Vitals,
     /// Ordered in this session, and not yet ended.
@@ -128,6 +131,17 @@ impl Links {
             link.channel.push(order);
             self.due.insert(worker);
         }
+    }
+
+    /// Gives the number of the roll call.
+    pub fn call_roll(&mut self, workers: impl IntoIterator<Item = WorkerId>) -> u64 {
+        self.roll_calls += 1;
+        workers.into_iter().for_each(|worker| self.order(worker, Order::RollCall(self.roll_calls)));
+        self.roll_calls
+    }
+
+    pub fn has_answered(&self, worker: WorkerId, roll_call: u64) -> bool {
+        self.get(worker).is_some_and(|link| link.is_up() && link.present >= roll_call)
     }
 
     pub fn set_ready(&mut self, worker: WorkerId, stopping: Vec<(JobId, AttemptId)>) {
@@ -252,6 +266,7 @@ impl Links {
             channel: Channel::new(),
             heard_at: cx.awake,
             phase: Phase::Opening,
+            present: self.roll_calls,
             votes: false,
             vitals: Vitals::default(),
             attempts: BTreeSet::new(),

@@ -13,6 +13,7 @@ mod links;
 mod repair;
 mod reports;
 mod requests;
+mod roll_call;
 
 use std::mem;
 use std::sync::Arc;
@@ -154,6 +155,7 @@ impl Leader {
         }
         if self.gathering_until.is_none() {
             self.jobs.advance(cx, &mut self.links);
+            self.publish_uploads(cx);
         }
         self.links.flush(cx);
     }
@@ -175,6 +177,9 @@ impl Leader {
                     self.jobs.attempt_ended(cx, worker, job, attempt, result.map(Arc::unwrap_or_clone));
                 }
                 self.jobs.offer(worker);
+            }
+            News::Present(number) => {
+                self.links.get_mut(worker).into_iter().for_each(|link| link.present = number)
             }
             News::AskVersion { question } => self.questions.push(Question { worker, session, question }),
             News::Received { file, planned } => self.repair.received(file, planned),

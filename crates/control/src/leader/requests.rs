@@ -12,6 +12,7 @@ use tidewater_consensus::{MAX_COMMAND, ReadId};
 use tidewater_model::{ByteCount, Failure, FailureKind, JobId, WorkerId};
 
 use super::repair::DISK_RESERVE;
+use super::roll_call::RollCall;
 use super::{Leader, placement, reports};
 use crate::catalog::{Command, MOST_COPIES, NewJob, refusal};
 use crate::context::Context;
@@ -38,6 +39,8 @@ enum Wait {
         submits: Option<JobId>,
         then: Option<Box<Request>>,
     },
+    /// A [`Request::Publish`] of this upload.
+    RollCall(RollCall, JobId, Box<Request>),
     /// Answered with progress at its deadline.
     Watching(JobId),
     JobEnd(JobId),
@@ -55,7 +58,7 @@ enum Step {
 }
 
 impl Waiting {
-    fn take(&mut self, chosen: impl Fn(&Wait, Duration) -> bool) -> Vec<(Ticket, Wait)> {
+    fn take(&mut self, mut chosen: impl FnMut(&mut Wait, Duration) -> bool) -> Vec<(Ticket, Wait)> {
         let taken = self.0.extract_if(.., |_, (wait, deadline)| chosen(wait, *deadline));
         taken.map(|(ticket, (wait, _))| (ticket, wait)).collect()
     }
@@ -130,12 +133,33 @@ impl Leader {
 
     pub(super) fn answer_overdue(&mut self, cx: &mut Context) {
         for (ticket, wait) in self.waiting.take(|_, deadline| cx.awake >= deadline) {
-            if let Wait::Watching(id) = wait {
-                let mut report = self.jobs.report(cx, &self.links, id);
-                report.workers = Vec::new();
-                cx.reply(ticket, Reply::Job(Box::new(report)));
-            } else {
-                cx.redirect(ticket);
+            match wait {
+                Wait::Watching(id) => {
+                    let mut report = self.jobs.report(cx, &self.links, id);
+                    report.workers = Vec::new();
+                    cx.reply(ticket, Reply::Job(Box::new(report)));
+                }
+                // An earlier try may have been published. Once the upload has ended, the catalog can say.
+                Wait::RollCall(_, id, publish) => {
+                    let step = propose(cx, &Command::Abandon(id), None, Some(*publish));
+                    self.take_step(cx, ticket, step);
+                }
+                _ => cx.redirect(ticket),
+            }
+        }
+    }
+
+    pub(super) fn publish_uploads(&mut self, cx: &mut Context) {
+        let is_answered = |wait: &mut Wait, _| match wait {
+            Wait::RollCall(call, ..) => call.is_answered(&self.links),
+            _ => false,
+        };
+        for (ticket, wait) in self.waiting.take(is_answered) {
+            if let Wait::RollCall(.., request) = wait
+                && let Request::Publish { id, name, manifest } = *request
+            {
+                let step = propose(cx, &Command::Publish { id, name, manifest }, None, None);
+                self.take_step(cx, ticket, step);
             }
         }
     }
@@ -153,6 +177,12 @@ impl Leader {
                 Some(read) => self.wait(cx, ticket, Wait::Confirmation(read, Box::new(request))),
                 None => cx.redirect(ticket),
             },
+            step => self.take_step(cx, ticket, step),
+        }
+    }
+
+    fn take_step(&mut self, cx: &mut Context, ticket: Ticket, step: Step) {
+        match step {
             Step::Reply(reply) | Step::IfCurrent(reply) => cx.reply(ticket, reply),
             Step::Wait(wait) => self.wait(cx, ticket, wait),
             Step::Busy => cx.redirect(ticket),
@@ -185,7 +215,12 @@ impl Leader {
                 check_name(name)?;
                 let command = Command::Publish { id: *id, name: name.clone(), manifest: manifest.clone() };
                 check_size(&command)?;
-                propose(cx, &command, None, None)
+                if cx.catalog.jobs.upload_copies(*id).is_none() {
+                    return Ok(propose(cx, &command, None, None));
+                }
+                self.leases.renew_upload(cx, *id);
+                let call = RollCall::begin(&mut self.links, &manifest.files);
+                Step::Wait(Wait::RollCall(call, *id, Box::new(request.clone())))
             }
             &Request::Abandon(id) => propose(cx, &Command::Abandon(id), None, None),
             &Request::Drain(worker) | &Request::Remove(worker)

@@ -70,6 +70,7 @@ impl Worker {
                 Order::Run { task, accepted } => self.attempts.enqueue(task, accepted),
                 Order::Cancel(job, attempt) => self.attempts.call_off(cx, &mut self.channel, job, attempt),
                 Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
+                Order::RollCall(number) => self.channel.push(News::Present(number)),
                 Order::Current { question, version } => self.keeper.answered(question, version),
             }
         }

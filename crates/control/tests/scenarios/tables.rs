@@ -1,7 +1,7 @@
 use tidewater_control::Event;
 use tidewater_control::protocol::{LEASE, Reply, Request};
 
-use crate::client::READER;
+use crate::client::{READER, plan};
 use crate::world::{SECOND, World};
 
 #[test]
@@ -63,6 +63,26 @@ fn a_table_with_one_copy_is_not_saved() {
     let (id, mut manifest) = world.upload(2);
     manifest.files[1].holders.truncate(1);
     assert!(matches!(world.ask(Request::Publish { id, name: "frail".into(), manifest }), Reply::Refused(_)));
+}
+
+#[test]
+fn an_upload_is_not_saved_on_holders_that_have_just_died() {
+    let mut world = World::new(7);
+    let (id, manifest) = world.upload(1);
+    world.crash_two_holders(manifest.files[0].id);
+    assert!(matches!(world.ask(Request::Publish { id, name: "frail".into(), manifest }), Reply::Refused(_)));
+}
+
+#[test]
+fn a_result_is_not_saved_on_holders_that_have_just_died() {
+    let mut world = World::new(7);
+    let job = world.submit(plan(1, 100, Some("totals")));
+    world.until(SECOND, |world| world.files() > 0);
+    let file = world.machines.iter().find_map(|machine| machine.disk.files.keys().next().copied()).unwrap();
+    world.crash_two_holders(file);
+    world.finish(job);
+    let (_, table) = world.open("totals").unwrap();
+    assert!(table.files[0].id != file && world.copies(table.files[0].id) >= 2);
 }
 
 #[test]
@@ -145,9 +165,6 @@ fn a_dead_holder_is_replaced_and_its_copies_go_when_it_returns() {
 fn a_last_copy_is_copied_at_once() {
     let mut world = World::new(7);
     let table = world.put("scans", 1);
-    let leader = world.id(world.leader().unwrap());
-    for &holder in table.files[0].holders.iter().filter(|&&holder| holder != leader).take(2) {
-        world.crash(world.place_of(holder));
-    }
+    world.crash_two_holders(table.files[0].id);
     world.until(5 * SECOND, |world| world.copies(table.files[0].id) >= 2);
 }

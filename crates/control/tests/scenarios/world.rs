@@ -80,6 +80,14 @@ impl World {
         self.machines[at] = Machine { disk: self.machines[at].disk.clone(), ..Machine::default() };
     }
 
+    /// Spares the leader.
+    pub fn crash_two_holders(&mut self, file: FileId) {
+        let holds =
+            |&at: &usize| self.machines[at].disk.files.contains_key(&file) && self.leader() != Some(at);
+        let holders: Vec<_> = (0..self.machines.len()).filter(holds).take(2).collect();
+        holders.into_iter().for_each(|at| self.crash(at));
+    }
+
     pub fn restart(&mut self, at: usize) {
         self.crash(at);
         let (address, label) = (at.to_string(), format!("machine {at}"));
