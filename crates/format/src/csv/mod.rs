@@ -62,7 +62,8 @@ fn names(records: &mut Records) -> Result<Vec<String>> {
 fn next_row(records: &mut Records, columns: usize) -> Result<bool> {
     let trouble = match records.advance() {
         Ok(true) if records.fields != columns => {
-            Trouble::Unfit(format!("it has {} fields, but the header has {columns}", records.fields))
+            let (fields, plural) = (records.fields, if records.fields == 1 { "" } else { "s" });
+            Trouble::Unfit(format!("it has {fields} field{plural}, but the header has {columns}"))
         }
         Ok(is_row) => return Ok(is_row),
         Err(trouble) => trouble,

@@ -72,7 +72,7 @@ fn a_bad_line_is_named_even_in_a_later_split() {
         check_refused(&path, &[&["bad.csv: line 400002"], words].concat());
     };
     check_last(b"1,2,3\n", &["it has 3 fields, but the header has 2"]);
-    check_last(b"1\n", &["it has 1 fields"]);
+    check_last(b"1\n", &["it has 1 field,"]);
     check_last(b"1.5,x\n", &["column \"n\"", "\"1.5\" is not a value of type Int64"]);
     check_last(b"1,\xFF\n", &["column \"note\""]);
     check_last(b"1,\"never\nclosed", &["never closed"]);

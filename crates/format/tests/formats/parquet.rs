@@ -1,6 +1,7 @@
 //! Files from the `parquet` crate's writer, in every layout that it has.
 
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,8 +12,8 @@ use arrow::array::*;
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, Int32Type, Schema, TimeUnit};
 use rand::prelude::*;
-use tidewater_format::{Paths, ResultWriter, conform, cut, pin, scan};
-use tidewater_model::{ByteCount, Splits, TaskError};
+use tidewater_format::{Open, Paths, ReadAt, ResultWriter, conform, cut, pin, scan};
+use tidewater_model::{ByteCount, InputFile, Splits, TaskError};
 
 use crate::{MEMORY, batches, check_refused, read};
 
@@ -126,33 +127,50 @@ fn gives_back_what_was_written_in_any_layout_and_however_it_is_cut() {
     }
 }
 
+/// A file's bytes, whichever file is asked for.
+#[derive(Clone)]
+struct InMemory(Vec<u8>);
+
+impl Open for InMemory {
+    fn open(&self, _: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        Ok(Arc::new(self.clone()))
+    }
+}
+
+impl ReadAt for InMemory {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let bytes = &self.0[bytes.start as usize..bytes.end as usize];
+        buffer[..bytes.len()].copy_from_slice(bytes);
+        Ok(0..bytes.len())
+    }
+}
+
 #[test]
 fn damage_gives_an_error_that_names_the_file_and_never_a_panic() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("damaged.parquet");
-    let seeds = std::env::var("TIDEWATER_SEEDS").map_or(150, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("TIDEWATER_DAMAGE_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let mut random = StdRng::seed_from_u64(seed);
         random_file(&path, 300, &mut random);
-        let sound = fs::read(&path).unwrap();
-        let source = pin(path.to_str().unwrap()).unwrap();
-        for _ in 0..40 {
+        let (sound, source) = (fs::read(&path).unwrap(), pin(path.to_str().unwrap()).unwrap());
+        let input = cut(&source, ByteCount::mib(1), &Paths).unwrap();
+        for _ in 0..200 {
             let mut bytes = sound.clone();
             for _ in 0..random.random_range(1..5) {
                 let byte = bytes.choose_mut(&mut random).unwrap();
                 *byte =
                     *[0, 0xFF, 0x7F, *byte ^ 1, *byte ^ 0x80, random.random()].choose(&mut random).unwrap();
             }
-            fs::write(&path, bytes).unwrap();
-            match batches(&path, source.files[0].size.0) {
-                Ok(batches) => batches
-                    .iter()
-                    .flat_map(RecordBatch::columns)
-                    .for_each(|column| column.to_data().validate_full().unwrap()),
-                Err(TaskError::Fatal(failure)) => {
-                    assert!(failure.message.contains("damaged.parquet"), "{failure}")
+            let whole = Splits::of(&input).get(&input, 0);
+            for batch in scan(&input, whole, source.schema.clone(), MEMORY, Arc::new(InMemory(bytes))) {
+                match batch {
+                    Ok(batch) => {
+                        batch.columns().iter().for_each(|one| one.to_data().validate_full().unwrap())
+                    }
+                    Err(TaskError::Fatal(failure)) if failure.message.contains("damaged.parquet") => {}
+                    Err(other) => panic!("seed {seed}: {other}"),
                 }
-                Err(other) => panic!("seed {seed}: {other}"),
             }
         }
         fs::write(&path, &sound[..random.random_range(0..sound.len())]).unwrap();
