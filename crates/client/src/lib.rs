@@ -88,8 +88,9 @@ impl Client {
     }
 
     /// Gives the report as soon as the job ends, or after a moment if it goes on. Call it in a loop.
-    pub async fn watch(&self, id: JobId) -> Result<JobReport> {
-        self.ask_about_job(Request::Watch(id)).await?.ok_or_else(|| no_job(id))
+    /// None is as in [`Client::find_job`].
+    pub async fn watch(&self, id: JobId) -> Result<Option<JobReport>> {
+        self.ask_about_job(Request::Watch(id)).await
     }
 
     /// Gives the final report, which says that the job succeeded if it was too late to stop.

@@ -2,13 +2,18 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tidewater_model::Failure;
 
 use crate::{Error, Result};
+
+const PREFIX: &str = ".tidewater-staged-";
+/// A staged folder is locked a moment after it is made, so one this young may still have an owner.
+const LOCKED_WITHIN: Duration = Duration::from_secs(60);
 
 /// A place for output that was missing or empty when it was checked. Checking makes nothing, so a
 /// job that fails or is killed leaves no trace here.
@@ -18,6 +23,8 @@ pub struct OutputFolder(PathBuf);
 /// A hidden folder beside the target. It is removed if dropped before it is published.
 pub(crate) struct Staged {
     folder: TempDir,
+    /// The folder, locked, which tells it from one that a killed client left.
+    held: File,
     target: PathBuf,
 }
 
@@ -34,6 +41,13 @@ impl OutputFolder {
         }
         let parent = target.ancestors().skip(1).find(|folder| folder.exists()).unwrap_or(&target);
         tempfile::tempfile_in(parent).map_err(unusable)?;
+        if let (Ok(inside), Ok(outside)) = (target.metadata(), parent.metadata())
+            && inside.dev() != outside.dev()
+        {
+            return Err(refuse(
+                "is a mount point, which cannot be replaced at once: name a folder in it".into(),
+            ));
+        }
         Ok(Self(target))
     }
 
@@ -43,12 +57,19 @@ impl OutputFolder {
 
     pub(crate) fn stage(&self) -> Result<Staged> {
         let parent = self.0.parent().unwrap_or(&self.0);
-        let folder = fs::create_dir_all(parent).and_then(|()| {
+        remove_abandoned(parent);
+        let stage = || {
+            fs::create_dir_all(parent)?;
             // The umask narrows this, as for any new folder.
             let permissions = fs::Permissions::from_mode(0o777);
-            tempfile::Builder::new().prefix(".tidewater-staged-").permissions(permissions).tempdir_in(parent)
-        });
-        Ok(Staged { folder: folder.map_err(|error| Error::local(parent, error))?, target: self.0.clone() })
+            let folder =
+                tempfile::Builder::new().prefix(PREFIX).permissions(permissions).tempdir_in(parent)?;
+            let held = File::open(folder.path())?;
+            // On a file system with no locks, nobody can lock the folder to remove it either.
+            let _ = held.try_lock();
+            Ok(Staged { folder, held, target: self.0.clone() })
+        };
+        stage().map_err(|error| Error::local(parent, error))
     }
 }
 
@@ -60,14 +81,27 @@ impl Staged {
 
     /// The files must have been fsynced. It fails, changing nothing, if the target is no longer empty.
     pub fn publish(mut self) -> Result<()> {
-        let sync = |folder: &Path| File::open(folder)?.sync_all();
         let mut publish = || {
-            sync(self.folder.path())?;
+            self.held.sync_all()?;
             fs::rename(self.folder.path(), &self.target)?;
             self.folder.disable_cleanup(true);
-            self.target.parent().map_or(Ok(()), sync)
+            self.target.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
         };
         publish().map_err(|error| Error::local(&self.target, error))
+    }
+}
+
+/// Removes what killed clients were staging in this folder. Failing to is no reason to fail a job.
+fn remove_abandoned(parent: &Path) {
+    let remove = |path: PathBuf| -> io::Result<()> {
+        let folder = File::open(&path)?;
+        let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
+        if age > LOCKED_WITHIN && folder.try_lock().is_ok() { fs::remove_dir_all(path) } else { Ok(()) }
+    };
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(PREFIX) {
+            let _ = remove(entry.path());
+        }
     }
 }
 
@@ -92,6 +126,19 @@ mod tests {
         assert_eq!(names(root.path()), ["out"]);
         assert_eq!(names(output.path()), ["part-000007.parquet"]);
         assert!(OutputFolder::check(output.path()).unwrap_err().message.contains("is not empty"));
+    }
+
+    #[test]
+    fn what_a_killed_client_staged_is_removed_but_not_what_a_slow_one_did() {
+        let root = tempfile::tempdir().unwrap();
+        let output = OutputFolder::check(&root.path().join("out")).unwrap();
+        let slow = output.stage().unwrap();
+        let abandoned = output.stage().unwrap().folder.keep();
+        for folder in [slow.folder.path(), &abandoned] {
+            File::open(folder).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+        output.stage().unwrap();
+        assert!(slow.folder.path().exists() && !abandoned.exists());
     }
 
     #[test]

@@ -60,7 +60,7 @@ pub enum Command {
     /// Start, stop and look at a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
-    /// Store, fetch, list and drop a cluster's tables
+    /// Store, fetch, show, list and drop a cluster's tables
     #[command(subcommand)]
     Table(TableCommand),
     /// List, follow and cancel a cluster's jobs
@@ -249,6 +249,15 @@ pub enum TableCommand {
     Get {
         name: String,
         dir: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Print a table's first rows
+    Show {
+        name: String,
+        /// How many rows to print
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        rows: usize,
         #[command(flatten)]
         target: Target,
     },

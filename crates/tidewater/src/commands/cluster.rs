@@ -44,7 +44,7 @@ async fn up(folder: &Path, size: Size) -> Result<()> {
         folder.display(),
         count(started.cluster.slots().len() as u64, "worker"),
         started.cluster.memory(),
-        started.children.len(),
+        indicatif::HumanCount(started.children.len() as u64),
         duration(began.elapsed().as_secs_f64())
     ));
     if !started.frozen.is_empty() {

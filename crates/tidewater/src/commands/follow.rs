@@ -1,20 +1,19 @@
 //! Following one job to its end, and handing over what it made: the part that `run`, `job wait` and
 //! `demo` share.
 
-use std::io::{self, BufWriter};
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_client::{Client, OutputFolder, Readable, Snapshot};
+use tidewater_client::{Client, OutputFolder, Readable};
 use tidewater_model::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
-use super::export;
+use super::{export, print_rows};
 use crate::args::Delivery;
 use crate::error::{Error, Result, unusable};
 use crate::terminal::note;
 use crate::terminal::progress::Progress;
-use crate::terminal::rows::{Format, Printer};
+use crate::terminal::rows::Format;
 
 /// Reports come five times a second, so this much silence deserves a word.
 const QUIET: Duration = Duration::from_secs(2);
@@ -32,12 +31,12 @@ impl Follower {
     pub fn new(id: JobId, delivery: Delivery) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
         let mut follower = Self { id, delivery, output: None, report };
+        // This also replaces an earlier job's report, which must not pass for this one's.
+        follower.write_report()?;
         match follower.delivery.output.as_deref().map(OutputFolder::check).transpose() {
             Ok(output) => follower.output = output,
             Err(failure) => return Err(follower.note_failure(failure.into())),
         }
-        // This also replaces an earlier job's report, which must not pass for this one's.
-        follower.write_report()?;
         Ok(follower)
     }
 
@@ -51,18 +50,19 @@ impl Follower {
         }
     }
 
-    /// Shows the job's progress until it ends. A job that failed is an error.
+    /// Shows an accepted job's progress until it ends. A job that failed is an error.
     pub async fn watch(&mut self, client: &Client) -> Result<()> {
         let mut progress = Progress::new(self.delivery.deadline);
         while matches!(self.report.state, JobState::Queued | JobState::Running) {
             let mut next = std::pin::pin!(client.watch(self.id));
-            self.report = match timeout(QUIET, &mut next).await {
+            let heard = match timeout(QUIET, &mut next).await {
                 Ok(report) => report?,
                 Err(_) => {
                     progress.say("The leader is not answering. Looking for the next one.");
                     next.await?
                 }
             };
+            self.report = heard.ok_or_else(|| Error::Unknown("the cluster has forgotten the job".into()))?;
             progress.show(&self.report);
         }
         self.verdict()
@@ -92,7 +92,7 @@ impl Follower {
                 export(&snapshot, output).await?;
             }
             if let Some(format) = self.delivery.format {
-                print_rows(&snapshot, format).await?;
+                print_rows(&snapshot, format, usize::MAX).await?;
             }
             snapshot.close().await;
         }
@@ -110,6 +110,9 @@ impl Follower {
     fn note_failure(&mut self, error: Error) -> Error {
         let id = self.id;
         let error = match error {
+            Error::Unknown(cause) if self.report.state == JobState::Succeeded => {
+                Error::Unknown(format!("job {id} succeeded, but its result was not fetched: {cause}"))
+            }
             Error::Unknown(cause) => Error::Unknown(format!(
                 "{cause}.\nThe outcome of job {id} is unknown. Later, `tidewater job show {id}` will tell it."
             )),
@@ -134,16 +137,4 @@ impl Follower {
         let write = |path: &Path| std::fs::write(path, serde_json::to_string_pretty(&self.report)? + "\n");
         Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(unusable(path)))?)
     }
-}
-
-async fn print_rows(snapshot: &Snapshot, format: Format) -> Result<()> {
-    let (schema, batches) = (snapshot.schema(), snapshot.batches());
-    let printing = tokio::task::spawn_blocking(move || {
-        let mut printer = Printer::start(BufWriter::new(io::stdout()), format, schema)?;
-        for batch in batches {
-            printer.print(&batch?)?;
-        }
-        Ok(printer.finish()?)
-    });
-    printing.await.map_err(io::Error::from)?
 }

@@ -7,7 +7,7 @@ use tidewater_model::{JobReport, JobState};
 use super::connect;
 use super::follow::Follower;
 use crate::args::{Delivery, JobCommand, JobTarget};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
 use crate::terminal::report::{describe, state_name, summary};
 use crate::terminal::{duration, note, print, print_json, table};
@@ -37,12 +37,17 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 async fn wait(JobTarget { id, target }: JobTarget, delivery: Delivery) -> Result<()> {
     let interrupts = Interrupts::listen()?;
     let mut follower = Follower::new(id, delivery)?;
-    let following = interrupts.guard(async {
+    let following = async {
         let client = connect(&target)?;
+        // An id that was never accepted is a bad argument, and no unknown outcome.
+        client.job(id).await?;
         follower.watch(&client).await?;
         follower.deliver(&client).await.map(|()| note(summary(follower.report())))
-    });
-    let outcome = following.await;
+    };
+    let outcome = tokio::select! {
+        outcome = following => outcome,
+        () = interrupts.reach(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
+    };
     if matches!(follower.report().state, JobState::Succeeded | JobState::Failed) {
         print_if(target.json, follower.report())?;
     }

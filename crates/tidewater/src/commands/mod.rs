@@ -8,6 +8,7 @@ pub mod node;
 pub mod run;
 pub mod table;
 
+use std::io::{self, BufWriter};
 use std::path::Path;
 
 use tidewater_client::{Client, OutputFolder, Snapshot};
@@ -16,6 +17,7 @@ use crate::args::{Patience, Target};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
 use crate::terminal::progress;
+use crate::terminal::rows::{Format, Printer};
 
 /// What `--cluster` names.
 enum Place {
@@ -53,4 +55,20 @@ fn connect(target: &Target) -> Result<Client> {
 async fn export(snapshot: &Snapshot, output: &OutputFolder) -> Result<()> {
     let bar = progress::transfer("fetching", snapshot.manifest().size());
     Ok(snapshot.export(output, |size| bar.inc(size.0)).await?)
+}
+
+async fn print_rows(snapshot: &Snapshot, format: Format, mut most_rows: usize) -> Result<()> {
+    let (schema, mut batches) = (snapshot.schema(), snapshot.batches());
+    let printing = tokio::task::spawn_blocking(move || {
+        let mut printer = Printer::start(BufWriter::new(io::stdout()), format, schema)?;
+        while most_rows > 0
+            && let Some(batch) = batches.next().transpose()?
+        {
+            let rows = batch.num_rows().min(most_rows);
+            printer.print(&batch.slice(0, rows))?;
+            most_rows -= rows;
+        }
+        Ok(printer.finish()?)
+    });
+    printing.await.map_err(io::Error::from)?
 }

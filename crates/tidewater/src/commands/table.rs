@@ -4,10 +4,11 @@ use serde_json::json;
 use tidewater_client::{OutputFolder, Readable, TableSummary};
 use tidewater_model::{ByteCount, Manifest};
 
-use super::{connect, export};
+use super::{connect, export, print_rows};
 use crate::args::{TableCommand, Target};
 use crate::error::Result;
 use crate::interrupt::Interrupts;
+use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print, print_json, progress, table};
 
 pub async fn execute(command: TableCommand) -> Result<()> {
@@ -31,6 +32,13 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             snapshot.close().await;
             exported?;
             announce(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)
+        }
+        TableCommand::Show { name, rows, target } => {
+            let snapshot = connect(&target)?.open(Readable::Table(name)).await?;
+            print_rows(&snapshot, if target.json { Format::Json } else { Format::Table }, rows).await?;
+            note(format!("{} in all.", count(snapshot.manifest().rows(), "row")));
+            snapshot.close().await;
+            Ok(())
         }
         TableCommand::List(target) => list(&connect(&target)?.tables().await?, target.json),
         TableCommand::Drop { name, target } => {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use tidewater_model::{ByteCount, JobReport, JobState, StageReport};
 
-use super::{duration, note};
+use super::{count, duration, note};
 use crate::deadline::Deadline;
 
 /// How often a plain line is written.
@@ -26,6 +26,7 @@ pub struct Progress {
 
 struct Bars {
     all: MultiProgress,
+    heading: ProgressBar,
     job: ProgressBar,
     stages: Vec<ProgressBar>,
 }
@@ -34,7 +35,8 @@ impl Progress {
     pub fn new(deadline: Option<Deadline>) -> Self {
         let all = MultiProgress::new();
         let bars = (io::stderr().is_terminal() && !all.is_hidden()).then(|| Bars {
-            job: all.add(bar("{prefix:18.bold} {bar:20.green/black.bright} {percent:>3}%  {wide_msg}")),
+            heading: all.add(bar("{prefix:.bold} · {wide_msg}")),
+            job: all.add(bar("  {prefix:16} {bar:20.green/black.bright} {percent:>3}%  {wide_msg:.dim}")),
             all,
             stages: Vec::new(),
         });
@@ -78,16 +80,16 @@ impl Bars {
         for (index, (bar, stage)) in self.stages.iter().zip(&report.stages).enumerate() {
             let read = if index == 0 { report.input.bytes } else { report.stages[index - 1].run_bytes };
             let share = f64::from(stage.done) / f64::from(stage.tasks.max(1));
-            let read = if index == 0 { read.0 as f64 } else { read.0 as f64 * share };
-            set(bar, &stage.name, share, stage_detail(stage, read));
+            set(bar, &stage.name, share, stage_detail(stage, read.0 as f64 * share));
         }
-        set(&self.job, &report.id, report.progress, outlook);
+        set(&self.job, "in all", report.progress, format!("{} read", count(report.input.rows, "row")));
+        set(&self.heading, &format!("Job {}", report.id), report.progress, outlook);
     }
 }
 
 impl Drop for Bars {
     fn drop(&mut self) {
-        for bar in self.stages.iter().chain([&self.job]) {
+        for bar in self.stages.iter().chain([&self.job, &self.heading]) {
             bar.finish_and_clear();
         }
     }

@@ -31,6 +31,10 @@ fn tables_come_back_as_they_went_in() {
         assert_eq!(cluster.ask(&["table", "put", name, &cluster.path(file)])["rows"], 50_000);
         check_round_trip(&cluster, name);
     }
+    assert_eq!(
+        cluster.ask(&["table", "show", "text", "--rows", "1"]),
+        json!([{"n": 0, "name": "name 0", "day": "2027-01-01", "part": 0}])
+    );
     cluster.run(&["table", "get", "one", &cluster.path("many")]).ended_with(2, "is not empty");
     cluster.run(&["table", "drop", "many"]).succeeded();
     cluster.run(&["table", "drop", "many"]).ended_with(2, "no table \"many\"");
