@@ -106,9 +106,10 @@ impl Schedule {
         self.workers[who].record.succeeded();
         self.accept(task, who, sealed, now);
         if self.state(task) == State::Running {
-            self.handle_error(task, who, TaskError::Local("its result has too few copies".into()), now);
+            let error = TaskError::Local("its result has too few copies".into());
+            self.handle_error(task, who, error, Duration::ZERO, now);
         }
-        stuck.into_iter().for_each(|other| self.complain(other, None, now));
+        stuck.into_iter().for_each(|other| self.complain(other, now));
     }
 
     /// Makes sealed work count, unless it is a result that has already lost too many copies.
@@ -187,6 +188,11 @@ impl Schedule {
     fn most_bytes(&self, task: TaskId) -> u64 {
         let batch = self.stages[task.stage].batch_of(task.index);
         batch.map_or_else(|| self.split_bytes(task.index), |batch| batch.bytes)
+    }
+
+    /// How much longer than usual a running attempt has taken.
+    pub(crate) fn overrun(&self, task: TaskId, who: Who, now: Duration) -> Duration {
+        now.saturating_sub(self.attempts[&(task, who)].started + self.usual_time(task))
     }
 
     fn usual_time(&self, task: TaskId) -> Duration {

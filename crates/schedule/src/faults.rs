@@ -25,6 +25,10 @@ const MOST_COMPLAINTS: usize = 3;
 const MEMORY: Duration = Duration::from_secs(120);
 /// A broken link must last this long to count. If it is a death, that is declared sooner.
 const LINK_GRACE: Duration = Duration::from_secs(5);
+/// An attempt that fails this much later than it should have ended has waited out a silent peer. That
+/// is better evidence than several quick failures, and far dearer to repeat, so it counts as several.
+const LONG_SILENCE: Duration = Duration::from_secs(10);
+const FAILURES_IN_A_SILENCE: usize = 4;
 /// Doubled each time that the same worker is benched.
 const FIRST_BENCHING: Duration = Duration::from_secs(60);
 
@@ -72,7 +76,14 @@ fn pause(failures: usize) -> Duration {
 
 impl Schedule {
     /// The attempt has already been ended.
-    pub(crate) fn handle_error(&mut self, task: TaskId, who: Who, error: TaskError, now: Duration) {
+    pub(crate) fn handle_error(
+        &mut self,
+        task: TaskId,
+        who: Who,
+        error: TaskError,
+        overrun: Duration,
+        now: Duration,
+    ) {
         let mishap = |peer| Mishap { worker: who, peer, timed_out: false };
         match &error {
             TaskError::Fatal(failure) => self.fail(failure.clone()),
@@ -82,7 +93,7 @@ impl Schedule {
                     self.orders.push_back(Order::Drop(self.workers[holder].id, *run));
                     self.lose(input, now);
                     self.retry(input, Mishap { worker: holder, ..mishap(None) }, &error, now);
-                    self.complain(holder, None, now);
+                    self.complain(holder, now);
                 }
                 None => self.retry(task, mishap(None), &error, now),
             },
@@ -90,16 +101,17 @@ impl Schedule {
                 let peer = self.workers.find(*peer);
                 self.rest(who, now);
                 self.retry(task, mishap(peer), &error, now);
-                self.complain(who, peer.filter(|&peer| peer != who), now);
+                self.accuse(who, peer.filter(|&peer| peer != who), overrun >= LONG_SILENCE, now);
             }
             TaskError::FileUnreadable { .. } => {
                 self.rest(who, now);
-                self.retry(task, mishap(None), &error, now);
+                let failures = if overrun >= LONG_SILENCE { FAILURES_IN_A_SILENCE } else { 1 };
+                (0..failures).for_each(|_| self.retry(task, mishap(None), &error, now));
             }
             TaskError::Local(_) => {
                 self.rest(who, now);
                 self.retry(task, mishap(None), &error, now);
-                self.complain(who, None, now);
+                self.complain(who, now);
             }
         }
     }
@@ -107,7 +119,7 @@ impl Schedule {
     pub(crate) fn time_out(&mut self, task: TaskId, who: Who, elapsed: Duration, now: Duration) {
         let error = TaskError::Local(format!("it had not ended after {} s", elapsed.as_secs()));
         self.retry(task, Mishap { worker: who, peer: None, timed_out: true }, &error, now);
-        self.complain(who, None, now);
+        self.complain(who, now);
     }
 
     pub(crate) fn timeouts(&self, task: TaskId) -> usize {
@@ -186,8 +198,12 @@ impl Schedule {
         self.retries.extend(errands.iter().filter(|errand| !errand.backup).map(|errand| (now, errand.task)));
     }
 
+    pub(crate) fn complain(&mut self, who: Who, now: Duration) {
+        self.accuse(who, None, false, now);
+    }
+
     /// Holds a failure against a worker, or against both ends of a link, and benches one that is to blame.
-    pub(crate) fn complain(&mut self, who: Who, peer: Option<Who>, now: Duration) {
+    fn accuse(&mut self, who: Who, peer: Option<Who>, is_proof: bool, now: Duration) {
         let is_out = |worker: &Worker| worker.standing == Standing::Down || worker.benched_until.is_some();
         let ends = || [who].into_iter().chain(peer);
         if ends().any(|end| is_out(&self.workers[end])) {
@@ -199,8 +215,8 @@ impl Schedule {
             complaints.push((now, other));
         }
         let culprit = ends().max_by_key(|&end| self.workers[end].record.broken_links()).unwrap_or(who);
-        if self.workers[culprit].record.is_damning(now) && self.workers.usable().any(|other| other != culprit)
-        {
+        let is_guilty = is_proof || self.workers[culprit].record.is_damning(now);
+        if is_guilty && self.workers.usable().any(|other| other != culprit) {
             self.bench(culprit, now);
         }
     }

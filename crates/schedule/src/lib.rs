@@ -209,8 +209,9 @@ impl Schedule {
     pub fn failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
         let Some(who) = self.heed(worker) else { return };
         if let Some(task) = self.task_of(who, attempt) {
+            let overrun = self.overrun(task, who, now);
             self.end(task, who, now);
-            self.handle_error(task, who, error, now);
+            self.handle_error(task, who, error, overrun, now);
         }
     }
 

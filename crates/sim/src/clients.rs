@@ -12,7 +12,7 @@ use crate::executor::Sim;
 use crate::ledger::ChangeId;
 use crate::workload::{self, COPIES, Content, FILE_SIZE};
 use crate::world::{Call, Happening};
-use crate::{Bug, Promise, Weather};
+use crate::{Bug, Promise};
 
 pub const TABLES: [&str; 2] = ["routes", "depots"];
 const PATIENCE: Duration = Duration::from_millis(1200);
@@ -85,14 +85,15 @@ impl Client {
         cluster.as_of
     }
 
-    /// Gives the job, unless it was refused.
-    pub async fn run_job(&mut self, table: &str) -> Option<JobId> {
+    pub async fn run_job(&mut self, table: &str) {
         let id = JobId(self.sim.world().random.random());
         let table = self.sim.chance(0.8).then_some(table);
-        self.submit(id, table).await?;
+        if !self.submit(id, table).await {
+            return;
+        }
         // A job outlives its client, who may also not know that it was accepted.
         if table.is_some() && self.sim.chance(0.1) {
-            return Some(id);
+            return;
         }
         for is_after_end in [false, true] {
             if self.sim.chance(0.15) {
@@ -108,11 +109,11 @@ impl Client {
                 self.fetch_result(id, table.is_some()).await;
             }
         }
-        Some(id)
     }
 
-    /// Each submission plans afresh, so a second one that ran would give another result.
-    async fn submit(&mut self, id: JobId, save_as: Option<&str>) -> Option<()> {
+    /// Each submission plans afresh, so a second one that ran would give another result. Says
+    /// whether the job is accepted.
+    async fn submit(&mut self, id: JobId, save_as: Option<&str>) -> bool {
         let as_of = self.as_of().await;
         let input = if self.sim.chance(0.4) { self.open_table(TABLES[0]).await } else { None };
         let (change, submission) = {
@@ -126,27 +127,29 @@ impl Client {
             let (id, reads) = (JobId(id.0 ^ u64::from(is_lost)), input.as_ref().map(|it| it.version));
             (change, Submission { id, named: true, as_of, reads, plan })
         };
+        let is_large = submission.plan.disk > workload::SMALL_JOB_DISK;
         let reply = self.ask(Request::Submit(submission)).await;
         if let Reply::Refused(failure) = &reply {
-            self.refused(change, failure);
+            let has_lapsed = input.as_ref().is_some_and(|opened| self.sim.now() >= opened.safe_until);
+            self.refused(change, failure, is_large || has_lapsed);
         } else {
             self.sim.world().note_accepted(id);
         }
         if let Some(opened) = input {
             self.close(opened).await;
         }
-        (reply == Reply::Done).then_some(())
+        reply == Reply::Done
     }
 
     /// Another copy of the request that is still on its way may fare better.
-    fn refused(&self, change: ChangeId, failure: &Failure) {
+    fn refused(&self, change: ChangeId, failure: &Failure, has_excuse: bool) {
         let mut world = self.sim.world();
         world.note("requests refused", failure);
         if self.deliveries == 1 {
             world.note_no_effect(change, "it was refused");
         }
-        if world.scenario.weather == Weather::Calm {
-            world.violate(Promise::Ends, format!("a request was refused in calm weather: {failure}"));
+        if !has_excuse && !world.is_stormy() {
+            world.violate(Promise::Ends, format!("a request was refused without good cause: {failure}"));
         }
     }
 
@@ -249,6 +252,7 @@ impl Client {
             let world = &mut *self.sim.world();
             (JobId(world.random.random()), world.random.random_range(1..=2 * world.scenario.workers as u32))
         };
+        let began = self.sim.now();
         let size = ByteCount(FILE_SIZE.0 * u64::from(count));
         let upload = Upload { id, as_of, copies: COPIES, size, first_file: 0, files: count };
         let Reply::Copysets(copysets) = self.ask(Request::Upload(upload)).await else { return };
@@ -267,7 +271,10 @@ impl Client {
         let manifest = Manifest { schema: change.as_schema(), files };
         match self.ask(Request::Publish { id, name: table.into(), manifest }).await {
             Reply::Refused(_) if !is_whole => _ = self.ask(Request::Abandon(id)).await,
-            Reply::Refused(failure) => self.refused(change, &failure),
+            // Unlike a job, an upload cannot make a file again when its holders die.
+            Reply::Refused(failure) => {
+                self.refused(change, &failure, self.sim.with(|world| world.was_troubled_since(began)))
+            }
             _ => {
                 self.sim.world().note("uploads published", format_args!("{change:?} to {table}"));
                 self.sim.world().note_effect(change);

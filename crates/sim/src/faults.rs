@@ -11,11 +11,13 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tidewater_control::Event;
 use tidewater_control::protocol::{Reply, Request};
 
-use crate::Weather;
+use tidewater_model::WorkerId;
+
 use crate::clients::Client;
 use crate::executor::Sim;
-use crate::machine::{Disk, Machine};
+use crate::machine::{Disk, Machine, Process};
 use crate::world::World;
+use crate::{Promise, Weather};
 
 #[derive(Default)]
 pub struct Troubles {
@@ -23,6 +25,9 @@ pub struct Troubles {
     pub active: usize,
     /// Set once the cluster has no excuse left for failing a job.
     pub are_over: bool,
+    /// Set once every job has ended, which is what a siege waits for.
+    pub may_end: bool,
+    last_ended: Option<Duration>,
     /// How many faults each machine is a victim of.
     victims: BTreeMap<usize, u32>,
     /// Whether a fault is under way that takes memories or members away. Only one is at a time.
@@ -55,28 +60,35 @@ enum Fault {
     Ambush,
 }
 
-/// With the name under which each is counted. The last three are not for rough weather.
+/// With the name under which each is counted, in the order of the weather that brings them.
 const FAULTS: [(Fault, &str); 19] = [
+    // From a siege on:
     (Fault::Crash, "crashes"),
     (Fault::PowerLoss, "power losses"),
     (Fault::Pause, "pauses"),
     (Fault::Partition, "partitions"),
     (Fault::OneWayPartition, "one-way partitions"),
     (Fault::BrokenLinks, "broken links"),
-    (Fault::Mischief, "spells of lost, late and repeated messages"),
     (Fault::HungDisk, "hung disks"),
     (Fault::FullDisk, "full disks"),
     (Fault::SlowMachine, "slow machines"),
+    // From rough weather on:
+    (Fault::Mischief, "spells of lost, late and repeated messages"),
     (Fault::LostRuns, "lost or corrupt runs"),
     (Fault::BadCopy, "lost or corrupt copies"),
     (Fault::EmptyDisk, "empty disks"),
     (Fault::OldDisk, "old disks"),
     (Fault::Join, "joins"),
     (Fault::Drain, "drains"),
+    // In a storm:
     (Fault::Blackout, "blackouts"),
     (Fault::Ambush, "ambushes"),
+    // Only on a bad night:
     (Fault::Destruction, "destructions"),
 ];
+
+/// A silent worker is declared dead within this time, or this long after a new leader is elected.
+const DEATH_BOUND: Duration = Duration::from_secs(5);
 
 /// Starts faults until the given time. Each run has its own few kinds, which then meet often.
 pub async fn make_trouble(sim: Sim, until: Duration) {
@@ -86,6 +98,7 @@ pub async fn make_trouble(sim: Sim, until: Duration) {
         let kinds: Vec<_> = match world.scenario.weather {
             Weather::Calm => return,
             Weather::BadNight => FAULTS[18..].to_vec(),
+            Weather::Siege => FAULTS[..9].choose_multiple(&mut world.random, count).copied().collect(),
             Weather::Rough => FAULTS[..16].choose_multiple(&mut world.random, count).copied().collect(),
             Weather::Storm => FAULTS[..18].choose_multiple(&mut world.random, count).copied().collect(),
         };
@@ -115,6 +128,24 @@ impl Fault {
 impl World {
     pub fn present(&self) -> impl Iterator<Item = usize> {
         (0..self.machines.len()).filter(|&at| !self.machines[at].is_gone)
+    }
+
+    /// Whether a majority may have been out of action, which excuses a refusal or a failure.
+    pub fn is_stormy(&self) -> bool {
+        self.scenario.weather == Weather::Storm && !self.troubles.are_over
+    }
+
+    /// Whether a fault may have been felt at any time since then.
+    pub fn was_troubled_since(&self, time: Duration) -> bool {
+        self.troubles.active > 0 || self.troubles.last_ended.is_some_and(|ended| ended + DEATH_BOUND > time)
+    }
+
+    /// Where nothing goes wrong but deaths, nobody else may be taken for dead.
+    pub fn check_death(&mut self, worker: WorkerId) {
+        let is_clear = matches!(self.scenario.weather, Weather::Calm | Weather::BadNight);
+        if is_clear && !self.machines[self.homes[&worker]].is_gone {
+            self.violate(Promise::Ends, format!("{worker} is well, and was declared dead"));
+        }
     }
 
     /// Chooses the victims, if the fault can be had just now.
@@ -152,6 +183,7 @@ impl World {
     fn end_fault(&mut self, fault: Fault, victims: &[usize]) {
         self.trace(format_args!("over: {fault:?} of {victims:?}"));
         self.troubles.active -= 1;
+        self.troubles.last_ended = Some(self.now);
         self.troubles.is_forgetting &= !fault.forgets();
         if fault != Fault::Destruction {
             victims
@@ -237,6 +269,8 @@ async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
                 linger(sim).await;
                 restart(sim, victims).await;
                 catch_up(sim, victims).await;
+            } else {
+                mourn(sim, victims).await;
             }
         }
         Fault::OldDisk => {
@@ -257,6 +291,9 @@ async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
 
 /// Mostly about as long as the cluster's own timeouts, and sometimes much longer or shorter.
 async fn linger(sim: &Sim) {
+    if sim.with(|world| world.scenario.weather == Weather::Siege) {
+        return sim.until(|world| world.troubles.may_end).await;
+    }
     let longest = *[300, 4000, 4000, 12_000, 12_000, 40_000].choose(&mut sim.world().random).expect("some");
     sim.sleep_ms(0..longest).await;
 }
@@ -308,6 +345,29 @@ async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
     };
     linger(sim).await;
     sim.world().mend(&cuts);
+}
+
+/// Everyone must soon hear of these deaths. An operator may then remove one of the dead.
+async fn mourn(sim: &Sim, victims: &[usize]) {
+    let homes = sim.world().homes.clone();
+    let dead: Vec<WorkerId> =
+        homes.into_iter().filter(|(_, at)| victims.contains(at)).map(|(id, _)| id).collect();
+    let term = |world: &World| world.leader().map(|(_, leader)| leader.term());
+    loop {
+        sim.until(|world| term(world).is_some()).await;
+        let before = sim.with(term);
+        sim.sleep(DEATH_BOUND).await;
+        if sim.with(term) == before {
+            break;
+        }
+    }
+    let knows = |process: &Process| dead.iter().all(|id| process.dead.contains(id));
+    if !sim.with(|world| world.machines.iter().flat_map(|machine| &machine.process).all(knows)) {
+        sim.world().violate(Promise::Ends, format!("not everyone has heard that {dead:?} died"));
+    }
+    if sim.chance(0.3) && Client::new(sim.clone()).ask(Request::Remove(dead[0])).await == Reply::Done {
+        sim.world().note("dead workers removed", dead[0]);
+    }
 }
 
 async fn ambush(sim: &Sim, machines: &[usize]) {

@@ -10,11 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use tidewater_control::protocol::Version;
-use tidewater_model::{Failure, FailureKind, FileId, JobId, JobReport, JobState, Manifest};
+use tidewater_model::{FailureKind, FileId, JobId, JobReport, JobState, Manifest};
 
+use crate::Promise;
 use crate::workload::Content;
 use crate::world::World;
-use crate::{Promise, Weather};
 
 #[derive(Default)]
 pub struct Ledger {
@@ -179,16 +179,23 @@ impl World {
             }
             None if has_ended => {
                 job.ended = Some((self.now, report.state));
-                self.check_ending(id, report.error.as_ref());
+                self.check_ending(id, report);
             }
             _ => {}
         }
     }
 
-    fn check_ending(&mut self, id: JobId, error: Option<&Failure>) {
+    fn check_ending(&mut self, id: JobId, report: &JobReport) {
+        for (seconds, what) in
+            [(60.0, "jobs that took over one minute"), (120.0, "jobs that took over two minutes")]
+        {
+            if report.seconds > seconds {
+                self.note(what, id);
+            }
+        }
         let changes = (0..).zip(&self.ledger.changes).filter(|(_, it)| it.owner == id && it.void.is_none());
         let changes: Vec<ChangeId> = changes.map(|(at, _)| ChangeId(at)).collect();
-        let Some(failure) = error else {
+        let Some(failure) = &report.error else {
             self.note("jobs succeeded", id);
             return match changes[..] {
                 [] => self.violate(Promise::Once, format!("job {id} was refused, and then succeeded")),
@@ -198,11 +205,11 @@ impl World {
         };
         changes.into_iter().for_each(|change| self.note_no_effect(change, "its job failed"));
         let job = &self.ledger.jobs[&id];
-        let is_stormy = self.scenario.weather == Weather::Storm && !self.troubles.are_over;
+
         match failure.kind {
             FailureKind::Cancelled if job.may_be_cancelled => self.note("jobs cancelled", id),
             FailureKind::Faults if job.lacked_input => self.note("jobs failed for lack of input", failure),
-            FailureKind::Faults if is_stormy => self.note("jobs failed in a storm", failure),
+            FailureKind::Faults if self.is_stormy() => self.note("jobs failed in a storm", failure),
             FailureKind::Internal => {
                 self.violate(Promise::Exact, format!("job {id} failed a check: {failure}"))
             }

@@ -58,7 +58,7 @@ pub struct Violation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
     pub virtual_time: Duration,
-    /// A hash of every message and reply, and when it was sent.
+    /// A hash of every message between workers, and when it was sent.
     pub fingerprint: u64,
     /// How often each kind of fault and outcome came up.
     pub counts: BTreeMap<&'static str, u64>,

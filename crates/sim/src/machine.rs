@@ -299,7 +299,10 @@ impl World {
             Action::DeleteFiles(files) => self.errands.push((pid, Errand::Delete(files))),
             Action::Relocated(holders) => process.relocated = holders,
             Action::Liveness { worker, alive: true } => _ = process.dead.remove(&worker),
-            Action::Liveness { worker, alive: false } => _ = process.dead.insert(worker),
+            Action::Liveness { worker, alive: false } => {
+                process.dead.insert(worker);
+                self.check_death(worker);
+            }
             Action::Joined { id, .. } => {
                 self.trace(format_args!("machine {} is {id}", pid.at));
                 if self.homes.insert(id, pid.at).is_some_and(|earlier| earlier != pid.at) {

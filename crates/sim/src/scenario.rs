@@ -15,6 +15,8 @@ pub enum Weather {
     BadNight,
     /// Faults of every kind, on a minority of the machines at a time.
     Rough,
+    /// Faults on a minority of the machines that last until every job has ended.
+    Siege,
     /// Faults of every kind on any number of machines, short of losing what cannot be recovered.
     Storm,
 }
@@ -59,18 +61,19 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
         let workers = match seed {
-            _ if seed % 2500 == 1000 => 1000,
+            _ if seed % 3400 == 1000 => 1000,
             _ if seed % 250 == 100 => random.random_range(64..=200),
             _ if seed % 20 == 10 => random.random_range(10..=30),
             _ => *[3, 3, 3, 4, 5, 5, 5, 6, 7, 9].choose(random).expect("it is not empty"),
         };
         let weather = match random.random_range(0..20) {
             _ if workers == 1000 => {
-                [Weather::BadNight, Weather::Storm, Weather::Rough][seed as usize / 2500 % 3]
+                [Weather::BadNight, Weather::Storm, Weather::Siege][seed as usize / 3400 % 3]
             }
             0 => Weather::Calm,
-            1..=4 => Weather::BadNight,
-            5..=11 => Weather::Rough,
+            1..=3 => Weather::BadNight,
+            4..=7 => Weather::Siege,
+            8..=12 => Weather::Rough,
             _ => Weather::Storm,
         };
         let length = Duration::from_secs(if workers >= 64 { 12 } else { random.random_range(10..=45) });

@@ -44,13 +44,13 @@ pub async fn play(sim: Sim) {
         });
     }
     sim.sleep(scenario.length).await;
-    sim.until(|world| world.busy_clients == 0 && world.troubles.active == 0).await;
+    sim.until(|world| world.busy_clients == 0).await;
     wait_for_every_job(&sim, &mut client).await;
+    sim.world().troubles.may_end = true;
+    sim.until(|world| world.troubles.active == 0).await;
     sim.world().troubles.are_over = true;
     sim.world().trace("the troubles are over");
-    if client.run_job(TABLES[1]).await.is_none() {
-        sim.world().note("last jobs refused", "");
-    }
+    client.run_job(TABLES[1]).await;
     wait_for_every_job(&sim, &mut client).await;
     sim.world().jobs_have_ended = true;
     inspect(&sim, &mut client).await;

@@ -14,6 +14,7 @@ use tidewater_model::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const FILE_SIZE: ByteCount = ByteCount::mib(8);
+pub const SMALL_JOB_DISK: ByteCount = ByteCount::mib(100);
 pub const COPIES: u8 = 3;
 
 /// What a run or a file holds.
@@ -99,7 +100,7 @@ pub fn plan(
         result_schema: Bytes::new(),
         destination: Destination { table: save_as, copies: COPIES },
         grouping_sets: random.random_range(1..=3),
-        disk: ByteCount::mib(if random.random_bool(0.2) { 6_000 * workers as u64 } else { 100 }),
+        disk: if random.random_bool(0.2) { ByteCount::mib(6_000 * workers as u64) } else { SMALL_JOB_DISK },
     }
 }
 

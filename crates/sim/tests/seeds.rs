@@ -15,15 +15,13 @@ use std::{env, thread};
 
 use tidewater_sim::{Bug, Promise, Scenario, Summary, run};
 
-/// Does `each` for every seed, on all cores. Only one cluster of a thousand is in memory at a time.
+/// Does `each` for every seed, on all cores. A cluster of a thousand takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
-    let (next, large) = (AtomicU64::new(seeds.start), Mutex::new(()));
+    let next = AtomicU64::new(seeds.start);
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed))
         {
-            let scenario = Scenario::from_seed(seed);
-            let _turn = (scenario.workers >= 1000).then(|| large.lock());
-            each(scenario);
+            each(Scenario::from_seed(seed));
         }
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
