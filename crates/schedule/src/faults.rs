@@ -37,6 +37,9 @@ const FIRST_BENCHING: Duration = Duration::from_secs(60);
 pub struct Record {
     /// When, and for a broken link, its other end.
     complaints: Vec<(Duration, Option<Who>)>,
+    /// The long silences that it was at either end of. They are not struck out when the other end is
+    /// benched, or one worker with many broken links could have all its peers benched in turn.
+    silences: u32,
     failures_in_a_row: usize,
     resting_until: Duration,
     benchings: u32,
@@ -210,11 +213,12 @@ impl Schedule {
             return;
         }
         for (end, other) in ends().zip([peer, Some(who)]) {
-            let complaints = &mut self.workers[end].record.complaints;
+            self.workers[end].record.silences += u32::from(is_proof); let complaints = &mut self.workers[end].record.complaints;
             complaints.retain(|&(at, _)| now < at + MEMORY);
             complaints.push((now, other));
         }
-        let culprit = ends().max_by_key(|&end| self.workers[end].record.broken_links()).unwrap_or(who);
+        let guilt = |record: &Record| (record.silences, record.broken_links());
+let culprit = ends().max_by_key(|&end| guilt(&self.workers[end].record)).unwrap_or(who);
         let is_guilty = is_proof || self.workers[culprit].record.is_damning(now);
         if is_guilty && self.workers.usable().any(|other| other != culprit) {
             self.bench(culprit, now);
