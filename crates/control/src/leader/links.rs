@@ -117,6 +117,11 @@ impl Links {
         !self.down.contains_key(&holder) && self.get(holder).is_none_or(|link| !link.lacks(file))
     }
 
+    /// Whether some member has neither been heard from nor declared dead.
+    pub fn awaits_anyone(&self) -> bool {
+        !self.unheard.is_empty()
+    }
+
     pub fn are_all_ready(&self) -> bool {
         self.unheard.is_empty() && self.ready == self.sessions.len()
     }

@@ -127,6 +127,10 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &mut Context, elapsed: Duration) {
+        // Those that died with the last leader have no session to lose, but their copies are gone too.
+        if self.links.awaits_anyone() {
+            self.repair.look_again();
+        }
         for (worker, link) in self.links.tick(cx, elapsed) {
             self.lose(cx, worker, &link);
         }

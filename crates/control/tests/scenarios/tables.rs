@@ -168,3 +168,11 @@ fn a_last_copy_is_copied_at_once() {
     world.crash_two_holders(table.files[0].id);
     world.until(5 * SECOND, |world| world.copies(table.files[0].id) >= 2);
 }
+
+#[test]
+fn the_copies_of_a_leader_that_died_are_replaced() {
+    let mut world = World::new(6);
+    let table = world.put("scans", 40);
+    world.crash(world.leader().unwrap());
+    world.until(25 * SECOND, |world| world.is_whole(&table));
+}
