@@ -14,6 +14,7 @@ mod repair;
 mod reports;
 mod requests;
 mod roll_call;
+mod waiting;
 
 use std::mem;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use self::jobs::Jobs;
 use self::leases::Leases;
 use self::links::{Heard, Links};
 use self::repair::Repair;
-use self::requests::Waiting;
+use self::waiting::Waiting;
 use crate::catalog::Change;
 use crate::context::Context;
 use crate::message::{News, Order, Report, SessionId};
