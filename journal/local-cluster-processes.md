@@ -29,6 +29,9 @@ A worker has to come back at its old address. A port that the kernel chose on 12
 outgoing connection while the worker is down, or by another cluster. So each cluster draws its own address in
 127.0.0.0/8, and uses ports from 20,001 on, below the kernel's range.
 
+On a busy machine with 32 cores, `cluster up` took 0.13 s for 8 workers and 2.1 s for 1,000 (1.5 s to restart them),
+and `cluster down` took 0.17 s for 1,000.
+
 ## A temporary cluster whose client is killed
 
 `PR_SET_PDEATHSIG` makes the kernel kill the workers, but removes no files, and the folder may hold gigabytes of

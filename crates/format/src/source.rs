@@ -34,6 +34,9 @@ pub struct Source {
 /// Lists a file, a folder with all below it, or a glob, and makes sure that the files agree on their
 /// columns. In a folder, names that start with `.` or `_` are passed over, as are other kinds of file.
 pub fn pin(path: &str) -> Result<Source, Failure> {
+    if path.starts_with("s3://") {
+        return Err(Failure::invalid(format!("{path}: S3 is not supported yet, so give a local path")));
+    }
     let found = list(path)?;
     let format = found.first().map_or(Format::Parquet, |(format, _)| *format);
     if let Some((_, other)) = found.iter().find(|(other, _)| *other != format) {

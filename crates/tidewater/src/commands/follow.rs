@@ -62,7 +62,9 @@ impl Follower {
                     next.await?
                 }
             };
-            self.report = heard.ok_or_else(|| Error::Unknown("the cluster has forgotten the job".into()))?;
+            let heard = heard.ok_or_else(|| Error::Unknown("the cluster has forgotten the job".into()))?;
+            // A new leader starts from nothing, until the workers have told it what they hold.
+            self.report = JobReport { progress: heard.progress.max(self.report.progress), ..heard };
             progress.show(&self.report);
         }
         self.verdict()

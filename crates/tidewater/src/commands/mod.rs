@@ -16,8 +16,8 @@ use tidewater_client::{Client, OutputFolder, Snapshot};
 use crate::args::{Patience, Target};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
-use crate::terminal::progress;
 use crate::terminal::rows::{Format, Printer};
+use crate::terminal::{note, progress};
 
 /// What `--cluster` names.
 enum Place {
@@ -50,6 +50,13 @@ impl Place {
 
 fn connect(target: &Target) -> Result<Client> {
     Place::of(&target.cluster)?.connect(target.patience)
+}
+
+/// A cluster with one label can make only one copy, and that must not pass for safe.
+fn warn_of_a_lone_copy(copies: usize) {
+    if copies == 1 {
+        note("warning: there is only one copy, because all the workers have the same label");
+    }
 }
 
 async fn export(snapshot: &Snapshot, output: &OutputFolder) -> Result<()> {

@@ -3,8 +3,8 @@
 use tidewater_client::{Client, Explain, JobName, Options, Overrides, Prepared, Query};
 use tidewater_model::{Destination, Failure};
 
-use super::Place;
 use super::follow::Follower;
+use super::{Place, warn_of_a_lone_copy};
 use crate::args::{Run, Tuning};
 use crate::error::{Error, Result, unusable};
 use crate::interrupt::Interrupts;
@@ -55,8 +55,9 @@ impl Running {
         }
         match &self.args.save {
             Some(table) => {
-                let copies = count(self.follower.report().output.copies.into(), "copy");
-                note(format!("Saved as {table}, in {copies}."));
+                let copies = self.follower.report().output.copies;
+                note(format!("Saved as {table}, in {}.", count(copies.into(), "copy")));
+                warn_of_a_lone_copy(copies as usize);
             }
             // The result of a request id stays for a while, for whoever tries again.
             None if self.name.repeatable => {}

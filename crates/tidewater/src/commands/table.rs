@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewater_client::{OutputFolder, Readable, TableSummary};
 use tidewater_model::{ByteCount, Manifest};
 
-use super::{connect, export, print_rows};
+use super::{connect, export, print_rows, warn_of_a_lone_copy};
 use crate::args::{TableCommand, Target};
 use crate::error::Result;
 use crate::interrupt::Interrupts;
@@ -21,6 +21,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             };
             let manifest = client.put(&name, &path, copies.copies, stored).await?;
             drop(bar);
+            warn_of_a_lone_copy(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
             announce(&format!("Stored {name}"), &name, &manifest, &target)
         }
         TableCommand::Get { name, dir, target } => {
