@@ -213,12 +213,13 @@ impl Schedule {
             return;
         }
         for (end, other) in ends().zip([peer, Some(who)]) {
-            self.workers[end].record.silences += u32::from(is_proof); let complaints = &mut self.workers[end].record.complaints;
+            self.workers[end].record.silences += u32::from(is_proof);
+            let complaints = &mut self.workers[end].record.complaints;
             complaints.retain(|&(at, _)| now < at + MEMORY);
             complaints.push((now, other));
         }
         let guilt = |record: &Record| (record.silences, record.broken_links());
-let culprit = ends().max_by_key(|&end| guilt(&self.workers[end].record)).unwrap_or(who);
+        let culprit = ends().max_by_key(|&end| guilt(&self.workers[end].record)).unwrap_or(who);
         let is_guilty = is_proof || self.workers[culprit].record.is_damning(now);
         if is_guilty && self.workers.usable().any(|other| other != culprit) {
             self.bench(culprit, now);
