@@ -7,3 +7,12 @@ Each has a test in `crates/control/tests/scenarios`.
 | A scripted story that crashed the leader the moment that all workers were up | No leader was ever elected again | Workers counted as up once the leader had promoted them, but in the joint configuration the founder's vote was still needed. Each now says for itself when it has seen its promotion through | `a_cluster_that_has_just_said_it_is_up_survives_its_founder` |
 | Reading the code | A worker whose runs filled its disk could keep them for ever | Runs are dropped when the log says that the job has ended, and the log could not be written. A worker whose log is stalled now gives up its runs | `a_worker_whose_runs_leave_no_room_for_its_log_gives_them_up` |
 | Reading the code | A table could be confirmed as saved when two of a file's three holders had died in the last 3 s | The leader trusted every holder that it had not yet declared dead, and for an upload even those that it had. It now calls the roll of the holders first, and a job whose result has lost its copies goes back to work | `a_result_is_not_saved_on_holders_that_have_just_died`, `an_upload_is_not_saved_on_holders_that_have_just_died` |
+| The simulator | The copies of workers that died together with the leader were never repaired | The new leader had no session with them to lose, so nothing started a survey | `the_copies_of_a_leader_that_died_are_replaced` |
+| Reading the code | A local cluster admitted jobs of N times its free disk | Each worker reported the same file system. Disks are now told apart by host and device | `a_disk_that_workers_share_is_counted_once` |
+
+## A failure that is not a bug
+
+One of three runs of `nightly.py time --workers 15 --lose 7 --lose-leader` on 16 million rows could not fetch its
+table: the one with `--at 0.9`. The job took 1.8 s, less than an election, so it had been committed before the seven
+were lost, in the moment before its client exited. One file's three holders were among them. Three copies outlive
+any two losses, not seven, and nothing that happens before the commit can change that.

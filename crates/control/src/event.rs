@@ -18,6 +18,8 @@ pub struct Ticket(pub u64);
 /// A worker's room, as last measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Vitals {
+    /// Tells the file systems of one host apart, so that workers which share one do not each count it.
+    pub device: u64,
     pub free_disk: ByteCount,
     pub peak_rss: ByteCount,
 }

@@ -192,8 +192,9 @@ impl Shared {
     /// A disk that cannot say how much room it has is taken to have none.
     fn tell_vitals(&self) {
         let free_disk = self.store.free_disk().unwrap_or_default();
+        let device = self.store.device().unwrap_or_default();
         let peak_rss = ByteCount(process::peak_rss_bytes());
-        tell(&self.events, Event::Vitals(Vitals { free_disk, peak_rss }));
+        tell(&self.events, Event::Vitals(Vitals { device, free_disk, peak_rss }));
     }
 }
 

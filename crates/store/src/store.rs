@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -81,6 +82,11 @@ impl Store {
     /// It blocks.
     pub fn free_disk(&self) -> io::Result<ByteCount> {
         tidewater_machine::free_disk_bytes(&self.shelf.folder).map(ByteCount)
+    }
+
+    /// The number of the file system that it is on. It blocks.
+    pub fn device(&self) -> io::Result<u64> {
+        Ok(self.shelf.folder.metadata()?.dev())
     }
 
     /// Says where files now are that have moved since the plans that name them were made. It replaces

@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, WorkerId};
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, WorkerId};
 
 use crate::channel::Channel;
 use crate::context::Context;
@@ -104,10 +104,6 @@ impl Links {
         self.sessions.get_mut(&worker)
     }
 
-    pub fn up(&self) -> impl Iterator<Item = (WorkerId, &Link)> {
-        self.sessions.iter().filter(|(_, link)| link.is_up()).map(|(&worker, link)| (worker, link))
-    }
-
     pub fn down_since(&self, worker: WorkerId) -> Option<Duration> {
         self.down.get(&worker).copied()
     }
@@ -127,8 +123,12 @@ impl Links {
     }
 
     pub fn free_disk(&self, cx: &Context) -> ByteCount {
-        let staying = self.up().filter(|&(worker, _)| !cx.catalog.members.is_draining(worker));
-        ByteCount(staying.fold(0, |sum: u64, (_, link)| sum.saturating_add(link.vitals.free_disk.0)))
+        let disk = |member: &Member| Some(self.get(member.id).filter(|link| link.is_up())?.vitals);
+        let disks = cx.catalog.members.staying().filter_map(|member| {
+            let host = member.address.rsplit_once(':').map_or(&*member.address, |(host, _)| host);
+            disk(member).map(|vitals| ((host, vitals.device), vitals.free_disk.0))
+        });
+        ByteCount(disks.collect::<BTreeMap<_, _>>().into_values().fold(0, u64::saturating_add))
     }
 
     pub fn order(&mut self, worker: WorkerId, order: Order) {

@@ -1,4 +1,5 @@
 use tidewater_control::protocol::{Readable, Reply, Request};
+use tidewater_control::{Event, Vitals};
 use tidewater_model::{ByteCount, FailureKind, JobId, JobState, StageId};
 
 use crate::client::{READER, plan};
@@ -151,6 +152,16 @@ fn jobs_are_refused_or_queued_for_want_of_disk() {
     assert_eq!(world.report(Request::Job(second)).state, JobState::Queued);
     world.finish(first);
     world.finish(second);
+}
+
+#[test]
+fn a_disk_that_workers_share_is_counted_once() {
+    let mut world = World::new(3);
+    (0..3).for_each(|at| world.give(at, Event::Vitals(Vitals { free_disk: FREE_DISK, ..Vitals::default() })));
+    world.pass(SECOND);
+    let mut submission = world.submission(plan(1, 1, None));
+    submission.plan.disk = FREE_DISK + FREE_DISK;
+    assert!(matches!(world.ask(Request::Submit(submission)), Reply::Refused(_)));
 }
 
 #[test]

@@ -90,14 +90,16 @@ impl World {
 
     pub fn restart(&mut self, at: usize) {
         self.crash(at);
-        let (address, label) = (at.to_string(), format!("machine {at}"));
+        let (address, label) = (address_of(at), format!("machine {at}"));
         let me = Member { id: WorkerId(0), address, label, memory: ByteCount::mib(64), cores: 1 };
-        let mut config = Config::new(me, (0..self.founders).map(|at| at.to_string()).collect(), self.fresh());
+        let mut config = Config::new(me, (0..self.founders).map(address_of).collect(), self.fresh());
         config.compact_after = ByteCount::kib(2);
         let Disk { log, files } = self.machines[at].disk.clone();
         let mut control = Control::new(config, log, self.now);
-        control
-            .handle(self.now, Event::Vitals(Vitals { free_disk: FREE_DISK, peak_rss: ByteCount::mib(30) }));
+        control.handle(
+            self.now,
+            Event::Vitals(Vitals { device: at as u64, free_disk: FREE_DISK, peak_rss: ByteCount::mib(30) }),
+        );
         for (file, (owner, _)) in files {
             control.handle(self.now, Event::FileStored { file, owner });
         }
@@ -252,7 +254,7 @@ impl World {
     fn act(&mut self, at: usize, action: Action) {
         let machine = &mut self.machines[at];
         match action {
-            Action::Send { to, message } => self.send(to.parse().unwrap(), &message),
+            Action::Send { to, message } => self.send(to["host:".len()..].parse().unwrap(), &message),
             Action::Write(write) => self.plan(at, MS, Due::Write(write)),
             Action::Reply { ticket, reply } => assert!(self.replies.insert(ticket, reply).is_none()),
             Action::Start { plan, task } => {
@@ -303,6 +305,10 @@ impl World {
         }
         self.plan(at, 10 * MS, Due::Event(Event::FetchEnded(file.id)));
     }
+}
+
+fn address_of(at: usize) -> String {
+    format!("host:{at}")
 }
 
 /// A plan's text is how many milliseconds each of its tasks takes.
