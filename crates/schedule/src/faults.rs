@@ -168,14 +168,20 @@ impl Schedule {
             if self.state(task) == State::Held {
                 match self.choose_retrier(task, now).filter(|_| self.can_save() || !self.is_last(task.stage))
                 {
-                    Some(who) => self.workers[who].errands.push_back(Errand { task, backup: false }),
+                    // Ahead of older errands, so that a doomed job soon has one task at its limit.
+                    Some(who) => self.workers[who].errands.push_front(Errand { task, backup: false }),
                     None => _ = self.retries.insert((now + LONGEST_PAUSE, task)),
                 }
             }
         }
+    }
+
+    /// Takes back what was asked of workers who have not come for it.
+    pub(crate) fn relieve_the_absent(&mut self, now: Duration) {
         let patience = self.patience();
         for who in self.workers.all() {
-            if !self.workers[who].errands.is_empty() && self.workers[who].is_absent(now, patience) {
+            if self.workers[who].is_absent(now, patience) {
+                self.dismiss_guest(who);
                 self.recall_errands(who, now);
             }
         }

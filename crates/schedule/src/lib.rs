@@ -266,6 +266,7 @@ impl Schedule {
         }
         self.pardon(now);
         self.watch_attempts(now);
+        self.relieve_the_absent(now);
         self.send_retries(now);
         self.close_dry_pools(now);
         self.balance(now);
