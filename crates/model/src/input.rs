@@ -113,6 +113,7 @@ impl Splits {
         if groups.is_empty() {
             groups.push(Group { first_split: 0, splits: 1, files: 0..0 });
         }
+        groups.shrink_to_fit();
         Self { groups, count: count.max(1) }
     }
 

@@ -107,7 +107,7 @@ impl Schedule {
     fn wants_guests(&self, stage: usize, crew: usize, now: Duration) -> bool {
         let this = &self.stages[stage];
         let host = &this.crews[crew];
-        if host.ready == 0 {
+        if host.ready == 0 || self.must_ease_off(stage, crew) {
             return false;
         }
         let is_behind =
@@ -122,6 +122,17 @@ impl Schedule {
     fn is_deserted(&self, stage: usize, crew: usize, now: Duration) -> bool {
         let patience = self.patience();
         self.stages[stage].crews[crew].workers().all(|who| self.workers[who].is_absent(now, patience))
+    }
+
+    /// Whether a column is to run at a third of its pace, because a member is redoing a map. A worker
+    /// serves its readers before it runs its own task, so they could starve what another column awaits.
+    pub(crate) fn must_ease_off(&self, stage: usize, crew: usize) -> bool {
+        let (this, column) = (&self.stages[stage], &self.stages[stage].crews[crew]);
+        let is_mapping = |who: Who| self.workers[who].attempts.iter().any(|(_, task)| task.stage == 0);
+        !(this.is_map() || this.is_merge())
+            && self.attempts.first_key_value().is_some_and(|((task, _), _)| task.stage == 0)
+            && 3 * column.running > column.slots
+            && column.workers().any(is_mapping)
     }
 
     /// The holders of the runs that a column reads.
@@ -140,7 +151,7 @@ impl Schedule {
         self.dismiss_guest(who);
         let stays = match stage {
             0 => self.wants_guests(stage, crew, now),
-            _ => self.can_save() || !self.is_last(stage),
+            _ => (self.can_save() || !self.is_last(stage)) && !self.must_ease_off(stage, crew),
         };
         let index = stays.then(|| self.stages[stage].pop_any(crew))??;
         self.workers[who].guest_of = Some((stage, crew));

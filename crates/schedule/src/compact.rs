@@ -84,6 +84,7 @@ impl Queue {
                 return Some(task);
             }
         }
+        self.spans = VecDeque::new();
         None
     }
 

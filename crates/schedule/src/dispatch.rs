@@ -1,8 +1,8 @@
 //! Choosing a worker's next task.
 //!
 //! In order: an errand meant for it; lost work, earliest stage first, since others wait for it; its
-//! own crews' work, latest stage first, so that merging keeps up with mapping; a merge from a member
-//! of its row who has fallen behind; and the work of a crew that it has been asked to help.
+//! own merges, so that merging keeps up; its own map and reduce tasks; a merge from a member of its
+//! row who has fallen behind; and the work of a crew that it has been asked to help.
 
 use std::time::Duration;
 
@@ -18,16 +18,20 @@ use crate::{Order, Schedule};
 /// A task is queued behind a running one only while each slot has this many more to run. A worker of
 /// half the speed then ends both before the others run out.
 const ROUNDS_TO_QUEUE: f64 = 4.0;
+/// A stolen merge can add a pair for every worker of a column. More pairs than these are paid only to
+/// relieve a member with this many merges waiting.
+const FEW_PAIRS: u32 = 8;
+const FAR_BEHIND: u32 = 2;
 
 impl Schedule {
     pub(crate) fn choose(&mut self, who: Who, queued: bool, now: Duration) -> Option<TaskId> {
         let stages = self.stages.len() - usize::from(!self.can_save());
         if queued {
-            return (0..stages).rev().find_map(|stage| self.take_own(who, stage, true));
+            return if self.is_wanted_soon(who) { None } else { self.take_own(who, stages, true) };
         }
         self.take_errand(who)
             .or_else(|| (0..stages).find_map(|stage| self.take_urgent(who, stage)))
-            .or_else(|| (0..stages).rev().find_map(|stage| self.take_own(who, stage, false)))
+            .or_else(|| self.take_own(who, stages, false))
             .or_else(|| (0..stages).find_map(|stage| self.steal_merge(who, stage, now)))
             .or_else(|| self.take_as_guest(who, now))
     }
@@ -50,29 +54,45 @@ impl Schedule {
             .map(|index| TaskId { stage, index })
     }
 
-    fn take_own(&mut self, who: Who, stage: usize, queued: bool) -> Option<TaskId> {
-        let this = &mut self.stages[stage];
-        let index = if this.is_merge() {
-            let lines = |place: Place| {
-                let shared = (!queued).then_some((place.crew, Line::Shared));
-                [(place.crew, Line::Seat(place.seat))].into_iter().chain(shared)
-            };
-            let mut lines = self.workers[who].places_in(stage).flat_map(lines);
-            lines.find_map(|(crew, line)| this.pop(crew as usize, line))?
-        } else {
-            // Working on the longest backlog, all along, shifts work from slow crews to fast ones.
-            let rounds = |place: &Place| this.crews[place.crew as usize].rounds();
-            let place = self.workers[who].places_in(stage).max_by(|a, b| rounds(a).total_cmp(&rounds(b)))?;
-            let is_early = !queued || self.backlog(who, stage) >= ROUNDS_TO_QUEUE;
-            if !is_early
-                || (!queued && self.has_its_share(who, place))
-                || self.has_received_enough(who, place)
-            {
-                return None;
-            }
-            self.take_from(place)?
+    /// Whether there is work that goes only to a free slot, which a worker with a queue never has.
+    fn is_wanted_soon(&self, who: Who) -> bool {
+        let has_such = |place: &Place| {
+            let stage = &self.stages[usize::from(place.stage)];
+            let crew = &stage.crews[place.crew as usize];
+            crew.urgent.len() > 0 || (stage.is_merge() && crew.shared.len() > 0)
         };
+        !self.workers[who].errands.is_empty() || self.workers[who].places.iter().any(has_such)
+    }
+
+    fn take_own(&mut self, who: Who, stages: usize, queued: bool) -> Option<TaskId> {
+        let merge = (0..stages).find_map(|stage| self.take_merge(who, stage));
+        merge.or_else(|| (0..stages).find_map(|stage| self.take_map_or_reduce(who, stage, queued)))
+    }
+
+    fn take_merge(&mut self, who: Who, stage: usize) -> Option<TaskId> {
+        let this = self.stages.get_mut(stage).filter(|this| this.is_merge())?;
+        let index = self.workers[who].places_in(stage).find_map(|Place { crew, seat, .. }| {
+            this.pop(crew as usize, Line::Seat(seat)).or_else(|| this.pop(crew as usize, Line::Shared))
+        })?;
         Some(TaskId { stage, index })
+    }
+
+    /// Working on the longest backlog, all along, shifts work from slow crews to fast ones.
+    fn take_map_or_reduce(&mut self, who: Who, stage: usize, queued: bool) -> Option<TaskId> {
+        let this = self.stages.get(stage).filter(|this| !this.is_merge())?;
+        let rounds = |place: &Place| this.crews[place.crew as usize].rounds();
+        let place = self.workers[who].places_in(stage).max_by(|a, b| rounds(a).total_cmp(&rounds(b)))?;
+        let is_welcome = match queued {
+            true => self.backlog(who, stage) >= ROUNDS_TO_QUEUE,
+            false => !self.has_its_share(who, place),
+        };
+        if !is_welcome
+            || self.has_received_enough(who, place)
+            || self.must_ease_off(stage, place.crew as usize)
+        {
+            return None;
+        }
+        self.take_from(place).map(|index| TaskId { stage, index })
     }
 
     /// A member with nothing of its own left takes the far half of the longest queue.
@@ -129,12 +149,13 @@ impl Schedule {
         })?;
         let slice = crew.owners.iter().position(|&owner| owner == victim)?;
         let row: Bits = crew.workers().map(u32::from).collect();
-        let (readers, itself) = (&self.stages[stage + 1].crews[crew.onward[slice] as usize], [thief.into()]);
-        let itself = Bits::from_iter(itself);
+        let readers = &self.stages[stage + 1].crews[crew.onward[slice] as usize];
+        let itself = Bits::from_iter([thief.into()]);
         let planned = &mut self.budget.planned;
         let onward: u32 = readers.workers().map(|reader| planned.cost(reader, &itself)).sum();
         let pairs = onward + planned.cost(thief, &row);
-        self.budget.affords(pairs, !self.lost.is_empty()).then_some(victim)
+        let is_worth_it = pairs <= FEW_PAIRS || crew.members[victim as usize].queue.len() >= FAR_BEHIND;
+        (is_worth_it && self.budget.affords(pairs, !self.lost.is_empty())).then_some(victim)
     }
 
     pub(crate) fn begin(&mut self, task: TaskId, who: Who, queued: bool, now: Duration) -> Task {

@@ -65,6 +65,7 @@ impl Schedule {
             last_file = file;
         }
         self.stages[0].homes.shrink_to_fit();
+        self.stages[0].crews.shrink_to_fit();
     }
 
     fn map_crew(&mut self, holders: &[WorkerId], now: Duration) -> u32 {

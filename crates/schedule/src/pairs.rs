@@ -10,7 +10,7 @@ use crate::workers::Who;
 const PEERS_PER_WORKER: u64 = 80;
 /// How much of what the grid leaves over may go to stealing. The rest is for recovery.
 const SPARE_PERCENT: u64 = 20;
-const SPARE_PERCENT_AFTER_LOSS: u64 = 85;
+const SPARE_PERCENT_AFTER_LOSS: u64 = 65;
 
 /// A set of ordered pairs: for each reader, the workers that it reads from, itself among them.
 #[derive(Debug, Default)]

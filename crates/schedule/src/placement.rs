@@ -19,6 +19,8 @@ const LAYOUTS: usize = 4;
 const SET_SIZE: usize = 3;
 /// The mean number of workers between two fresh starts: how far a change of membership spreads.
 const STRETCH: u64 = 48;
+/// With fewer labels than these, a stretch would have too many of one, so there are no fresh starts.
+const MANY_DOMAINS: usize = 8;
 
 /// Copysets over one list of members. Any leader derives the same ones from the same list.
 #[derive(Clone, Debug)]
@@ -99,7 +101,8 @@ impl Placement {
         order.sort_by_key(|&at| hash(&self.seats[at]));
         let mut start = 0;
         for end in 1..=order.len() {
-            let long_enough = (end - start).min(order.len() - end) >= 4 * SET_SIZE;
+            let long_enough =
+                self.domains >= MANY_DOMAINS && (end - start).min(order.len() - end) >= 4 * SET_SIZE;
             if end == order.len()
                 || (long_enough && mix(hash(&self.seats[order[end]])).is_multiple_of(STRETCH))
             {
@@ -109,32 +112,107 @@ impl Placement {
         }
     }
 
-    /// Cuts one stretch into sets. Those left over at its end borrow partners from its start.
+    /// Cuts one stretch into sets. Workers left over widen a set into a ring, in which each has the next
+    /// two for partners, so that all carry the same load. Where labels forbid that, they borrow partners.
     fn cut(&mut self, layout: usize, stretch: &[usize]) {
+        let differs = |set: &[usize], at: usize| {
+            set.iter().all(|&other| self.seats[other].domain != self.seats[at].domain)
+        };
         let mut free: VecDeque<usize> = stretch.iter().copied().collect();
         let mut lenders = stretch.iter().copied().cycle();
+        // Each with the number of its members that are not borrowed.
+        let mut rings: Vec<(Vec<usize>, usize)> = Vec::new();
         while let Some(first) = free.pop_front() {
             let mut set = vec![first];
-            let differs = |set: &[usize], at: usize| {
-                set.iter().all(|&other| self.seats[other].domain != self.seats[at].domain)
-            };
             while set.len() < SET_SIZE
                 && let Some(found) = free.iter().position(|&at| differs(&set, at))
             {
                 set.extend(free.remove(found));
             }
             let owners = set.len();
+            let can_widen = |(ring, count): &&mut (Vec<usize>, usize)| {
+                *count == SET_SIZE && set.iter().all(|&at| differs(ring, at))
+            };
+            if owners < SET_SIZE
+                && let Some((ring, count)) = rings.iter_mut().rev().find(can_widen)
+            {
+                ring.extend(set);
+                *count += owners;
+                continue;
+            }
             while set.len() < SET_SIZE
                 && let Some(lender) = lenders.by_ref().take(stretch.len()).find(|&at| differs(&set, at))
             {
                 set.push(lender);
             }
-            for &owner in &set[..owners] {
-                let others = set.iter().filter(|&&other| other != owner);
-                for (slot, &other) in self.seats[owner].partners[layout].iter_mut().zip(others) {
-                    *slot = other as u32;
-                }
+            rings.push((set, owners));
+        }
+        for (ring, owners) in rings {
+            for (position, &owner) in ring[..owners].iter().enumerate() {
+                let next = |step: usize| ring[(position + step + 1) % ring.len()] as u32;
+                self.seats[owner].partners[layout] = std::array::from_fn(next);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Worker `n` has the label `n % labels`.
+    fn placement(workers: impl Iterator<Item = u64>, labels: u64) -> Placement {
+        let names: Vec<_> = (0..labels).map(|label| label.to_string()).collect();
+        Placement::of(workers.map(|id| (WorkerId(id), names[(id % labels) as usize].as_str())).collect())
+    }
+
+    fn table(placement: &Placement) -> impl Iterator<Item = Vec<WorkerId>> {
+        (0..(placement.seats.len() * LAYOUTS) as u64).map(|serial| placement.choose(&[], 3, serial, |_| true))
+    }
+
+    fn copysets(placement: &Placement) -> BTreeSet<BTreeSet<WorkerId>> {
+        table(placement).map(BTreeSet::from_iter).collect()
+    }
+
+    #[test]
+    fn copies_never_share_a_label_and_load_workers_evenly() {
+        for (workers, labels) in
+            [(1, 1), (2, 2), (6, 1), (6, 2), (4, 4), (8, 8), (15, 15), (99, 3), (800, 20), (800, 800)]
+        {
+            let mut loads = vec![0; workers as usize];
+            for holders in table(&placement(0..workers, labels)) {
+                let domains: BTreeSet<_> = holders.iter().map(|id| id.0 % labels).collect();
+                assert_eq!((holders.len(), domains.len()), (3.min(labels as usize), holders.len()));
+                holders.iter().for_each(|id| loads[id.0 as usize] += 1);
+            }
+            let mean = f64::from(loads.iter().sum::<u32>()) / workers as f64;
+            assert!(
+                loads.iter().all(|&load| (0.7..1.35).contains(&(f64::from(load) / mean))),
+                "{workers}: {loads:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_worker_has_about_eight_partners_and_one_leaving_changes_few() {
+        let before = copysets(&placement(0..800, 800));
+        assert!((1060..1250).contains(&before.len()), "{}", before.len());
+        let changed =
+            |gone| copysets(&placement((0..800).filter(|&id| id != gone), 800)).difference(&before).count();
+        let mean = (0..20).map(changed).sum::<usize>() / 20;
+        assert!(mean < before.len() / 12, "{mean}");
+    }
+
+    #[test]
+    fn repair_keeps_to_partners_and_skips_the_unusable() {
+        let placement = placement(0..100, 100);
+        let sets = copysets(&placement);
+        for (serial, holders) in (0..).zip(table(&placement)) {
+            let added = placement.choose(&holders[1..], 3, serial, |id| id != holders[0]);
+            assert!(added.len() == 1 && !holders.contains(&added[0]));
+            assert!(sets.iter().any(|set| set.contains(&added[0]) && set.contains(&holders[1])));
         }
     }
 }

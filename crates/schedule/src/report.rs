@@ -15,7 +15,9 @@ use crate::workers::Who;
 /// Until a reduce stage shows how much it shrinks its data, this is assumed.
 const GUESSED_REDUCTION: f64 = 0.1;
 /// Until a stage has been timed, it is taken to cost this much more per byte than the one before.
+/// The first after the map is also the first to pay for the network.
 const GUESSED_COST_RATIO: f64 = 1.2;
+const GUESSED_COST_RATIO_AFTER_MAP: f64 = 2.5;
 
 #[derive(Debug, Default)]
 pub struct Tally {
@@ -141,12 +143,13 @@ impl Schedule {
     pub(crate) fn measure_progress(&mut self) {
         let (mut done, mut all) = (0.0, 0.0);
         let (mut bytes, mut cost_per_byte) = (self.input_size.0.max(1) as f64, 1e-8);
-        for stage in &self.stages {
+        for (number, stage) in self.stages.iter().enumerate() {
             let (tally, fraction) = (&stage.tally, stage.fraction());
             cost_per_byte = match tally.usual_time().filter(|time| !time.is_zero()) {
                 Some(time) if fraction > 0.0 => {
                     time.as_secs_f64() * f64::from(tally.counted) / fraction / bytes
                 }
+                _ if number == 1 => cost_per_byte * GUESSED_COST_RATIO_AFTER_MAP,
                 _ => cost_per_byte * GUESSED_COST_RATIO,
             };
             done += cost_per_byte * bytes * fraction;

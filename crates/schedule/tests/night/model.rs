@@ -1,0 +1,294 @@
+//! The time that the nightly rollup takes on one-core machines, as a model of their processors.
+//!
+//! Time moves in small steps. A task spends its own worker's core, and as it goes it puts the workers
+//! that it reads from in debt for the bytes that they send. A worker pays its debt before it runs its
+//! own task, and a reader waits for any source that is too deep in debt, or dead.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
+use rand::{Rng, SeedableRng};
+use tidewater_model::{
+    AttemptId, ByteCount, FileId, JobId, JobPlan, JobReport, Sealed, Stage, StoredFile, Task, TaskStats,
+    WorkerId,
+};
+use tidewater_schedule::{Order, Schedule};
+
+use crate::common::{exchange, member, plan, table};
+
+const STEP_S: f64 = 0.01;
+const STEPS_PER_TICK: u32 = 10;
+const ROWS_PER_WORKER: u64 = 48_000_000;
+const INPUT_BYTES_PER_ROW: u64 = 29;
+const WIRE_BYTES_PER_ROW: f64 = 24.0;
+/// The share of rows that goes on to the second exchange.
+const REDUCTION: f64 = 0.1;
+/// Seconds of a core of middling speed. The wire costs this much at each end, as does a request.
+const MAP_ROW_S: f64 = 70e-9;
+const MERGE_ROW_S: f64 = 25e-9;
+const REDUCE_ROW_S: f64 = 100e-9;
+const WIRE_BYTE_S: f64 = 5e-9;
+const REQUEST_S: f64 = 200e-6;
+const RUN_READ_S: f64 = 40e-6;
+const TASK_S: f64 = 3e-3;
+/// Task threads run at a lower priority, which leaves serving this much of a busy core.
+const SERVING_SHARE: f64 = 0.9;
+/// What sockets can hold: a reader goes on while its source owes less than this.
+const MOST_DEBT_S: f64 = 0.05;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Night {
+    pub workers: u32,
+    /// The parts and the fan-in of both exchanges. With 0, they are direct.
+    pub parts: u32,
+    /// For each worker: splits, and the ranges of each exchange.
+    pub splits: u32,
+    pub ranges: [f64; 2],
+    /// Into how many batches a row's share of each exchange is cut.
+    pub batches: [u32; 2],
+    /// The fastest machine's speed over the slowest's.
+    pub spread: f64,
+    pub noticed_s: f64,
+    pub seed: u64,
+}
+
+pub struct Outcome {
+    pub seconds: f64,
+    pub report: JobReport,
+    /// The most by which progress differed from the share of the time that had passed.
+    pub progress_error: f64,
+}
+
+struct Job {
+    task: Task,
+    stats: TaskStats,
+    own_s: f64,
+    sources: Vec<(usize, f64)>,
+    left: f64,
+}
+
+#[derive(Default)]
+struct Machine {
+    speed: f64,
+    is_dead: bool,
+    jobs: VecDeque<Job>,
+}
+
+struct Cluster {
+    plan: Arc<JobPlan>,
+    schedule: Schedule,
+    random: StdRng,
+    machines: Vec<Machine>,
+    debts_s: Vec<f64>,
+    /// For each run: its rows, and over how many ranges they are spread.
+    runs: BTreeMap<AttemptId, (f64, u32)>,
+    splits_per_file: u32,
+    now: Duration,
+}
+
+impl Night {
+    pub fn of(workers: u32, seed: u64) -> Self {
+        let parts = if workers <= 250 { 0 } else { workers.isqrt() };
+        Self {
+            workers,
+            parts,
+            splits: 24,
+            ranges: [20.0, 3.0],
+            batches: [16, 3],
+            spread: 2.0,
+            noticed_s: 3.0,
+            seed,
+        }
+    }
+
+    /// `loss` is how many workers go silent, and when.
+    pub fn run(&self, loss: Option<(usize, f64)>) -> Outcome {
+        let mut cluster = self.cluster();
+        let (count, lost_s) = loss.unwrap_or_default();
+        let victims = sample(&mut StdRng::seed_from_u64(self.seed), self.workers as usize, count).into_vec();
+        let (mut progress, mut reports) = (Vec::new(), Vec::new());
+        (0..cluster.machines.len()).for_each(|worker| cluster.fill(worker));
+        for step in 1.. {
+            cluster.now = Duration::from_secs_f64(f64::from(step) * STEP_S);
+            for &victim in &victims {
+                cluster.machines[victim].is_dead |= cluster.now.as_secs_f64() >= lost_s;
+                if cluster.now.as_secs_f64() >= lost_s + self.noticed_s {
+                    cluster.schedule.worker_lost(WorkerId(victim as u64), cluster.now);
+                }
+            }
+            // Reports arrive a step late, so a worker with nothing queued idles for a round trip.
+            for (worker, sealed) in std::mem::replace(&mut reports, cluster.work()) {
+                cluster.schedule.sealed(WorkerId(worker as u64), sealed, cluster.now);
+                cluster.fill(worker);
+            }
+            if step % STEPS_PER_TICK == 0 {
+                cluster.schedule.tick(cluster.now);
+                progress.push(cluster.schedule.progress());
+            }
+            cluster.obey();
+            if let Some(outcome) = cluster.schedule.outcome() {
+                outcome.as_ref().expect("the job succeeds");
+                break;
+            }
+        }
+        let errors =
+            (1..).zip(&progress).map(|(tick, at)| (at - f64::from(tick) / progress.len() as f64).abs());
+        let progress_error = errors.fold(0.0, f64::max);
+        Outcome { seconds: cluster.now.as_secs_f64(), report: cluster.schedule.report(), progress_error }
+    }
+
+    fn cluster(&self) -> Cluster {
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let members: Vec<_> = (0..self.workers.into()).map(|id| member(id, id, 1)).collect();
+        let split_size = ByteCount(ROWS_PER_WORKER * INPUT_BYTES_PER_ROW / u64::from(self.splits));
+        let splits_per_file = self.splits / 12;
+        let input = table(&members, (self.workers * 12).into(), splits_per_file.into(), split_size);
+        let mut pieces = self.workers * self.splits;
+        let exchanges = (0..2).map(|at| {
+            let parts = self.parts.max(1);
+            let ranges = (self.ranges[at] * f64::from(self.workers / parts)).round().max(1.0) as u32 * parts;
+            let batch_pieces =
+                std::mem::replace(&mut pieces, ranges).div_ceil(self.workers / parts * self.batches[at]);
+            exchange(ranges, &[(parts, parts, batch_pieces)][..usize::from(self.parts > 0)])
+        });
+        let plan = Arc::new(plan(input, exchanges.collect()));
+        let slowest = 2.0 / (1.0 + self.spread);
+        let machine =
+            |_| Machine { speed: random.random_range(slowest..=2.0 - slowest), ..Machine::default() };
+        Cluster {
+            schedule: Schedule::new(JobId(self.seed), 1, plan.clone(), &members, Duration::ZERO),
+            machines: members.iter().map(machine).collect(),
+            debts_s: vec![0.0; members.len()],
+            runs: BTreeMap::new(),
+            now: Duration::ZERO,
+            splits_per_file,
+            plan,
+            random,
+        }
+    }
+}
+
+impl Cluster {
+    fn obey(&mut self) {
+        while let Some(order) = self.schedule.poll_order() {
+            match order {
+                Order::Wake(worker) => self.fill(worker.0 as usize),
+                Order::Cancel(worker, attempt) => {
+                    self.machines[worker.0 as usize].jobs.retain(|job| job.task.attempt != attempt);
+                    self.fill(worker.0 as usize);
+                }
+                Order::Drop(..) => {}
+            }
+        }
+    }
+
+    fn fill(&mut self, worker: usize) {
+        while let jobs @ (0 | 1) = self.machines[worker].jobs.len()
+            && let Some(task) = self.schedule.next_task(WorkerId(worker as u64), jobs == 1, self.now)
+        {
+            let job = self.price(worker, task);
+            self.machines[worker].jobs.push_back(job);
+        }
+    }
+
+    fn price(&mut self, worker: usize, task: Task) -> Job {
+        let stage = self.plan.stage(task.stage);
+        let (mut stats, mut sources, mut rows, mut own_s) = (TaskStats::default(), Vec::new(), 0.0, TASK_S);
+        for source in &task.sources {
+            let share = |run| self.runs[run].0 * f64::from(task.ranges.count()) / f64::from(self.runs[run].1);
+            let read: f64 = source.runs.iter().map(share).sum();
+            let mut wire_s = 0.0;
+            if source.holder.0 as usize != worker {
+                stats.count_transfer(ByteCount((read * WIRE_BYTES_PER_ROW) as u64));
+                wire_s = REQUEST_S + read * WIRE_BYTES_PER_ROW * WIRE_BYTE_S;
+            }
+            sources.push((source.holder.0 as usize, wire_s + RUN_READ_S * source.runs.len() as f64));
+            (rows, own_s) = (rows + read, own_s + wire_s);
+        }
+        if stage == Stage::Map {
+            let (input, split) = (&self.plan.input, task.covers.iter().next().expect("a split"));
+            let holders = input.files[(split / self.splits_per_file) as usize].holders();
+            let holders = || holders.iter().map(|id| id.0 as usize);
+            if holders().all(|holder| holder != worker) {
+                let wire_s = input.split_size.0 as f64 * WIRE_BYTE_S;
+                sources
+                    .extend(holders().find(|&it| !self.machines[it].is_dead).map(|holder| (holder, wire_s)));
+                own_s += wire_s;
+            }
+            rows = (input.split_size.0 / INPUT_BYTES_PER_ROW) as f64;
+        }
+        let (row_s, made) = match stage {
+            Stage::Map => (MAP_ROW_S, (rows, task.ranges.count())),
+            Stage::Merge { .. } => (MERGE_ROW_S, (rows, task.ranges.count())),
+            Stage::Reduce { .. } => (REDUCE_ROW_S, (rows * REDUCTION, self.plan.exchanges[1].ranges)),
+        };
+        self.runs.insert(task.attempt, made);
+        stats.run_bytes = ByteCount((made.0 * WIRE_BYTES_PER_ROW) as u64);
+        let own_s = (own_s + rows * row_s) * self.random.random_range(0.9..1.1);
+        Job { task, stats, own_s, sources, left: 1.0 }
+    }
+
+    /// One step of every core. Gives the work that was sealed in it.
+    fn work(&mut self) -> Vec<(usize, Sealed)> {
+        let is_stuck: Vec<bool> = self
+            .machines
+            .iter()
+            .zip(&self.debts_s)
+            .map(|(it, &debt)| it.is_dead || debt > MOST_DEBT_S)
+            .collect();
+        let mut sealed = Vec::new();
+        for (worker, machine) in self.machines.iter_mut().enumerate().filter(|(_, machine)| !machine.is_dead)
+        {
+            let share = if machine.jobs.is_empty() { 1.0 } else { SERVING_SHARE };
+            let paid_s = self.debts_s[worker].min(machine.speed * STEP_S * share);
+            self.debts_s[worker] -= paid_s;
+            let mut free_s = machine.speed * STEP_S - paid_s;
+            while free_s > 0.0
+                && let Some(job) = machine.jobs.front_mut()
+                && !job.sources.iter().any(|&(source, _)| is_stuck[source])
+            {
+                let done = free_s / job.own_s;
+                job.sources
+                    .iter()
+                    .for_each(|&(source, cost_s)| self.debts_s[source] += cost_s * done.min(job.left));
+                free_s -= job.own_s * job.left;
+                job.left -= done;
+                sealed.extend(
+                    machine.jobs.pop_front_if(|job| job.left <= 0.0).map(|job| (worker, seal(worker, job))),
+                );
+            }
+            self.debts_s[worker] = (self.debts_s[worker] - free_s.max(0.0)).max(0.0);
+        }
+        sealed
+    }
+}
+
+fn seal(worker: usize, Job { task, stats, .. }: Job) -> Sealed {
+    let holders = [WorkerId(worker as u64)].into_iter().chain(task.copies.iter().copied()).collect();
+    let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
+    let files = if task.copies.is_empty() { Vec::new() } else { vec![file] };
+    Sealed {
+        attempt: task.attempt,
+        stage: task.stage,
+        ranges: task.ranges,
+        covers: task.covers,
+        files,
+        stats,
+    }
+}
+
+impl Outcome {
+    /// The bytes that the busiest worker received, over the median worker's.
+    pub fn busiest(&self) -> f64 {
+        let mut received: Vec<_> = self.report.workers.iter().map(|worker| worker.received_bytes.0).collect();
+        received.sort_unstable();
+        received[received.len() - 1] as f64 / received[received.len() / 2] as f64
+    }
+
+    pub fn read_again(&self) -> f64 {
+        self.report.redone.input_bytes.0 as f64 / self.report.input.bytes.0 as f64
+    }
+}
