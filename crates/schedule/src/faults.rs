@@ -32,6 +32,9 @@ const FAILURES_IN_A_SILENCE: usize = 4;
 /// Doubled each time that the same worker is benched.
 const FIRST_BENCHING: Duration = Duration::from_secs(60);
 
+/// To find a link still broken costs the whole job another silence, so that is seldom tried.
+const BENCHING_FOR_SILENCE: Duration = Duration::from_secs(600);
+
 /// What has gone wrong around one worker.
 #[derive(Debug, Default)]
 pub struct Record {
@@ -234,7 +237,8 @@ impl Schedule {
 
     fn bench(&mut self, who: Who, now: Duration) {
         let record = &mut self.workers[who].record;
-        let until = now + FIRST_BENCHING * (1 << record.benchings.min(16));
+        let first = if record.silences > 0 { BENCHING_FOR_SILENCE } else { FIRST_BENCHING };
+        let until = now + first * (1 << record.benchings.min(16));
         record.benchings += 1;
         self.change(who, now, |worker| worker.benched_until = Some(until));
         self.write_off(who, now);

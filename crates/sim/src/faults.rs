@@ -96,6 +96,9 @@ pub async fn make_trouble(sim: Sim, until: Duration) {
         let world = &mut *sim.world();
         let count = world.random.random_range(2..10);
         let kinds: Vec<_> = match world.scenario.weather {
+            _ if let Some(only) = world.scenario.only => {
+                FAULTS.into_iter().filter(|(_, name)| *name == only).collect()
+            }
             Weather::Calm => return,
             Weather::BadNight => FAULTS[18..].to_vec(),
             Weather::Siege => FAULTS[..9].choose_multiple(&mut world.random, count).copied().collect(),

@@ -51,6 +51,8 @@ pub struct Scenario {
     pub length: Duration,
     /// Into how many failure domains the machines are dealt. With none, each is its own.
     pub racks: Option<usize>,
+    /// The one kind of fault to have, by the name under which it is counted.
+    pub only: Option<&'static str>,
     pub bug: Option<Bug>,
     /// Whether to print what happens.
     pub trace: bool,
@@ -78,6 +80,6 @@ impl Scenario {
         };
         let length = Duration::from_secs(if workers >= 64 { 12 } else { random.random_range(10..=45) });
         let racks = random.random_bool(0.25).then(|| random.random_range(3..=workers.min(10)));
-        Self { seed, workers, weather, length, racks, bug: None, trace: false }
+        Self { seed, workers, weather, length, racks, only: None, bug: None, trace: false }
     }
 }

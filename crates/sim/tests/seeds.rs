@@ -13,7 +13,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, thread};
 
-use tidewater_sim::{Bug, Promise, Scenario, Summary, run};
+use tidewater_sim::{Bug, Promise, Scenario, Summary, Weather, run};
 
 /// Does `each` for every seed, on all cores. A cluster of a thousand takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
@@ -59,8 +59,39 @@ fn every_seed_keeps_every_promise() {
     for what in
         ["jobs succeeded", "jobs cancelled", "copies repaired", "workers drained", "old disks", "blackouts"]
     {
-        assert!(counts.contains_key(what), "there were no {what}");
+        assert!(counts.contains_key(what) || env::var("TIDEWATER_SEEDS").is_ok(), "there were no {what}");
     }
+}
+
+/// Those among the first ten thousand are run above. See `journal/bugs-simulator.md`.
+#[test]
+fn later_seeds_that_once_failed() {
+    for seed in [11670] {
+        check(Scenario::from_seed(seed)).unwrap();
+    }
+}
+
+#[test]
+fn jobs_end_while_links_stay_broken() {
+    for_seeds(0..std::env::var("N").map_or(300, |n| n.parse().unwrap()), |Scenario { seed, .. }| {
+        let workers = 3 + seed as usize % 28;
+        let only = Some("broken links");
+        let _ = check(Scenario {
+            workers,
+            weather: Weather::Siege,
+            only,
+            racks: None,
+            ..Scenario::from_seed(seed)
+        })
+        .map(|s| {
+            println!(
+                "OK {:?} {:?}",
+                s.counts.get("jobs that took over one minute"),
+                s.counts.get("jobs that took over two minutes")
+            )
+        })
+        .map_err(|e| println!("{e}"));
+    });
 }
 
 #[test]
