@@ -243,3 +243,40 @@ impl Message {
         Some(Self { reply_to, body: Body::Peer { cluster, from: to, to: from, says: Says::Raft(raft) } })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn append(data: Bytes) -> Message {
+        let entry = Entry { at: Position { term: 2, index: 8 }, alters_roster: false, data };
+        let entries = vec![entry.into()].into();
+        let raft = eraftpb::Message { msg_type: MessageType::MsgAppend, entries, ..Default::default() };
+        let says = Says::Raft(RaftMessage::from_raft(raft).unwrap());
+        let body = Body::Peer { cluster: ClusterId(1), from: WorkerId(1), to: WorkerId(2), says };
+        Message { reply_to: "here".into(), body }
+    }
+
+    #[test]
+    fn a_payload_is_shared_and_not_copied() {
+        let data = Bytes::from(vec![7; 200_000]);
+        let message = append(data.clone());
+        let parts = message.encode();
+        assert!(parts[0].len() < 64);
+        assert_eq!(parts[1].as_ptr(), data.as_ptr());
+        assert_eq!(Message::decode(parts.concat().into()), Ok(message));
+    }
+
+    #[test]
+    fn damaged_frames_never_panic() {
+        let frame = append("a command".into()).encode().concat();
+        for at in 0..frame.len() {
+            assert_eq!(Message::decode(frame[..at].to_vec().into()), Err(BadMessage));
+            for byte in 0..=255 {
+                let mut damaged = frame.clone();
+                damaged[at] = byte;
+                let _ = Message::decode(damaged.into());
+            }
+        }
+    }
+}

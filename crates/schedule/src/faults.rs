@@ -31,7 +31,6 @@ const LONG_SILENCE: Duration = Duration::from_secs(10);
 const FAILURES_IN_A_SILENCE: usize = 4;
 /// Doubled each time that the same worker is benched.
 const FIRST_BENCHING: Duration = Duration::from_secs(60);
-
 /// To find a link still broken costs the whole job another silence, so that is seldom tried.
 const BENCHING_FOR_SILENCE: Duration = Duration::from_secs(600);
 

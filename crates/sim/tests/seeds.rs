@@ -63,34 +63,13 @@ fn every_seed_keeps_every_promise() {
     }
 }
 
-/// Those among the first ten thousand are run above. See `journal/bugs-simulator.md`.
-#[test]
-fn later_seeds_that_once_failed() {
-    for seed in [11670] {
-        check(Scenario::from_seed(seed)).unwrap();
-    }
-}
-
+/// The hardest lasting fault, since the leader hears from both ends of a link and blames neither.
 #[test]
 fn jobs_end_while_links_stay_broken() {
-    for_seeds(0..std::env::var("N").map_or(300, |n| n.parse().unwrap()), |Scenario { seed, .. }| {
-        let workers = 3 + seed as usize % 28;
-        let only = Some("broken links");
-        let _ = check(Scenario {
-            workers,
-            weather: Weather::Siege,
-            only,
-            racks: None,
-            ..Scenario::from_seed(seed)
-        })
-        .map(|s| {
-            println!(
-                "OK {:?} {:?}",
-                s.counts.get("jobs that took over one minute"),
-                s.counts.get("jobs that took over two minutes")
-            )
-        })
-        .map_err(|e| println!("{e}"));
+    check(Scenario::from_seed(11670)).unwrap();
+    for_seeds(0..1000, |scenario| {
+        let (workers, only) = (3 + scenario.seed as usize % 28, Some("broken links"));
+        check(Scenario { workers, weather: Weather::Siege, only, racks: None, ..scenario }).unwrap();
     });
 }
 

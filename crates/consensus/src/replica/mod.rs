@@ -389,17 +389,22 @@ impl Replica {
         }
         self.note_vote(&message);
         self.withhold_support_if_unproven(&mut message);
-        if let Some(message) = RaftMessage::from_raft(message) {
-            self.send(to, Says::Raft(message));
-        }
+        let says = RaftMessage::from_raft(message).map(Says::Raft);
+        let Some(transmit) = says.and_then(|says| self.address(to, says)) else { return };
+        // An answer to a heartbeat speaks only of the term, so a slow disk need not look like a death.
+        let is_prompt = kind == MessageType::MsgHeartbeatResponse && !self.is_disk_stalled(self.now);
+        self.post(transmit, is_prompt);
     }
 
     fn send(&mut self, to: WorkerId, says: Says) {
-        if let Some(address) =
-            self.roster.seat(to).map(|seat| &seat.member.address).or(self.strangers.get(&to))
-        {
-            self.send_to(address.clone(), self.body(to, says));
+        if let Some(transmit) = self.address(to, says) {
+            self.post(transmit, false);
         }
+    }
+
+    fn address(&self, to: WorkerId, says: Says) -> Option<Transmit> {
+        let address = self.roster.seat(to).map(|seat| &seat.member.address).or(self.strangers.get(&to))?;
+        Some(self.transmit(address.clone(), self.body(to, says)))
     }
 
     fn body(&self, to: WorkerId, says: Says) -> Body {
@@ -407,17 +412,17 @@ impl Replica {
     }
 
     fn send_to(&mut self, address: String, body: Body) {
-        self.post(self.transmit(address, body));
+        self.post(self.transmit(address, body), false);
     }
 
     fn transmit(&self, to: String, body: Body) -> Transmit {
         Transmit { to, message: Message { reply_to: self.config.me.address.clone(), body } }
     }
 
-    /// Nothing leaves before the disk holds what it speaks of, except that a leader whose term is
-    /// durable may replicate entries while it writes them.
-    fn post(&mut self, transmit: Transmit) {
-        if self.role() == StateRole::Leader && self.disk.holds_term(self.term()) {
+    /// Nothing leaves before the disk holds what it speaks of, which for a prompt message is only the
+    /// term. All of a leader's are prompt: it may replicate entries while it writes them.
+    fn post(&mut self, transmit: Transmit, is_prompt: bool) {
+        if (is_prompt || self.role() == StateRole::Leader) && self.disk.holds_term(self.term()) {
             self.outbox.push(transmit);
         } else {
             self.disk.send_when_durable(transmit, &mut self.outbox);

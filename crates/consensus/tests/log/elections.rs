@@ -95,3 +95,14 @@ fn a_worker_that_hears_nothing_does_not_unseat_the_leader() {
     cluster.until("whole", ms(1000), Cluster::is_whole);
     assert_eq!(cluster.process(leader).term(), term);
 }
+
+#[test]
+fn followers_that_are_slow_to_write_do_not_cost_the_leader_its_place() {
+    let mut cluster = Cluster::found(3, 1);
+    let term = cluster.process(0).term();
+    for follower in cluster.followers() {
+        cluster.machines[follower].write_time = ms(6000);
+    }
+    cluster.commit(ms(7000));
+    assert_eq!(cluster.process(0).term(), term);
+}

@@ -1,0 +1,24 @@
+# Bugs found by the simulators
+
+Seeds are as of the commit before each fix. What a seed does drifts as the code changes, so each bug
+also has a test of its own where one could be scripted.
+
+## The log alone (`crates/consensus/tests/log/chaos.rs`)
+
+| Found by | Bug | Guarded by |
+|---|---|---|
+| 2 of 6,000 seeds | After restarts, candidates had to match the longest log that was surveyed. When that log was a joiner's, which cannot stand, nobody was ever elected. The floor is now taken among voters. | `seeds_that_once_failed` |
+| 4 of 6,000 seeds | An old disk whose id had been removed, and whose known peers had all been replaced, was never told. Whoever has such an address now tells it. | `an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew` |
+| A scripted test | Raft clears its "recently active" flags every 2 s, so a live worker could look silent and be removed while the majority needed it. | `a_worker_that_the_majority_needs_is_not_removed` |
+
+## Whole clusters (`crates/sim`)
+
+| Found by | Bug | Guarded by |
+|---|---|---|
+| Seed 4888 | A new leader never repaired the copies of workers that died together with the old one. It had had no session with them, so their deaths woke no survey. Any later change to a table hid this. | `the_copies_of_a_leader_that_died_are_replaced` |
+| Seeds 1010, 2140 | With links that stay broken, small jobs had not ended after five minutes. Each failure cost a 15 s wait, and three were needed to bench anyone. One long silence is now enough. | `jobs_end_while_links_stay_broken` |
+| Seed 11670 | Benching one end of a link cleared the other's record, and ties went against the holder, so one bad reader had healthy workers benched in turn. | the same |
+| 7 of 1,000 sieges with only broken links | Benched workers came back after 60 s and stalled the job again. After a silence they now stay out for ten minutes. | the same |
+
+Lasting broken links are still slow: in 179 of those 1,000 sieges some job took over a minute, and in 41
+over two. Links are found one 15 s silence at a time, and each job finds them afresh.

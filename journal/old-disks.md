@@ -1,0 +1,53 @@
+# Restarting from a disk that may be old
+
+**Problem.** An old copy of a disk passes every checksum. Its worker may have acknowledged entries and
+cast votes that it no longer knows of. Three workers show the harm: A and B commit an entry that C has
+not seen, A is cut off, B comes back old, and B and C elect a leader without the entry. The test
+`an_old_disk_that_is_trusted_does` loses a commit in just this way.
+
+## Options, weighed on paper
+
+- *A fresh id at every restart.* Safe, but after a power cut nobody is left to admit anyone.
+- *Vote once caught up from a leader.* Not enough: the old disk has forgotten the term too, so it can
+  catch up from a deposed leader and then help it to commit.
+- *Every worker asks every other.* A million messages after a power cut on a thousand.
+- *One worker surveys for all who ask it.* Chosen. After a power cut, 200 workers commit again in 0.9 s
+  of virtual time with 19 messages each; 3 take 0.18 s.
+
+A survey misses a majority that is still forming. The worker's old acknowledgement may sit in a leader
+that the survey did not reach, and be made up to a majority afterwards. The exact cure is for every
+message to carry every worker's restart count, which is a thousand numbers. Instead, promises expire:
+a leader resigns if an entry is not committed in 8 s, a candidate gives up after 8 s, and a restarted
+worker waits those 8 s before it accepts a survey that not everyone answered.
+
+Until then it follows the log and acknowledges only what is already committed, so it catches up without
+counting for anything. It also tells the leader to forget what it had acknowledged before. That is why
+it can keep its id, where plain `raft-rs` panics.
+
+## The limits, exactly
+
+A restarted worker votes once a survey has been answered by:
+
+- **every member**, at once. An address that now holds an empty disk has answered; or
+- **half the voters, rounded up, and one more**, itself included, 8 s after its start.
+
+| Voters | 1 | 2 | 3 | 4 | 5 | 8 | 15 | 1,000 |
+|---|---|---|---|---|---|---|---|---|
+| Majority | 1 | 2 | 2 | 3 | 3 | 5 | 8 | 501 |
+| Needed for a restarted worker to vote | 1 | 2 | 3 | 3 | 4 | 5 | 9 | 501 |
+
+- **One old disk is always survived**, and one more for each answer beyond those needed. A disk is old
+  until its worker has caught up. Empty disks are not counted, since they come back under new ids, but
+  the old ids are dead voters until they are replaced, so they must be a minority.
+- **"A majority is alive" counts a restarted worker only once it may vote.** With an odd number of voters
+  and only a bare majority up, one more restart stops the cluster until some dead address answers, with
+  its disk or with an empty one. No rule could do better: this is the example above, seen from B.
+  `--trust-disk` is the operator's word that the disk is current, and skips the survey.
+- If all answer and an empty disk is among them, nothing more will ever be learnt, so the cluster goes on.
+  That brings three workers back from a power cut that took one disk. Should another of the three also
+  be old, an entry that only those two held is gone.
+- One worker cannot tell that its own disk is old, nor can a copy made while it was the only member.
+  Two workers survive restarts and one old disk, but not the loss of a disk.
+- Clocks must run at about the same rate, and a paused process must see the time that passed. This
+  matters only to a vote or an entry that is in flight when a disk goes back in time.
+- A worker may restart at another address, but a majority must keep theirs.
