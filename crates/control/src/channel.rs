@@ -90,6 +90,10 @@ impl<T: Clone> Channel<T> {
         self.owes_acknowledgement || self.has_unsent()
     }
 
+    pub fn unacknowledged(&self) -> impl Iterator<Item = &T> {
+        self.unacknowledged.iter()
+    }
+
     pub fn stalled(&self) -> Duration {
         self.stalled
     }

@@ -209,11 +209,11 @@ impl Jobs {
             self.admit(cx, links);
         }
         self.grant_wishes(links);
-        while let Some(worker) = self.offers.pop_first() {
+        while links.has_room_for_tasks()
+            && let Some(worker) = self.offers.pop_first()
+        {
             self.fill(cx, links, worker);
-            if self.offers.is_empty() {
-                self.grant_wishes(links);
-            }
+            self.grant_wishes(links);
         }
         let saves = |id| cx.catalog.jobs.open(id).is_some_and(|open| open.job.destination.table.is_some());
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));

@@ -20,6 +20,9 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 /// The election has already taken most of [`DEAD_AFTER`], so a new leader allows only this much
 /// beyond its gathering. If that proves hasty, the worker's sealed work is still taken when it reports.
 const DEAD_AFTER_GATHERING: Duration = Duration::from_millis(700);
+/// When a stage begins, every worker is sent a task at once, and each may name thousands of runs. No more
+/// are handed out while this much waits to be acknowledged.
+const MOST_UNACKNOWLEDGED_BYTES: usize = 3 << 20;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -35,6 +38,8 @@ pub(super) struct Links {
     sessions_opened: u64,
     roll_calls: u64,
     ready: usize,
+    /// The sum over all sessions.
+    weight: usize,
 }
 
 pub(super) struct Link {
@@ -43,6 +48,8 @@ pub(super) struct Link {
     /// That of the worker's life before, whose last words may still be on their way.
     earlier_boot: Option<u64>,
     channel: Channel<Order>,
+    /// Of the orders that it has not acknowledged.
+    weight: usize,
     heard_at: Duration,
     phase: Phase,
     /// The latest roll call that it has answered, or that came before its session.
@@ -118,6 +125,10 @@ impl Links {
         !self.unheard.is_empty()
     }
 
+    pub fn has_room_for_tasks(&self) -> bool {
+        self.weight < MOST_UNACKNOWLEDGED_BYTES
+    }
+
     pub fn are_all_ready(&self) -> bool {
         self.unheard.is_empty() && self.ready == self.sessions.len()
     }
@@ -133,6 +144,8 @@ impl Links {
 
     pub fn order(&mut self, worker: WorkerId, order: Order) {
         if let Some(link) = self.sessions.get_mut(&worker) {
+            let weight = order.weight();
+            (link.weight, self.weight) = (link.weight + weight, self.weight + weight);
             link.channel.push(order);
             self.due.insert(worker);
         }
@@ -188,6 +201,8 @@ impl Links {
         let is_first = link.phase == Phase::Opening;
         link.phase = link.phase.max(Phase::Telling);
         let news = link.channel.receive(report.batch);
+        let left = link.channel.unacknowledged().map(Order::weight).sum();
+        self.weight -= mem::replace(&mut link.weight, left) - left;
         // A worker with much to tell cannot go on until it is acknowledged.
         if link.channel.has_unsent() || (!link.is_ready() && !news.is_empty()) {
             self.due.insert(worker);
@@ -269,6 +284,7 @@ impl Links {
             boot,
             earlier_boot,
             channel: Channel::new(),
+            weight: 0,
             heard_at: cx.awake,
             phase: Phase::Opening,
             present: self.roll_calls,
@@ -283,6 +299,9 @@ impl Links {
     }
 
     fn close(&mut self, worker: WorkerId) -> Option<Link> {
-        self.sessions.remove(&worker).inspect(|link| self.ready -= usize::from(link.is_ready()))
+        let link = self.sessions.remove(&worker)?;
+        self.ready -= usize::from(link.is_ready());
+        self.weight -= link.weight;
+        Some(link)
     }
 }
