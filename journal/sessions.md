@@ -47,3 +47,15 @@ The small job's 11 MB was a surprise: its report listed all 1,000 workers with n
 that to each of them. Reports on a large cluster now leave out workers that moved no data. Most of the large job's
 bytes should be the same effect with its last entry, which lists 4,096 files: **a result's file count is paid for once
 per worker**, on the leader's one link.
+
+## On real processes
+
+At 682b2cc: 15 workers, 16 million rows, a machine with a load average near 190, one run each, every answer exact.
+A loss costs about the 3 s that it takes to declare, and losing the leader with six others costs little more.
+
+| Lost | Clean | With the loss |
+|---|---|---|
+| One, at 0.3, 0.6 and 0.9 of the job | 2.4, 2.2, 2.0 s | 4.9, 5.4, 5.4 s |
+| The leader and six others at 0.6, three choices of them | 2.3, 2.1, 2.4 s | 5.6, 5.3, 6.4 s |
+
+A job of three rows on five workers took 6–20 ms from its acceptance to the proposal of its end, over six runs.
