@@ -60,10 +60,6 @@ impl Combiner {
         }
     }
 
-    pub fn set_memory(&mut self, memory: usize) {
-        self.memory = memory;
-    }
-
     pub fn add(&mut self, stream: StreamId, batch: &Batch, emit: Emit) -> Result<(), TaskError> {
         let state = &mut self.streams[stream.index()];
         if state.bypass_rows > 0 {
@@ -121,6 +117,12 @@ impl Combiner {
 
     /// Frees memory for a table that is full. Tables that all want more end with about equal shares.
     fn relieve(&mut self, stream: StreamId, emit: Emit) -> Result<(), TaskError> {
+        let is_idle = |at: &usize| {
+            *at != stream.index() && self.streams[*at].table.as_ref().is_some_and(|table| table.groups() == 0)
+        };
+        if let Some(idle) = (0..self.streams.len()).find(is_idle) {
+            return self.release(StreamId::at(idle), emit);
+        }
         let largest = self.largest_but(stream);
         if self.streams[largest.index()].bytes > 2 * self.streams[stream.index()].bytes {
             return self.release(largest, emit);

@@ -187,13 +187,13 @@ impl States {
 }
 
 fn marked_strings(array: &dyn Array) -> Lane {
-    let strings = ordinal::strings(array);
+    let (strings, nulls) = (ordinal::strings(array), ordinal::nulls(array));
     let mut bytes = Vec::new();
     let mut offsets = vec![0];
-    for string in &strings {
-        if let Some(string) = string {
+    for row in 0..strings.len() {
+        if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
             bytes.push(1);
-            bytes.extend_from_slice(string);
+            bytes.extend_from_slice(strings.value(row));
         }
         offsets.push(bytes.len() as i32);
     }

@@ -9,7 +9,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use arrow::array::{BinaryArray, BinaryBuilder};
+use arrow::array::{Array, BinaryArray, BinaryBuilder};
 use tidewater_machine::{ALIGN, align_down};
 use tidewater_model::{ByteCount, Failure, TaskError};
 
@@ -56,9 +56,13 @@ impl Sorter {
         }
     }
 
+    /// Whether each of these rows is small enough to be pushed.
+    pub fn takes(&self, keys: &BinaryArray, payloads: &BinaryArray) -> bool {
+        rows(keys, payloads).all(|row| row.bytes() <= self.memory / ROW_SHARE)
+    }
+
     pub fn push(&mut self, keys: &BinaryArray, payloads: &BinaryArray) -> Result<(), TaskError> {
-        for (key, payload) in keys.iter().zip(payloads) {
-            let row = Row { key: key.unwrap_or_default(), payload: payload.unwrap_or_default() };
+        for row in rows(keys, payloads) {
             if self.limit == 0 || self.bar.as_ref().is_some_and(|bar| row >= bar.row()) {
                 continue;
             }
@@ -164,6 +168,10 @@ impl Sorter {
         let each = block_bytes(self.memory) + self.longest_key + self.longest_payload;
         (self.memory / each).saturating_sub(2).clamp(2, MOST_FAN_IN)
     }
+}
+
+fn rows<'a>(keys: &'a BinaryArray, payloads: &'a BinaryArray) -> impl Iterator<Item = Row<'a>> {
+    (0..keys.len()).map(|at| Row { key: keys.value(at), payload: payloads.value(at) })
 }
 
 fn block_bytes(memory: usize) -> usize {

@@ -127,7 +127,7 @@ const SCALARS: &[(&str, &str)] = &[
     ("depot NOT ILIKE 'H%'", "true false NULL"),
     ("depot ~ '^[0-9]+$'", "true false NULL"),
     ("regexp_matches(depot, 'u')", "false true NULL"),
-    ("depot::BLOB", "3132 687562 NULL"),
+    ("coalesce(depot::BLOB, NULL)", "3132 687562 NULL"),
     ("year(d)", "1970 1971 2024"),
     ("d + 1", "1970-01-02 1971-01-02 2024-10-05"),
     ("d - DATE '1970-01-02'", "-1 364 19999"),

@@ -70,18 +70,17 @@ impl<'a> Completer<'a> {
         let Reduce { attempt, shares, .. } = overflow.reduce;
 
         overflow.pass += 1;
-        match overflow.pass {
-            MOST_PASSES => {
-                return Err(Failure::data(
-                    "one group is too large for the memory cap: give the workers more memory",
-                )
-                .into());
-            }
-            // Keys that are still too many are giants, and two must fit before they can be combined.
-            3 => table.set_memory(shares.table.max(4 * Shares::record(&attempt.job.program))),
-            _ => {}
+        if overflow.pass == MOST_PASSES {
+            let message = "one group is too large for the memory cap: give the workers more memory";
+            return Err(Failure::data(message).into());
         }
-        let fitting = run.bytes() as f64 * 0.6 * shares.table as f64 / table_bytes as f64;
+        // Keys that are still too many after some passes are giants, and two must fit to be combined.
+        let least = if overflow.pass >= 3 { 4 * Shares::record(&attempt.job.program) } else { 0 };
+        // The tables were shaped for other records, and would keep these from the memory that they need.
+        *table = Combiner::new(&attempt.job.grouping, shares.table.max(least), attempt.job.program.hot_share);
+        // What fits is only an estimate. Each pass trusts it less, or one that errs would err for ever.
+        let share = 0.6 / f64::from(1 << (overflow.pass - 1));
+        let fitting = run.bytes() as f64 * share * shares.table as f64 / table_bytes as f64;
         for span in run.spans(fitting as u64)? {
             attempt.check()?;
             let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);

@@ -61,8 +61,9 @@ impl<'a> Contenders<'a> {
             .ok_or_else(|| Failure::internal("an ordered query has no sort keys"))?;
         let payloads = tidewater_order::encode(&finished.rows)?;
         match &mut self.first {
-            Some(sorter) => sorter.push(keys, &payloads),
-            None => send(&mut self.spool, keys.clone(), payloads),
+            Some(sorter) if sorter.takes(keys, &payloads) => sorter.push(keys, &payloads),
+            // The task that sorts has far more memory for a giant row than can be spared here.
+            _ => send(&mut self.spool, keys.clone(), payloads),
         }
     }
 

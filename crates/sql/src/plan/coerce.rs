@@ -49,7 +49,8 @@ fn align(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             unify(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), false, schema)?
         }
         Expr::ScalarFunction(call) if CHOOSING.contains(&call.name()) => {
-            unify(call.args.iter_mut().collect(), false, schema)?
+            unify(call.args.iter_mut().collect(), false, schema)?;
+            type_nulls(&mut call.args, schema)?
         }
         Expr::ScalarFunction(call) if call.name() == "now" => {
             return Ok(cast(expr, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))));
@@ -67,6 +68,16 @@ fn unify(operands: Vec<&mut Expr>, are_compared: bool, schema: &DFSchema) -> Res
         for operand in operands {
             *operand = cast(std::mem::take(operand), common.clone());
         }
+    }
+    Ok(())
+}
+
+/// DataFusion finds no common type for binary and NULL.
+fn type_nulls(operands: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    let types = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
+    let Some(known) = types.iter().find(|data_type| !data_type.is_null()) else { return Ok(()) };
+    for (operand, _) in operands.iter_mut().zip(&types).filter(|(_, data_type)| data_type.is_null()) {
+        *operand = cast(std::mem::take(operand), known.clone());
     }
     Ok(())
 }

@@ -1,0 +1,87 @@
+"""The right answer to a query, and how another may differ from it. Nothing here has a tolerance."""
+
+import math
+from collections import Counter
+from decimal import Decimal
+from fractions import Fraction
+
+import pyarrow as pa
+from pyarrow import types
+
+from tables import PER_SECOND
+
+NAN = "NaN"
+# Every float is a whole multiple of one over this.
+FLOAT_SCALE = 2**1074
+
+
+class Overflow(Exception):
+    """A sum does not fit in 38 digits, so the job must fail."""
+
+
+def plain(column):
+    """Values that are equal in Python when they are the same in SQL."""
+    kind = column.type
+    if types.is_date(kind):
+        return column.cast(pa.int32()).to_pylist()
+    if types.is_timestamp(kind) or types.is_time(kind):
+        nanoseconds = 10**9 // PER_SECOND[kind.unit]
+        return [value and value * nanoseconds for value in column.cast(pa.int64()).to_pylist()]
+    return [NAN if value != value else value for value in column.to_pylist()]
+
+
+def exact_total(values, kind):
+    if not types.is_floating(kind):
+        return sum(map(Fraction, values)) if isinstance(values[0], Decimal) else Fraction(sum(values))
+    ratios = (value.as_integer_ratio() for value in values)
+    return Fraction(sum(top << (FLOAT_SCALE.bit_length() - bottom.bit_length()) for top, bottom in ratios), FLOAT_SCALE)
+
+
+def exact(values, function, is_distinct, kind):
+    """A sum or an average: computed in fractions, and rounded once."""
+    values = [value for value in values or [] if value is not None]
+    if not values:
+        return None
+    if is_distinct:
+        values = list(set(values))
+    if types.is_floating(kind) and (odd := [value for value in values if not math.isfinite(value)]):
+        return NAN if math.isnan(sum(odd)) else sum(odd)
+    total = exact_total(values, kind)
+    if function == "sum" and types.is_decimal(kind):
+        if abs(total) * 10**kind.scale >= 10**38:
+            raise Overflow
+        return total
+    try:
+        return float(total / len(values) if function == "avg" else total)
+    except OverflowError:
+        return math.inf if total > 0 else -math.inf
+
+
+def reference(database, query):
+    """Every row, before LIMIT and OFFSET."""
+    table = database.sql(query.reference_sql()).to_arrow_table()
+    columns = [
+        [exact(values, *output.exact) for values in column.to_pylist()] if output.exact else plain(column)
+        for output, column in zip(query.outputs, table.columns)
+    ]
+    return list(zip(*columns))
+
+
+def difference(query, all_rows, table):
+    """What is wrong with `table` as the query's result, if anything."""
+    names = [f"o{n}" for n in range(len(query.outputs))]
+    if table.column_names != names:
+        return f"the columns are {table.column_names}"
+    found, wanted = list(zip(*map(plain, table.columns))), all_rows[query.offset :][: query.limit]
+    extra = Counter(found) - Counter(all_rows)
+    if extra or len(found) != len(wanted):
+        missing = Counter(wanted) - Counter(found)
+        return f"{len(found)} rows for {len(wanted)}\n  extra:   {some(extra)}\n  missing: {some(missing)}"
+    for position, (row, right) in enumerate(zip(found, wanted)):
+        if any(row[n] != right[n] for n in query.settled):
+            return f"row {position} is out of order\n  found:  {some([row])}\n  wanted: {some([right])}"
+    return None
+
+
+def some(rows):
+    return f"{len(rows)}, such as " + "; ".join(sorted(repr(row)[:400] for row in rows)[:3]) if rows else "none"

@@ -1,0 +1,129 @@
+"""Runs the cases: run.py BINARY SCRATCH FIRST_SEED COUNT.
+
+A seed gives a query and the planner's settings. Ten seeds in a row share a table and a cluster.
+"""
+
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from multiprocessing import get_context
+from pathlib import Path
+from random import Random
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import answers
+import tables
+from queries import Generator
+
+SEEDS_PER_TABLE = 10
+HANG_SECONDS = 180
+# A record may take a sixteenth of a task's memory, and one here may hold a value some twenty times.
+TASK_MEMORY_FOR_LONGEST_VALUE = {4_096: ["2MiB", "2MiB", "3MiB", "8MiB"], 20_000: ["8MiB"], 66_000: ["22MiB"]}
+
+
+class Setting:
+    """A table, in files and in DuckDB, and a cluster to query it on."""
+
+    def __init__(self, binary, folder, number):
+        random = Random(f"setting {number}")
+        self.binary, self.folder, self.data = binary, folder, folder / "data"
+        self.size = ["--workers", random.choice("1233458"), "--memory", random.choice(["48MiB", "64MiB", "64MiB", "1GiB"])]
+        self.is_csv, self.is_stored = random.random() < 0.2, random.random() < 0.2
+        self.longest_value = Random(f"length {number}").choice([4_096, 4_096, 4_096, 4_096, 20_000, 66_000])
+        self.columns = tables.random_table(random, self.is_csv, self.longest_value)
+        self.data.mkdir()
+        (tables.write_csv if self.is_csv else tables.write_parquet)(random, self.columns, self.data)
+        # DuckDB gets the values themselves, so that a misread file cannot fool both sides. Its
+        # optimiser is off because the plainest plan makes the best reference.
+        self.database = duckdb.connect(config={"threads": 2})
+        self.database.execute("PRAGMA disable_optimizer")
+        self.database.from_arrow(tables.to_arrow(self.columns)).create("t")
+
+    def __str__(self):
+        form = ("CSV" if self.is_csv else "Parquet") + (" in the cluster" if self.is_stored else "")
+        return f"{' '.join(self.size)}; {len(self.columns[0].values)} rows of {form}: {', '.join(map(str, self.columns))}"
+
+    def tidewater(self, *arguments):
+        command = [self.binary, *arguments, "--cluster", self.folder / "cluster"]
+        return subprocess.run(command, capture_output=True, text=True, timeout=HANG_SECONDS)
+
+    def start(self):
+        for command in [["cluster", "up", *self.size]] + [["table", "put", "t", self.data]] * self.is_stored:
+            outcome = self.tidewater(*command)
+            assert outcome.returncode == 0, f"{self}\n{command}: {outcome.stderr}"
+
+    def random_flags(self, random):
+        is_large = sum(file.stat().st_size for file in self.data.iterdir()) > 1 << 20
+        choices = {
+            "--task-memory": TASK_MEMORY_FOR_LONGEST_VALUE[self.longest_value],
+            "--split-size": ["64KiB", "1MiB"] if is_large else ["4KiB", "32KiB"],
+            "--levels": "123",
+            "--fan-in": "2238",
+        }
+        return [word for flag, values in choices.items() if random.random() < 0.55 for word in (flag, random.choice(values))]
+
+    def complaint(self, query, flags, tally):
+        output, report = self.folder / "output", self.folder / "report.json"
+        shutil.rmtree(output, ignore_errors=True)
+        source = [] if self.is_stored else ["--table", f"t={self.data}"]
+        outcome = self.tidewater("run", query.sql(), *source, "--output", output, "--report", report, *flags)
+        ending = f"exit code {outcome.returncode}: {outcome.stderr[-600:]}"
+        try:
+            rows = answers.reference(self.database, query)
+        except answers.Overflow:
+            tally["overflowed, as they must"] += 1
+            return None if outcome.returncode == 1 and "overflow" in outcome.stderr else f"no overflow, but {ending}"
+        if outcome.returncode != 0:
+            return ending
+        report = json.loads(report.read_text())
+        tally["spilled"] += any(worker["spilled_bytes"] for worker in report["workers"])
+        tally["had several levels"] += report["shuffle"]["levels"] > 1
+        cap = int(self.size[-1][:-3]) << {"MiB": 20, "GiB": 30}[self.size[-1][-3:]]
+        if (peak := max((worker["peak_rss_bytes"] for worker in report["workers"]), default=0)) > cap:
+            return f"a worker held {peak} bytes"
+        return answers.difference(query, rows, pa.concat_tables(map(pq.read_table, sorted(output.glob("*.parquet")))))
+
+
+def run_cases(binary, scratch, seeds):
+    tally = Counter()
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        setting = Setting(binary, Path(folder), seeds[0] // SEEDS_PER_TABLE)
+        try:
+            setting.start()
+            for seed in seeds:
+                random = Random(f"case {seed}")
+                query, flags = Generator(random, setting.columns).query(), setting.random_flags(random)
+                try:
+                    complaint = setting.complaint(query, flags, tally)
+                except (duckdb.Error, pa.ArrowException, subprocess.TimeoutExpired) as error:
+                    complaint = repr(error)
+                tally["failed" if complaint else "passed"] += 1
+                if complaint:
+                    print(f"\nTIDEWATER_SEED={seed}: {complaint}\n  {query.sql()}\n  {' '.join(flags)} {setting}", flush=True)
+        finally:
+            setting.tidewater("cluster", "down")
+    return tally
+
+
+def main(binary, scratch, first, count):
+    seeds = range(int(first), int(first) + int(count))
+    batches = [list(batch) for _, batch in itertools.groupby(seeds, lambda seed: seed // SEEDS_PER_TABLE)]
+    processes = min(max(len(os.sched_getaffinity(0)) // 2, 2), 8)
+    with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
+        tally = sum(pool.map(partial(run_cases, binary, scratch), batches), Counter())
+    print(", ".join(f"{number} {what}" for what, number in tally.items()))
+    return tally["passed"] != len(seeds)
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))

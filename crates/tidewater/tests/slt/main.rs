@@ -1,0 +1,84 @@
+//! The `.slt` files beside this one, each through the binary on a cluster of its own.
+//!
+//! `CREATE TABLE name AS query` has DuckDB write the query's rows as Parquet.
+//! Any other statement goes to `tidewater run`. An error starts with its exit code.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use common::Cluster;
+use sqllogictest::{DB, DBOutput, DefaultColumnType, Runner};
+
+struct Tidewater {
+    cluster: Cluster,
+    /// A `--table` flag for each.
+    tables: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("exit {code}: {message}")]
+struct Exit {
+    code: i32,
+    message: String,
+}
+
+impl DB for Tidewater {
+    type Error = Exit;
+    type ColumnType = DefaultColumnType;
+
+    fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Exit> {
+        if let Some((name, rows)) = sql.strip_prefix("CREATE TABLE ").and_then(|rest| rest.split_once(" AS"))
+        {
+            let path = self.cluster.path(&format!("{name}.parquet"));
+            common::duckdb(&format!("COPY ({rows}) TO '{path}'"));
+            self.tables.push(format!("--table={name}={path}"));
+            return Ok(DBOutput::StatementComplete(0));
+        }
+        let tables = self.tables.iter().map(String::as_str);
+        let arguments: Vec<_> = ["run", sql, "--format", "csv"].into_iter().chain(tables).collect();
+        let outcome = self.cluster.run(&arguments);
+        if outcome.code != Some(0) {
+            return Err(Exit {
+                code: outcome.code.unwrap_or(-1),
+                message: outcome.stderr.replace('\n', " "),
+            });
+        }
+        // No value in these files has a comma or a line break.
+        let cell = |text: &str| if text.is_empty() { "NULL".into() } else { text.to_owned() };
+        let rows = outcome.stdout.lines().skip(1).map(|line| line.split(',').map(cell).collect());
+        Ok(DBOutput::Rows { types: Vec::new(), rows: rows.collect() })
+    }
+}
+
+fn check(script: &str) {
+    let mut runner =
+        Runner::new(|| async { Ok(Tidewater { cluster: Cluster::start(3), tables: Vec::new() }) });
+    if let Err(error) = runner.run_file(format!("{}/tests/slt/{script}", env!("CARGO_MANIFEST_DIR"))) {
+        panic!("{}", error.display(false));
+    }
+}
+
+#[test]
+fn aggregates() {
+    check("aggregates.slt");
+}
+
+#[test]
+fn clauses() {
+    check("clauses.slt");
+}
+
+#[test]
+fn errors() {
+    check("errors.slt");
+}
+
+#[test]
+fn grouping_sets() {
+    check("grouping_sets.slt");
+}
+
+#[test]
+fn numbers() {
+    check("numbers.slt");
+}

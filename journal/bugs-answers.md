@@ -1,0 +1,10 @@
+# Bugs found by the differential test
+
+A seed is that of `tests/differential` as it was when the bug was found.
+
+| Seed | What happened | Cause | Guarded by |
+|---|---|---|---|
+| 12 | **A wrong answer**: `max` of a wide decimal gave 0 for a group of NULLs | Decimals of over 18 digits are compared as byte strings, and the conversion dropped their NULLs | `numbers.slt` |
+| 28, 134 | "One group is too large" for groups of a few hundred bytes, with several grouping sets | Emptied tables kept their memory, so another set's table overflowed on every pass, and every pass was cut alike. Idle tables now give way, a pass starts with new tables, and each pass takes half as much at a time | Those seeds, which every run includes |
+| 74 | `coalesce(binary, NULL)` was refused | DataFusion finds no common type for the two | `crates/sql/tests/dialect.rs` |
+| 536 | ORDER BY with LIMIT refused rows that the same query without LIMIT took | Each group task's own top-k sorter has a tenth of its memory. Rows too large for it now pass it by | `aggregates.slt` |
