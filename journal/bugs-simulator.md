@@ -7,8 +7,9 @@ also has a test of its own where one could be scripted.
 
 | Found by | Bug | Guarded by |
 |---|---|---|
-| 2 of 6,000 seeds | After restarts, candidates had to match the longest log that was surveyed. When that log was a joiner's, which cannot stand, nobody was ever elected. The floor is now taken among voters. | `seeds_that_once_failed` |
+| 2 of 6,000 seeds | After restarts, candidates had to match the longest log that was surveyed. When that log was a joiner's, which cannot stand, nobody was ever elected. The floor is now taken among voters. | `a_joiner_with_the_longest_log_does_not_hold_up_an_election` |
 | 4 of 6,000 seeds | An old disk whose id had been removed, and whose known peers had all been replaced, was never told. Whoever has such an address now tells it. | `an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew` |
+| 24 of 8,000 seeds with removals | A worker elected after its own removal was proposed went on leading once it was applied, and `raft-rs` panicked. It now stands down. | `seeds_that_once_failed` |
 | A scripted test | Raft clears its "recently active" flags every 2 s, so a live worker could look silent and be removed while the majority needed it. | `a_worker_that_the_majority_needs_is_not_removed` |
 
 ## Whole clusters (`crates/sim`)

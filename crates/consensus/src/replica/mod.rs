@@ -332,6 +332,10 @@ impl Replica {
             let change: Change = postcard::from_bytes(&entry.data).expect("a leader encoded it");
             let change = Arc::make_mut(&mut self.roster).apply(entry.at.index, change);
             self.node.apply_conf_change(&change).expect("the leader made it for this roster");
+            // A worker may be elected after its removal was proposed, and Raft would go on leading.
+            if self.roster.has_removed(self.id()) && self.role() != StateRole::Follower {
+                self.stand_down();
+            }
             // After a restart it must not wait for the votes of workers that have since gone.
             self.disk.note_commit(self.now, entry.at.index);
             self.events.push(Event::Roster(self.roster.clone()));

@@ -4,6 +4,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use tidewater_consensus::Saved;
 
 use crate::cluster::{Cluster, ms};
@@ -50,6 +51,20 @@ impl Chaos {
         }
     }
 
+    /// The first three machines always stay, to outvote a lost disk. Any other joins again.
+    fn remove(&mut self) {
+        let cluster = &mut self.cluster;
+        let id = cluster
+            .machines
+            .iter()
+            .skip(3)
+            .choose(&mut cluster.random)
+            .and_then(|machine| machine.process.as_ref()?.id());
+        if let Some((id, leader)) = id.zip(cluster.leader()).filter(|_| cluster.founders >= 3) {
+            cluster.call(leader, |process, now| process.remove(now, id));
+        }
+    }
+
     fn work(&mut self) {
         let cluster = &mut self.cluster;
         for at in 0..cluster.machines.len() {
@@ -75,13 +90,16 @@ impl Chaos {
     }
 }
 
-fn check(seed: u64) {
+fn check(seed: u64, removes: bool) {
     let size = 2 + seed as usize % 6;
     let mut chaos =
         Chaos { cluster: Cluster::found(size, seed), backups: vec![None; size + 3], amnesiac: None };
     chaos.cluster.mischief = [0.0, 0.01, 0.1][seed as usize / 6 % 3];
     for _ in 0..60 {
         chaos.strike();
+        if removes && chaos.cluster.random.random_bool(0.2) {
+            chaos.remove();
+        }
         (0..chaos.cluster.random.random_range(0..8)).for_each(|_| chaos.work());
     }
     let cluster = &mut chaos.cluster;
@@ -99,13 +117,23 @@ fn check(seed: u64) {
 
 #[test]
 fn seeds_that_once_failed() {
-    [1273, 1278, 2946, 4230, 4518, 5328].into_iter().for_each(check);
+    [1273, 1278, 2946, 4230, 4518, 5328].into_iter().for_each(|seed| check(seed, false));
+    [776, 958, 1207, 1403, 1919, 2204].into_iter().for_each(|seed| check(seed, true));
 }
 
 #[test]
 fn the_log_never_forks_and_always_recovers() {
+    check_seeds(false);
+}
+
+#[test]
+fn nor_while_live_workers_are_removed() {
+    check_seeds(true);
+}
+
+fn check_seeds(removes: bool) {
     let seeds = std::env::var("TIDEWATER_SEEDS").map_or(600, |count| count.parse().unwrap());
-    let fails = |seed: &u64| catch_unwind(AssertUnwindSafe(|| check(*seed))).is_err();
+    let fails = |seed: &u64| catch_unwind(AssertUnwindSafe(|| check(*seed, removes))).is_err();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let share = |first| (first..seeds).step_by(threads).filter(fails).take(3).collect::<Vec<u64>>();
     let failed: Vec<u64> = std::thread::scope(|scope| {

@@ -40,7 +40,7 @@ pub struct Cluster {
     pub committed: Vec<u64>,
     pub messages: u64,
     pub reads_answered: u64,
-    founders: usize,
+    pub founders: usize,
     commands: u64,
     leaders: BTreeMap<u64, WorkerId>,
     in_flight: BTreeMap<(Duration, u64), (usize, Bytes)>,

@@ -117,6 +117,23 @@ fn an_old_disk_learns_of_its_removal_from_workers_that_it_never_knew() {
 }
 
 #[test]
+fn a_joiner_with_the_longest_log_does_not_hold_up_an_election() {
+    let mut cluster = Cluster::found(3, 1);
+    let joiner = cluster.add();
+    cluster.until("admitted", ms(2000), |cluster| cluster.process(1).roster().len() == 4);
+    cluster.cuts.extend([(0, 1), (0, 2)]);
+    cluster.run(ms(1000));
+    cluster.propose(0);
+    cluster.run(ms(100));
+    assert!(!cluster.process(joiner).roster().is_voter(cluster.id(joiner)));
+    cut_power(&mut cluster);
+    cluster.cuts.clear();
+    cluster.machines[0].disk = None;
+    (0..4).for_each(|at| cluster.start(at));
+    cluster.commit(ms(5000));
+}
+
+#[test]
 fn a_rolling_restart_goes_on_while_a_minority_is_down() {
     let mut cluster = Cluster::found(7, 1);
     cluster.kill(5);
