@@ -1,6 +1,6 @@
 # The replicated log: elections, joining, and the disk
 
-Times here are virtual, from `crates/consensus/tests/log`, with 10 ms for a message and for a write.
+Until the last section, times are virtual, from `crates/consensus/tests/log`, with 10 ms for a message and for a write.
 They show what the protocol costs, and nothing of CPUs or sockets. Restarts are in `old-disks.md`.
 
 ## Elections
@@ -60,3 +60,17 @@ heartbeats now wait only for the term.
 The log on disk is a file of checksummed records, not `redb`. The whole log is in memory and the file is
 read once, so an index and a cache would buy nothing. A torn or corrupt record needs no repair either:
 what precedes it is an old disk, which every restart already assumes. This was not measured against `redb`.
+
+## With 1,000 real processes
+
+One run each, with an idle cluster on one machine of 32 cores that other work kept at a load average
+of about 220. "Next read" is `table list`, which needs a new leader to have committed and been confirmed.
+
+| | Seconds |
+|---|---|
+| `cluster up`, from nothing | 18.1 |
+| Leader killed, to the next read | 4.3 |
+| The next leader and 488 more killed, to the next read | 4.0 |
+| `cluster up` again, after all were stopped | 6.2 |
+
+The first leader peaked at 22 MB. Why founding takes three times as long as a restart was not profiled.
