@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewater_model::{AttemptId, Coverage, Sealed};
 
 use crate::stage::{State, TaskId};
-use crate::workers::{Standing, Who};
+use crate::workers::Who;
 use crate::{Order, Schedule};
 
 /// By stage, part of the level before, and coverage: the runs that were made from each batch.
@@ -27,7 +27,7 @@ pub struct Candidate {
 }
 
 impl Schedule {
-    /// Takes sealed work that no running attempt accounts for: a repeat, a late comer, or an heirloom.
+    /// Takes sealed work that no running attempt accounts for: a repeat, or an earlier term's.
     pub(crate) fn consider(&mut self, who: Who, sealed: Sealed, now: Duration) {
         let task = self.identify(&sealed);
         if task.is_some_and(|task| self.accepted(task) == Some((who, sealed.attempt))) {
@@ -36,9 +36,7 @@ impl Schedule {
         let stage = usize::from(sealed.stage.0);
         let worker = &self.workers[who];
         // This leader's own attempts count only while they run: one that was cancelled may be deleted.
-        let is_sound = self.age_of(sealed.attempt).is_some_and(|age| age > 0)
-            && worker.standing != Standing::Down
-            && worker.benched_until.is_none();
+        let is_sound = self.age_of(sealed.attempt).is_some_and(|age| age > 0) && !worker.is_out();
         let merge = self.stages.get(stage).filter(|stage| is_sound && stage.is_merge() && !self.started);
         if let Some((width, part)) = merge.and_then(|it| Some((it.width, it.part_named(sealed.ranges)?))) {
             let (slice, run_bytes) = (part % width, sealed.stats.run_bytes.0);

@@ -1,10 +1,10 @@
 //! The workers that are near a set of tasks, and the queues in which those tasks wait.
 //!
-//! | Stage  | A crew is                                      | A task waits                  |
-//! |--------|------------------------------------------------|-------------------------------|
-//! | map    | the holders of some files                      | with one of them              |
-//! | merge  | a row of the grid                              | with the member for its part  |
-//! | reduce | a column: those who hold one part's merged runs | for whoever asks first        |
+//! | Stage  | A crew is                                     | A task waits                 |
+//! |--------|-----------------------------------------------|------------------------------|
+//! | map    | the holders of some files                     | with one of them             |
+//! | merge  | a row of the grid                             | with the member for its part |
+//! | reduce | a column: the holders of a part's merged runs | for whoever asks first       |
 //!
 //! Queues are never searched. A task that stops being ready stays in its queue, and is skipped when
 //! it comes to the front. Every ready task is in at least one queue of its crew.

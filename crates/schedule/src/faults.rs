@@ -29,6 +29,8 @@ const LINK_GRACE: Duration = Duration::from_secs(5);
 /// is better evidence than several quick failures, and far dearer to repeat, so it counts as several.
 const LONG_SILENCE: Duration = Duration::from_secs(10);
 const FAILURES_IN_A_SILENCE: usize = 4;
+/// Benching a worker cancels its readers, who may be about to name other silent peers. They get this long.
+const HEARING: Duration = Duration::from_secs(1);
 /// Doubled each time that the same worker is benched.
 const FIRST_BENCHING: Duration = Duration::from_secs(60);
 /// To find a link still broken costs the whole job another silence, so that is seldom tried.
@@ -215,9 +217,8 @@ impl Schedule {
 
     /// Holds a failure against a worker, or against both ends of a link, and benches one that is to blame.
     fn accuse(&mut self, who: Who, peer: Option<Who>, is_proof: bool, now: Duration) {
-        let is_out = |worker: &Worker| worker.standing == Standing::Down || worker.benched_until.is_some();
         let ends = || [who].into_iter().chain(peer);
-        if ends().any(|end| is_out(&self.workers[end])) {
+        if ends().any(|end| self.workers[end].is_out()) {
             return;
         }
         for (end, other) in ends().zip([peer, Some(who)]) {
@@ -226,15 +227,35 @@ impl Schedule {
             complaints.retain(|&(at, _)| now < at + MEMORY);
             complaints.push((now, other));
         }
-        let guilt = |record: &Record| (record.silences, record.broken_links());
-        let culprit = ends().max_by_key(|&end| guilt(&self.workers[end].record)).unwrap_or(who);
-        let is_guilty = is_proof || self.workers[culprit].record.is_damning(now);
-        if is_guilty && self.workers.usable().any(|other| other != culprit) {
+        let culprit = self.culprit(who, peer);
+        if is_proof {
+            self.silent_links.push((now, who, peer));
+        } else if self.workers[culprit].record.is_damning(now) {
             self.bench(culprit, now);
         }
     }
 
+    fn culprit(&self, who: Who, peer: Option<Who>) -> Who {
+        let guilt = |end: Who| (self.workers[end].record.silences, self.workers[end].record.broken_links());
+        peer.filter(|&peer| guilt(peer) >= guilt(who)).unwrap_or(who)
+    }
+
+    /// Benches one end of every link that has been silent, once the other readers have been heard.
+    pub(crate) fn judge_silent_links(&mut self, now: Duration) {
+        if self.silent_links.first().is_some_and(|&(at, ..)| now >= at + HEARING) {
+            for (_, who, peer) in std::mem::take(&mut self.silent_links) {
+                if [who].into_iter().chain(peer).all(|end| !self.workers[end].is_out()) {
+                    self.bench(self.culprit(who, peer), now);
+                }
+            }
+        }
+    }
+
+    /// The last usable worker is never benched.
     fn bench(&mut self, who: Who, now: Duration) {
+        if self.workers.usable().all(|other| other == who) {
+            return;
+        }
         let record = &mut self.workers[who].record;
         let first = if record.silences > 0 { BENCHING_FOR_SILENCE } else { FIRST_BENCHING };
         let until = now + first * (1 << record.benchings.min(16));

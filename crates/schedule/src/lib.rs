@@ -94,6 +94,8 @@ pub struct Schedule {
     mishaps: BTreeMap<TaskId, Vec<faults::Mishap>>,
     /// Failed tasks, by when their pause ends.
     retries: BTreeSet<(Duration, TaskId)>,
+    /// When a reader gave up waiting, and for whom. These have yet to be judged.
+    silent_links: Vec<(Duration, Who, Option<Who>)>,
     /// Workers whose runs have been given up.
     lost: Vec<WorkerId>,
     /// Something has failed or straggled, or a worker has come or gone.
@@ -147,6 +149,7 @@ impl Schedule {
             attempts: BTreeMap::new(),
             mishaps: BTreeMap::new(),
             retries: BTreeSet::new(),
+            silent_links: Vec::new(),
             lost: Vec::new(),
             disturbed: false,
             stranded_since: None,
@@ -264,6 +267,7 @@ impl Schedule {
         if self.outcome.is_some() {
             return;
         }
+        self.judge_silent_links(now);
         self.pardon(now);
         self.watch_attempts(now);
         self.relieve_the_absent(now);

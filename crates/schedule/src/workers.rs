@@ -59,6 +59,11 @@ impl Worker {
         self.standing == Standing::Up && self.benched_until.is_none()
     }
 
+    /// Whether its runs have been given up.
+    pub fn is_out(&self) -> bool {
+        self.standing == Standing::Down || self.benched_until.is_some()
+    }
+
     /// Whether it should have asked for a task by now. It may hang, or be busy with another job.
     pub fn is_absent(&self, now: Duration, patience: Duration) -> bool {
         !self.is_usable() || (!self.idle && now > self.seen_at + patience)

@@ -253,3 +253,16 @@ fn a_guest_that_never_comes_is_replaced() {
     assert_eq!(woken, [Order::Wake(WorkerId(3)), Order::Wake(WorkerId(4))]);
     assert!(schedule.next_task(WorkerId(4), false, Duration::from_secs(10)).is_some());
 }
+
+/// The first reader's report once cancelled all the others, so each silence found only one of them.
+#[test]
+fn many_unreachable_workers_are_found_together() {
+    let members: Vec<_> = (0..60).map(|id| member(id, id, 1)).collect();
+    let input = table(&members, 60, 4, ByteCount::mib(1));
+    let mut world = World::new(1, &members, plan(input, vec![exchange(120, &[])]));
+    for (from, to) in (0..60).flat_map(|from| (0..20).map(move |to| (from, 3 * to))).filter(|(a, b)| a != b) {
+        world.plan_fault(0, Fault::Cut(from, to));
+    }
+    world.run().unwrap();
+    assert!(world.now_ms < 60_000, "{} ms", world.now_ms);
+}
