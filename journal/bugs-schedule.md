@@ -8,6 +8,7 @@ Found by the two models in `crates/schedule/tests`. Times are the models'.
 | With every disk full, failures were spread over all tasks, and none reached its limit | The job ran to its time bound, without naming the cause | The task that failed last is retried first | `a_job_that_cannot_succeed_names_the_cause` |
 | Lost work went only to free slots, and a worker with a queued task never has one | Maps were still being redone 7 s after a death was noticed | No task is queued while lost work waits | `a_bad_night_on_800_workers_keeps_its_limits` |
 | A dead member's merges waited behind its row's reduce tasks | One column started 17 s late, and the night took 70 s | Merges go before maps and reduces | `an_early_loss_does_not_hold_a_column_back` |
+| The columns that recovered first took every guest that the pairs allowed, more than their members could serve | One column ran alone for 10 s, and the night took 56.8 s | At most as many guests as members | `a_column_that_recovers_late_still_gets_guests` |
 | Benching one silent worker cancelled the readers that were about to name others, so each 15 s silence found one | Seeds 7896 and 29351 ran to their time bounds. With 20 of 60 unreachable, a job took 362 s | Silent links are judged together, a second after the first report | `many_unreachable_workers_are_found_together` |
 
 The timing model had a bug of its own: a core whose task was waiting did not give its spare time to

@@ -12,15 +12,14 @@ so compare only within a table. Differences under about 0.3 s are noise.
 
 ## Where it stands
 
-| Parts and fan-in | Clean | 30% | 60% | 90% | Worst run | Most pairs | Read again |
+| Parts and fan-in (eight seeds) | Clean | 30% | 60% | 90% | Worst run | Most pairs | Read again |
 |---|---|---|---|---|---|---|---|
-| 32 | 38.6 | 41.0 | 44.1 | 45.4 | 45.9 | 58,200 | 1.23% |
-| 25 | 38.7 | 41.5 | 44.3 | 46.0 | 47.1 | 59,000 | 1.24% |
-| 28, which leaves 16 workers over | 39.4 | 43.0 | 44.5 | 46.9 | 48.3 | 57,743 | 1.24% |
+| 32 | 38.5 | 41.1 | 44.2 | 45.4 | 47.3 | 56,200 | 1.23% |
+| 28, which leaves 16 workers over | 39.3 | 43.1 | 44.5 | 46.4 | 48.1 | 58,000 | 1.24% |
 
-The limit of 1.15 clean + 5 s (49.4) is kept. **The aim of 1.05 clean + 3 s (43.5) is missed** at 60%
-and 90%. The busiest worker receives 1.3 times the median on a clean night, and up to 1.42 on a bad one
-(1.63 once, with 25 parts).
+The limit of 1.15 clean + 5 s (49.3) is kept. **The aim of 1.05 clean + 3 s (43.5) is missed** at 60%
+and 90%. The busiest worker receives 1.3 times the median on a clean night. After a loss nothing holds
+it back, and at 60% **the worst seed reached 1.64**, over the limit of 1.5.
 
 A late loss is a chain that idle machines cannot shorten: 3 s to notice, about 1.5 s for eight partners
 to redo the maps, 0.5 s of merges, the rest of the damaged columns' reduces, and 2.3 s for the last
@@ -46,7 +45,8 @@ of the difference (see `bugs-schedule.md`). After those:
 
 - **Guests are the one large gain.** Eight columns stand still while the other twenty go on, and the
   pairs that the grid leaves unused buy most of that back. Stealing may use 20% of them before a loss
-  and 65% after. At 85%, recovery's own pairs took the total to 64,800.
+  and 65% after. At 85%, recovery's own pairs took the total to 64,800. A column gets no more guests
+  than it has members: four seeds had hidden a fifth, on which the pairs ran out and the night took 56.8.
 - **Stealing every merge that could be stolen was a wrong guess.** Each theft costs a column's worth of
   pairs and saves a fraction of a second. It spent the budget that guests need: 48.6 at 60%, against 43.5.
 - Knowing each worker's speed, which seemed sure to shorten the tails, gained nothing clear.

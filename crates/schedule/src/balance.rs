@@ -74,7 +74,9 @@ impl Schedule {
     fn enlist(&mut self, opening: &Opening, free: &mut Vec<Who>, now: Duration) -> bool {
         let &Opening { stage, crew, is_deserted, .. } = opening;
         let host = &self.stages[stage].crews[crew];
-        if host.ready <= host.guest_slots || !self.wants_guests(stage, crew, now) {
+        // Its members must serve whatever is read, so more guests than this would only use up pairs.
+        let is_full = stage > 0 && !is_deserted && host.guest_slots >= host.slots;
+        if is_full || host.ready <= host.guest_slots || !self.wants_guests(stage, crew, now) {
             return false;
         }
         let mut best: Option<(u32, usize)> = None;

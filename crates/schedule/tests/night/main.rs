@@ -51,6 +51,13 @@ fn an_early_loss_does_not_hold_a_column_back() {
     }
 }
 
+/// The columns that recovered first once took all the guests that the pairs allowed.
+#[test]
+fn a_column_that_recovers_late_still_gets_guests() {
+    let night = Night::of(800, 4).run(Some((8, 23.5)));
+    assert!(night.seconds < 49.0, "{} s", night.seconds);
+}
+
 #[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table() {
