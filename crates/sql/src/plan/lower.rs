@@ -32,6 +32,9 @@ const REWRITTEN: [&str; 5] = ["coalesce", "nvl", "now", "current_date", "current
 /// Functions that compare their arguments.
 const COMPARING: [&str; 3] = ["nullif", "greatest", "least"];
 
+/// A batch of strings padded to this length still fits a task's working memory.
+const LONGEST_PADDING: i64 = 128;
+
 /// Lowers expressions over one set of columns.
 pub struct Lowerer<'a> {
     context: &'a Context,
@@ -201,7 +204,31 @@ impl<'a> Lowerer<'a> {
         let operands = args
             .iter()
             .map(|arg| if COMPARING.contains(&name) { self.compared(arg) } else { self.lower(arg) });
-        Ok(apply(Operation::Call(name.into()), operands.collect::<Result<_>>()?))
+        let scalar = apply(Operation::Call(name.into()), operands.collect::<Result<_>>()?);
+        if let Scalar::Apply(_, operands) = &scalar {
+            check_growth(name, operands)?;
+        }
+        Ok(scalar)
+    }
+}
+
+/// A function's result is made for a whole batch before its size is known, so one that takes its
+/// length from a number could break the memory cap.
+fn check_growth(name: &str, operands: &[Scalar]) -> Result<()> {
+    let is_short = |length: &Scalar| {
+        matches!(length, Scalar::Literal(length)
+            if matches!(length.value(), Ok(ScalarValue::Int64(Some(..=LONGEST_PADDING)))))
+    };
+    match (name, operands) {
+        ("repeat", _) => {
+            plan_err!("repeat takes only constants, since its result could outgrow the memory cap")
+        }
+        ("lpad" | "rpad", [_, length, ..]) if !is_short(length) => {
+            plan_err!(
+                "{name} needs a constant length of at most {LONGEST_PADDING}, to stay within the memory cap"
+            )
+        }
+        _ => Ok(()),
     }
 }
 
