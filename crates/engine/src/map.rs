@@ -3,6 +3,7 @@
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lanes};
+use tidewater_machine::process;
 use tidewater_model::{Failure, TaskError, TaskStats};
 use tidewater_plan::{Program, Route, Shares};
 use tidewater_sql::RowEvaluator;
@@ -24,9 +25,13 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
     let (columns, store) = (program.query.columns(), attempt.engine.store.clone());
     let scan =
         tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, store);
-    for batch in scan.spilling_to(&attempt.engine.folder) {
+    for (number, batch) in scan.spilling_to(&attempt.engine.folder).enumerate() {
         attempt.check()?;
         mapper.map(&batch?)?;
+        // Building expressions takes far more code than running them. It goes before the buffers fill.
+        if number == 0 && program.query.computes() {
+            process::release_program_text();
+        }
     }
     let run = mapper.outlet.finish()?;
     Ok(Made { covers: attempt.task.covers.clone(), run: Some(run), files: Vec::new(), stats: mapper.stats })

@@ -46,3 +46,30 @@ pub fn raise_open_file_limit() {
         }
     }
 }
+
+/// Unmaps the pages of code and constants that have been used so far. They stay in the page cache,
+/// and those that are needed again come back for the price of a minor fault.
+///
+/// The kernel maps 64 KiB around each fault and never takes any back, so without this a worker's
+/// resident size counts all the code of every stage that it has ever run.
+pub fn release_program_text() {
+    unsafe extern "C" fn release(object: *mut libc::dl_phdr_info, _: usize, _: *mut libc::c_void) -> i32 {
+        // SAFETY: the loader passes a live description of a loaded object, with its headers.
+        let (base, headers) = unsafe {
+            (
+                (*object).dlpi_addr,
+                std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into()),
+            )
+        };
+        for segment in headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0)
+        {
+            let start = crate::align_up(base + segment.p_vaddr);
+            let length = crate::align_down(base + segment.p_vaddr + segment.p_filesz).saturating_sub(start);
+            // SAFETY: these pages were never writable, so the file gives the same bytes again.
+            unsafe { libc::madvise(start as *mut _, length as usize, libc::MADV_DONTNEED) };
+        }
+        0
+    }
+    // SAFETY: the callback uses only what it is given, and does not unwind.
+    unsafe { libc::dl_iterate_phdr(Some(release), std::ptr::null_mut()) };
+}

@@ -23,6 +23,9 @@ use crate::sample::Sample;
 use crate::shape::{Cluster, Shaped};
 use crate::strategy::Strategy;
 
+/// The code that evaluates expressions is resident while it runs, and counts against the cap.
+const EXPRESSION_TEXT: ByteCount = ByteCount::mib(4);
+
 /// The user's word against the planner's.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Overrides {
@@ -56,7 +59,9 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     overrides.check()?;
     let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
-    let task_memory = memory_of(smallest).task.min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
+    let text = if query.computes() { EXPRESSION_TEXT } else { ByteCount(0) };
+    let task_memory = ByteCount(memory_of(smallest).task.0 - text.0)
+        .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let cluster = Cluster { workers: workers.len() as u32, slots: workers.iter().map(Member::slots).sum() };
 
     let size = source.files.iter().map(|file| file.size).sum();

@@ -112,6 +112,14 @@ impl Query {
         !self.order.is_empty() || self.limit.is_some() || self.offset > 0
     }
 
+    /// Whether any expression is more than a bare column, so that evaluators run DataFusion's code.
+    pub fn computes(&self) -> bool {
+        let rows = self.filter.iter().chain(&self.keys).chain(&self.arguments);
+        let groups =
+            self.having.iter().chain(&self.select).chain(self.order.iter().map(|key| &key.expression));
+        rows.chain(groups).any(|expression| !matches!(expression.scalar, Scalar::Column(_)))
+    }
+
     /// At most `i64::MAX`, as is the offset, so that their sum cannot overflow.
     pub fn limit(&self) -> Option<u64> {
         self.limit

@@ -1,6 +1,7 @@
 //! The reduce that adds up each group's partials, and makes the result's rows of them.
 
 use tidewater_aggregate::Stream;
+use tidewater_machine::process;
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_sql::{Finished, GroupEvaluator};
 
@@ -37,6 +38,9 @@ fn finish_groups(
     let spans = reduce.spans((reduce.shares.table / UNPACKED_GROWTH).min(AMPLE_SPAN_BYTES));
     let mut reader = reduce.read(&spans);
     let (evaluator, mut groups) = (GroupEvaluator::new(&job.program.query)?, Completer::new(reduce));
+    if job.program.query.computes() {
+        process::release_program_text();
+    }
     for span in &spans {
         read_batches(&mut reader, span, stats, &mut |id, partials| groups.add(id, &partials))?;
         groups.finish(&mut |id, groups| {

@@ -46,7 +46,7 @@ class Setting:
         # DuckDB gets the values themselves, so that a misread file cannot fool both sides. Its
         # optimiser is off because the plainest plan makes the best reference.
         self.database = duckdb.connect(config={"threads": 2})
-        self.database.execute("PRAGMA disable_optimizer")
+        self.database.execute("PRAGMA disable_optimizer; PRAGMA disable_progress_bar")
         self.database.from_arrow(tables.to_arrow(self.columns)).create("t")
 
     def __str__(self):
