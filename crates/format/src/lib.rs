@@ -21,6 +21,7 @@ mod sample;
 mod scan;
 mod schema;
 mod source;
+mod stash;
 mod stream;
 mod trouble;
 mod writer;

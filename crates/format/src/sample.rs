@@ -16,6 +16,8 @@ use crate::trouble::for_good;
 
 /// A sample stops at about this size, however few rows it has.
 const MOST_BYTES: usize = 48 << 20;
+/// Each column of each place has buffers of its own, so a wide sample has fewer places.
+const MOST_OPEN_COLUMNS: usize = 320;
 /// Of tiny files, no more than this many are opened at each place.
 const FILES_PER_PLACE: usize = 32;
 
@@ -28,19 +30,20 @@ pub struct Sample {
     pub column_bytes: ByteCount,
 }
 
-/// About `rows` rows, from the starts of 16 even stretches of the input: the same ones every time.
+/// About `rows` rows, from the starts of up to 16 even stretches of the input: the same ones every time.
 /// A Parquet file can be entered only at a row group, and a CSV file only at its start.
 pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open) -> Result<Sample, Failure> {
     let total: u64 = source.files.iter().map(|file| file.size.0).sum();
-    let bound = |place: usize| (u128::from(total) * place as u128 / THREADS as u128) as u64;
+    let count = (MOST_OPEN_COLUMNS / columns.fields().len().max(1)).clamp(1, THREADS);
+    let bound = |place: usize| (u128::from(total) * place as u128 / count as u128) as u64;
     let place = |place| {
         let slices = slices_within(source, bound(place)..bound(place + 1));
         let slices = Slices::new(source.format, slices, columns.clone(), Budget::for_a_glance());
         Place { slices, batches: Vec::new(), rows: 0, bytes: 0, has_more: true }
     };
-    let mut places: Vec<Place> = (0..THREADS).map(place).collect();
+    let mut places: Vec<Place> = (0..count).map(place).collect();
     // What a place lacks is made up by the others. Each round ends a place, or else the sample.
-    for _ in 0..THREADS {
+    for _ in 0..count {
         let going = places.iter().filter(|place| place.has_more).count();
         let rows_left = rows.max(1).saturating_sub(places.iter().map(|place| place.rows).sum());
         let bytes_left = MOST_BYTES.saturating_sub(places.iter().map(|place| place.bytes).sum());
@@ -73,13 +76,15 @@ impl Place {
     fn read(&mut self, more_rows: usize, more_bytes: usize, open: &dyn Open) -> Result<(), TaskError> {
         let (rows, bytes) = (self.rows + more_rows, self.bytes + more_bytes);
         while self.has_more && self.rows < rows && self.bytes < bytes {
-            match self.slices.next(open)? {
-                Some(batch) => {
+            match self.slices.next(open) {
+                Ok(Some(batch)) => {
                     self.rows += batch.num_rows();
                     self.bytes += new_bytes(&batch, self.batches.last());
                     self.batches.push(batch);
                 }
-                None => self.has_more = false,
+                // What is too large is for the workers to say, who may have more memory.
+                Err(trouble) if !trouble.is_too_large() => return Err(trouble.in_file(&self.slices.name)),
+                _ => self.has_more = false,
             }
         }
         Ok(())

@@ -43,7 +43,7 @@ impl Iterator for Scan {
     type Item = Result<RecordBatch, TaskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let next = self.slices.next(&*self.open);
+        let next = self.slices.next(&*self.open).map_err(|trouble| trouble.in_file(&self.slices.name));
         if next.is_err() {
             (self.slices.current, self.slices.waiting) = (None, Vec::new().into_iter());
         }
@@ -85,7 +85,9 @@ pub(crate) trait SliceReader: Send {
 pub(crate) struct Slices {
     format: Format,
     waiting: std::vec::IntoIter<(InputFile, Range<u64>)>,
-    current: Option<(String, Box<dyn SliceReader>)>,
+    current: Option<Box<dyn SliceReader>>,
+    /// Of the file that was opened last.
+    pub name: String,
     read_ahead: Option<ReadAhead>,
     logical: SchemaRef,
     /// The forms of the last batch.
@@ -105,6 +107,7 @@ impl Slices {
             format,
             waiting: slices.into_iter(),
             current: None,
+            name: String::new(),
             read_ahead: None,
             physical: Arc::new(Schema::empty()),
             logical: columns,
@@ -113,24 +116,24 @@ impl Slices {
         }
     }
 
-    pub fn next(&mut self, open: &dyn Open) -> Result<Option<RecordBatch>, TaskError> {
+    pub fn next(&mut self, open: &dyn Open) -> Result<Option<RecordBatch>> {
         loop {
-            if let Some((name, reader)) = &mut self.current {
-                if let Some(columns) = reader.next().map_err(|trouble| trouble.in_file(name))? {
-                    return self.batch(columns).map(Some);
+            if let Some(reader) = &mut self.current {
+                if let Some(columns) = reader.next()? {
+                    return Ok(Some(self.batch(columns)?));
                 }
                 self.ended = self.density();
                 self.current = None;
             }
             let Some((file, bytes)) = self.waiting.next() else { return Ok(None) };
-            let reader = self.open(&file, &bytes, open).map_err(|trouble| trouble.in_file(&file.name()))?;
-            self.current = Some((file.name(), reader));
+            self.name = file.name();
+            self.current = Some(self.open(&file, &bytes, open)?);
         }
     }
 
     /// Of all that has been opened so far.
     pub fn density(&self) -> Density {
-        self.current.as_ref().map_or(self.ended, |(_, reader)| self.ended.plus(reader.density()))
+        self.current.as_ref().map_or(self.ended, |reader| self.ended.plus(reader.density()))
     }
 
     fn open(

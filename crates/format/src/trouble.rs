@@ -33,6 +33,13 @@ pub(crate) fn corrupt(detail: impl ToString) -> Trouble {
 }
 
 impl Trouble {
+    pub fn is_too_large(&self) -> bool {
+        match self {
+            Self::InColumn(_, trouble) | Self::OnLine(_, trouble) => trouble.is_too_large(),
+            _ => matches!(self, Self::TooLarge { .. }),
+        }
+    }
+
     pub fn in_column(self, name: &str) -> Self {
         match self {
             Self::Task(_) => self,

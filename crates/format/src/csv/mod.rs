@@ -29,8 +29,11 @@ pub(crate) fn glance(file: &OpenFile, rows: usize, budget: &Budget) -> Result<Ve
     let (names, mut records) = read_header(file, budget)?;
     let mut evidence = vec![Evidence::default(); names.len()];
     for _ in 0..rows {
-        if !next_row(&mut records, names.len())? {
-            break;
+        match next_row(&mut records, names.len()) {
+            Ok(true) => {}
+            // Whether a line is too long is for the workers to say, who may have more memory.
+            Err(trouble) if !trouble.is_too_large() => return Err(trouble),
+            _ => break,
         }
         evidence.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
     }

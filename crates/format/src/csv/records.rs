@@ -118,7 +118,7 @@ impl Records {
     pub fn blame(&self, offset: u64, trouble: Trouble) -> Trouble {
         let count_lines = || {
             let mut lines = 1;
-            self.lane.file.lane(0..offset, 1 << 20, &Budget::new(0))?.pour(offset as usize, |piece| {
+            self.lane.file.lane(0..offset, 512 << 10, &Budget::new(0))?.pour(offset as usize, |piece| {
                 lines += memchr::memchr_iter(b'\n', piece).count() as u64;
                 Ok(())
             })?;

@@ -46,13 +46,16 @@ impl Column {
         share: usize,
         budget: &Budget,
     ) -> Result<Self> {
+        // The window is taken now, before any column's dictionary can have the memory.
+        let mut page = Page::new(lane, budget.clone());
+        page.make_room(chunks.iter().map(|chunk| chunk.inflated_size).max().unwrap_or(0))?;
         Ok(Self {
             values: values_for(&leaf, &stored_type(logical), share, budget)?,
             leaf,
             logical: logical.clone(),
             chunks: chunks.into_iter(),
-            chunk: Chunk { bytes: 0..0, codec: Codec::None, rows: 0 },
-            page: Page::new(lane, budget.clone()),
+            chunk: Chunk { bytes: 0..0, codec: Codec::None, inflated_size: 0, rows: 0 },
+            page,
             checksum: None,
             presence: None,
             encoded: Encoded::Plain,

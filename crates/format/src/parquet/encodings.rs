@@ -9,7 +9,8 @@ use tidewater_machine::Reservation;
 use super::footer::Leaf;
 use super::hybrid::Numbers;
 use super::inflate::Page;
-use crate::budget::{Budget, Stash};
+use crate::budget::Budget;
+use crate::stash::Stash;
 use crate::stream::{Stream, ends_early};
 use crate::trouble::{Result, Trouble, corrupt};
 
@@ -194,13 +195,8 @@ impl Decoder for Deltas {
 /// Byte arrays whose lengths all come first.
 struct Lengths {
     stash: Stash,
-    count: usize,
     taken: usize,
-    recent: [[u8; 4]; RECENT],
 }
-
-/// A stash may be on disk, so it is read this many values at a time.
-const RECENT: usize = 256;
 
 impl Lengths {
     fn load(page: &mut Page, rows: usize) -> Result<Self> {
@@ -214,21 +210,14 @@ impl Lengths {
             stash.append(&(deltas.number(page)? as u32).to_le_bytes())?;
         }
         page.skip(deltas.groups_left.saturating_mul(deltas.bits).min(page.left()))?;
-        Ok(Self { stash, count, taken: 0, recent: [[0; 4]; RECENT] })
+        Ok(Self { stash, taken: 0 })
     }
 
     fn length(&mut self) -> Result<usize> {
-        if self.taken == self.count {
-            return Err(ends_early());
-        }
-        if self.taken.is_multiple_of(RECENT) {
-            self.stash.read(
-                4 * self.taken,
-                self.recent[..RECENT.min(self.count - self.taken)].as_flattened_mut(),
-            )?;
-        }
+        let mut length = [0; 4];
+        self.stash.read(4 * self.taken, &mut length)?;
         self.taken += 1;
-        Ok(u32::from_le_bytes(self.recent[(self.taken - 1) % RECENT]) as usize)
+        Ok(u32::from_le_bytes(length) as usize)
     }
 }
 
@@ -253,11 +242,14 @@ impl Decoder for Prefixed {
             return Err(corrupt("a value's prefix is longer than the value before"));
         }
         self.last.bytes.truncate(prefix);
-        page.append_to(self.last.room_for(suffix)?, suffix)?;
+        page.append_to(self.last.room_for(prefix + suffix)?, suffix)?;
         out.room_for(prefix + suffix)?.extend_from_slice(&self.last.bytes);
         Ok(())
     }
 }
+
+/// A stash may be on disk, so transposed values are gathered this many at a time.
+const RECENT: usize = 256;
 
 /// The first byte of every value, then the second of every value, and so on.
 struct Transposed {
@@ -292,7 +284,7 @@ impl Decoder for Transposed {
     }
 }
 
-/// A dictionary that was refused memory. It costs a system call or two a value, but any size works.
+/// A dictionary that was refused memory. It costs up to two system calls a value, but any size works.
 pub(super) struct SpilledDictionary {
     values: Stash,
     /// Where each value starts and where the last one ends, unless all have one width.

@@ -50,6 +50,7 @@ pub(super) struct Leaf {
 pub(super) struct Chunk {
     pub bytes: Range<u64>,
     pub codec: Codec,
+    pub inflated_size: usize,
     pub rows: u64,
 }
 
@@ -173,7 +174,9 @@ impl Layout {
             let bytes = chunk_bytes(chunk)?;
             self.wanted_bytes += bytes.end - bytes.start;
             if is_kept {
-                kept.push(Chunk { bytes, codec: Codec::numbered(required(chunk[CODEC])?)?, rows });
+                let (codec, inflated_size) =
+                    (Codec::numbered(required(chunk[CODEC])?)?, required(chunk[INFLATED_SIZE])? as usize);
+                kept.push(Chunk { bytes, codec, inflated_size, rows });
             }
         }
         Ok(())
@@ -182,6 +185,7 @@ impl Layout {
 
 // The fields of Thrift's `ColumnMetaData`.
 const CODEC: usize = 4;
+const INFLATED_SIZE: usize = 6;
 const COMPRESSED_SIZE: usize = 7;
 const DATA_OFFSET: usize = 9;
 const DICTIONARY_OFFSET: usize = 11;

@@ -10,8 +10,9 @@ use std::ops::Range;
 use tidewater_machine::Reservation;
 
 use super::snappy::{self, BLOCK};
-use crate::budget::{Budget, Stash};
+use crate::budget::Budget;
 use crate::lane::Lane;
+use crate::stash::Stash;
 use crate::stream::{LOOK_AHEAD, Stream};
 use crate::trouble::{Result, Trouble, corrupt};
 
@@ -76,15 +77,21 @@ impl Page {
         }
     }
 
-    /// Starts on the page that is the rest of the lane's stream.
-    pub fn start(&mut self, codec: Codec, size: usize) -> Result<()> {
-        (self.origin, self.size, self.inflated, self.unread) = (Origin::Plain, size, 0, 0..0);
+    /// Makes the window large enough for a page of this size.
+    pub fn make_room(&mut self, size: usize) -> Result<()> {
         let window = LOOK_AHEAD + size.min(BLOCK);
         if self.window.len() < window {
             self.reserved = None;
             self.reserved = Some(self.budget.reserve(window, "a window for yet another column")?);
             self.window = vec![0; window];
         }
+        Ok(())
+    }
+
+    /// Starts on the page that is the rest of the lane's stream.
+    pub fn start(&mut self, codec: Codec, size: usize) -> Result<()> {
+        (self.origin, self.size, self.inflated, self.unread) = (Origin::Plain, size, 0, 0..0);
+        self.make_room(size)?;
         self.origin = match codec {
             _ if size == 0 => Origin::Plain,
             Codec::None => Origin::Plain,
@@ -134,9 +141,9 @@ impl Page {
     }
 
     fn inflate_stream(&mut self, codec: Codec) -> Result<Stash> {
+        let mut stash = Stash::new(self.size, &self.budget)?;
         let history = history_bytes(codec, self.lane.fill(6)?).min(self.size.next_power_of_two());
         let _reserved = self.budget.reserve(history + (384 << 10), "a compressed page's window")?;
-        let mut stash = Stash::new(self.size, &self.budget)?;
         let mut input = Reader { lane: &mut self.lane, trouble: None };
         let mut decoder: Box<dyn Read> = match codec {
             Codec::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(&mut input)),

@@ -203,6 +203,15 @@ fn pages_and_dictionaries_may_be_larger_than_memory() {
 }
 
 #[test]
+fn the_pages_of_the_first_columns_leave_room_for_those_of_the_last() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.parquet");
+    let rows = table(vec![Arc::new(Int64Array::from_iter_values(0..60_000)) as ArrayRef; 40]);
+    write(&path, &rows, one_page_each(Compression::ZSTD(Default::default())).set_dictionary_enabled(false));
+    assert!(read(&path, 1 << 30) == rows);
+}
+
+#[test]
 fn wide_values_make_short_batches_and_one_that_cannot_fit_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("wide.parquet");
