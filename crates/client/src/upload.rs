@@ -31,6 +31,8 @@ const FILE_SIZE: ByteCount = ByteCount::mib(128);
 /// Each holds a reader and a writer, so these two bound the client's memory.
 const SPLITS_AT_ONCE: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
+/// An upload reads every column, and each needs buffers of its own.
+const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
 /// Together these outlast the time in which a dead holder is declared so, and is offered no more.
 const MOST_TRIES: u32 = 12;
 const RETRY_GAP: Duration = Duration::from_secs(1);
@@ -130,12 +132,12 @@ impl Uploading {
             }
             _ => None,
         };
+        let memory = READER_OR_WRITER_MEMORY.max(READER_MEMORY_PER_COLUMN * self.schema.fields().len());
         let mut rows = 0;
-        let mut batches =
-            scan(&self.input, split, self.schema.clone(), READER_OR_WRITER_MEMORY, Arc::new(Paths))
-                .spilling_to(&temp_dir())
-                .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch })
-                .inspect(|batch| rows += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64));
+        let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(Paths))
+            .spilling_to(&temp_dir())
+            .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch })
+            .inspect(|batch| rows += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64));
         let origin = match whole {
             Some(file) => {
                 batches.try_for_each(|batch| batch.map(drop))?;

@@ -8,6 +8,10 @@
 use std::ops::Range;
 
 const SCANS_PER_SHIPMENT: u64 = 8;
+pub(crate) const LEGS_PER_DEPOT: u64 = 2;
+pub(crate) const LEGS_PER_ROUTE: u64 = 4;
+/// Each leg starts this many shipments on from where the last did.
+const SHIFT: u64 = 982_451_653;
 const MOST_CUSTOMERS: u64 = 50_000_000;
 pub(crate) const ROUTES: u32 = 200_000;
 /// The hub is the depot after these.
@@ -69,6 +73,8 @@ pub(crate) struct Model {
     /// A leg steps through the shipments by this. It is coprime to their count, so it meets each once.
     stride: u64,
     inverse_stride: u64,
+    /// How many strides make up one [`SHIFT`].
+    steps_per_shift: u64,
 }
 
 impl Model {
@@ -84,10 +90,12 @@ impl Model {
             customers,
             hub: night.hub,
             keys: std::array::from_fn(|draw| mix(mix(night.seed).wrapping_add(draw as u64))),
-            log_customers: f64::from(customers).log2(),
+            // Rounded, so that no platform's last bit of a logarithm can change a row.
+            log_customers: (f64::from(customers).log2() * 1024.0).round() / 1024.0,
             ms_per_row: DAY_MS / night.rows as f64,
             stride,
             inverse_stride,
+            steps_per_shift: (u128::from(SHIFT) * u128::from(inverse_stride) % u128::from(shipments)) as u64,
         }
     }
 
@@ -107,15 +115,17 @@ impl Model {
 
     /// The leg and the row of each of a shipment's scans: the inverse of [`Model::visits`].
     pub fn journey(&self, shipment: u64) -> impl Iterator<Item = (u64, u64)> {
-        (0..self.rows.div_ceil(self.shipments)).filter_map(move |leg| {
-            let distance = self.wrap(shipment + self.shipments - self.first_shipment(leg));
-            let row = leg * self.shipments + self.times(distance, self.inverse_stride);
+        let (mut step, lag) =
+            (self.times(shipment, self.inverse_stride), self.shipments - self.steps_per_shift);
+        (0..).map_while(move |leg| {
+            let row = leg * self.shipments + step;
+            step = self.wrap(step + lag);
             (row < self.rows).then_some((leg, row))
         })
     }
 
     fn first_shipment(&self, leg: u64) -> u64 {
-        leg * 982_451_653 % self.shipments
+        leg * SHIFT % self.shipments
     }
 
     fn wrap(&self, sum: u64) -> u64 {
@@ -142,7 +152,7 @@ impl Model {
     }
 
     pub fn depot(&self, shipment: u64, leg: u64) -> u32 {
-        let stay = shipment * 8 + leg / 2;
+        let stay = shipment * 8 + leg / LEGS_PER_DEPOT;
         let place = self.uniform(Draw::Depot, stay);
         let ordinary = (f64::from(ORDINARY_DEPOTS) * place * place) as u32;
         if self.uniform(Draw::AtHub, stay) < self.hub { ORDINARY_DEPOTS } else { ordinary }
@@ -150,16 +160,15 @@ impl Model {
 
     /// From 1 up to [`ROUTES`]. One scan in fifty has none.
     pub fn route(&self, shipment: u64, leg: u64) -> Option<u32> {
-        let haul = shipment * 8 + leg / 4;
+        let haul = shipment * 8 + leg / LEGS_PER_ROUTE;
         let route = two_to_the(LOG_ROUTES * self.uniform(Draw::Route, haul)) as u32;
         (self.uniform(Draw::Unrouted, haul) >= 0.02).then_some(route.min(ROUTES - 1))
     }
 
     /// From 1 up to `customers`.
     pub fn customer(&self, shipment: u64) -> u32 {
-        // Rounded, so that no platform's last bit of a logarithm can change a row.
-        let log_customers = (self.log_customers * 1024.0).round() / 1024.0;
-        (two_to_the(log_customers * self.uniform(Draw::Customer, shipment)) as u32).min(self.customers - 1)
+        (two_to_the(self.log_customers * self.uniform(Draw::Customer, shipment)) as u32)
+            .min(self.customers - 1)
     }
 
     pub fn weight_g(&self, shipment: u64) -> i32 {

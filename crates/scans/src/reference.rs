@@ -10,8 +10,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use crate::Digest;
-use crate::night::{Model, Night, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name, route_id};
+use crate::night::{
+    LEGS_PER_DEPOT, LEGS_PER_ROUTE, Model, Night, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name, route_id,
+};
 
+/// A night that is not a multiple of eight rows has more than eight legs.
+const MOST_LEGS: usize = 15;
 const SHIPMENTS_PER_TURN: u64 = 1 << 14;
 /// Each thread totals the largest customers by itself. The rest are too many to copy, and too
 /// seldom seen for threads to meet at their locks.
@@ -37,6 +41,13 @@ impl Totals {
         last_scan_us: i64::MIN,
         shipments: 0,
     };
+
+    /// Of some scans of one shipment, which may have been counted in their group already.
+    fn of(scans: &[Self], is_new: bool) -> Self {
+        let mut totals = Self { shipments: is_new.into(), ..Self::NONE };
+        scans.iter().for_each(|scan| totals.add(scan));
+        totals
+    }
 
     fn add(&mut self, other: &Self) {
         self.scans += other.scans;
@@ -87,25 +98,24 @@ impl Ledger {
 
     fn add_shipment(&mut self, model: &Model, shipment: u64, small_customers: &SmallCustomers) {
         let weight_g = model.weight_g(shipment).into();
-        let mut whole = Totals::NONE;
-        // A night that is not a multiple of eight rows has a few more legs, and never sixteen.
-        let (mut routes, mut depots) = ([u32::MAX; 16], [u32::MAX; 16]);
+        let mut scans = [Totals::NONE; MOST_LEGS];
+        let mut legs = 0;
         for (leg, row) in model.journey(shipment) {
             let (at, charge_cents) = (model.scanned_at_us(row), model.charge_cents(row));
-            let scan = |is_first: bool| Totals {
+            scans[leg as usize] = Totals {
                 scans: 1,
                 weight_g,
                 charge_cents,
                 first_scan_us: at,
                 last_scan_us: at,
-                shipments: is_first.into(),
+                shipments: 0,
             };
-            let (route, depot) = (model.route(shipment, leg).unwrap_or(0), model.depot(shipment, leg));
-            self.routes[route as usize].add(&scan(!routes.contains(&route)));
-            self.depots[depot as usize].add(&scan(!depots.contains(&depot)));
-            whole.add(&scan(leg == 0));
-            (routes[leg as usize], depots[leg as usize]) = (route, depot);
+            legs += 1;
         }
+        let scans = &scans[..legs];
+        add_stays(&mut self.routes, scans, LEGS_PER_ROUTE, |leg| model.route(shipment, leg).unwrap_or(0));
+        add_stays(&mut self.depots, scans, LEGS_PER_DEPOT, |leg| model.depot(shipment, leg));
+        let whole = Totals::of(scans, true);
         let customer = model.customer(shipment) as usize;
         match self.large_customers.get_mut(customer) {
             Some(totals) => totals.add(&whole),
@@ -122,6 +132,17 @@ impl Ledger {
         let theirs = other.routes.iter().chain(&other.depots).chain(&other.large_customers);
         mine.zip(theirs).for_each(|(mine, theirs)| mine.add(theirs));
         self
+    }
+}
+
+/// Adds a shipment that stays in each group for so many legs, and may come back to one.
+#[inline]
+fn add_stays(groups: &mut [Totals], scans: &[Totals], legs: u64, group_at: impl Fn(u64) -> u32) {
+    let mut visited = [u32::MAX; MOST_LEGS];
+    for (stay, scans) in scans.chunks(legs as usize).enumerate() {
+        let group = group_at(stay as u64 * legs);
+        groups[group as usize].add(&Totals::of(scans, !visited[..stay].contains(&group)));
+        visited[stay] = group;
     }
 }
 

@@ -204,13 +204,16 @@ fn inflate_lz4(lane: &mut Lane, codec: Codec, size: usize, budget: &Budget) -> R
     })
 }
 
-/// Each frame has its size, the size of its block, and the block.
+/// Each frame has its inflated size, and then blocks that each have their length before them.
 fn inflate_hadoop_frames(mut packed: &[u8], mut out: &mut [u8]) -> Option<()> {
+    let number = |packed: &mut &[u8]| packed.array().ok().map(|bytes| u32::from_be_bytes(bytes) as usize);
     while !out.is_empty() {
-        let [size, length] =
-            [packed.array().ok()?, packed.array().ok()?].map(|n| u32::from_be_bytes(n) as usize);
-        let count = lz4_flex::block::decompress_into(packed.split_off(..length)?, out.split_off_mut(..size)?);
-        count.ok().filter(|&count| count == size)?;
+        let mut frame = out.split_off_mut(..number(&mut packed)?)?;
+        while !frame.is_empty() {
+            let length = number(&mut packed)?;
+            let count = lz4_flex::block::decompress_into(packed.split_off(..length)?, frame).ok()?;
+            frame = &mut frame[count..];
+        }
     }
     Some(())
 }
@@ -258,5 +261,22 @@ impl Read for Reader<'_> {
         let count = self.fill_buf()?.read(out)?;
         self.lane.consume(count);
         Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hadoop_frame_may_hold_several_blocks() {
+        let block = |text: &[u8]| {
+            let packed = lz4_flex::block::compress(text);
+            [&(packed.len() as u32).to_be_bytes()[..], &packed].concat()
+        };
+        let packed =
+            [vec![0, 0, 0, 7], block(b"tide"), block(b"wat"), vec![0, 0, 0, 2], block(b"er")].concat();
+        let mut out = [0; 9];
+        assert_eq!((inflate_hadoop_frames(&packed, &mut out), &out), (Some(()), b"tidewater"));
     }
 }

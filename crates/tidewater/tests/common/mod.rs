@@ -55,7 +55,8 @@ pub fn python_path() -> PathBuf {
 #[track_caller]
 pub fn duckdb(sql: &str) -> Vec<String> {
     let script = "import duckdb, sys\n\
-        for row in duckdb.connect().execute(sys.argv[1]).fetchall(): print(*row, sep=',')";
+        duckdb.execute('SET enable_progress_bar = false')\n\
+        for row in duckdb.execute(sys.argv[1]).fetchall(): print(*row, sep=',')";
     python(script, &[sql]).lines().map(String::from).collect()
 }
 
