@@ -195,18 +195,26 @@ impl Connection {
     }
 
     /// For a server: the next request, or none once the caller has gone or has long been idle.
-    pub async fn next_request<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, NetError> {
-        if self.is_asked().await { self.receive_message(limit).await.map(Some) } else { Ok(None) }
+    ///
+    /// `room` has a permit for each byte that large requests may take together, over all callers, and
+    /// at least `limit` of them.
+    pub async fn next_request<T: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        room: &Semaphore,
+    ) -> Result<Option<T>, NetError> {
+        let Some((frame, _room)) = self.next_frame(limit, room).await? else { return Ok(None) };
+        postcard::from_bytes(&frame).map(Some).map_err(|error| Trouble::from(error).with(self.peer()))
     }
 
-    /// As [`Connection::next_request`], where frames may be large and callers many. `room` has a
-    /// permit for each byte that their large frames may take together, and at least `limit`.
+    /// As [`Connection::next_request`], for a server that decodes the frame itself, or keeps its room.
     pub async fn next_frame<'a>(
         &mut self,
         limit: usize,
         room: &'a Semaphore,
     ) -> Result<Option<(Bytes, SemaphorePermit<'a>)>, NetError> {
-        if !self.is_asked().await {
+        self.watchdog.deadline = Instant::now() + IDLE;
+        if self.read_ahead().await.is_err() {
             return Ok(None);
         }
         let size = self.receive_length(limit).await?;
@@ -215,11 +223,6 @@ impl Connection {
         let taken = self.watchdog.guard(taking).await?;
         self.watchdog.rewind();
         Ok(Some((self.receive_rest(size).await?, taken)))
-    }
-
-    async fn is_asked(&mut self) -> bool {
-        self.watchdog.deadline = Instant::now() + IDLE;
-        self.read_ahead().await.is_ok()
     }
 
     /// Ends when the peer hangs up or says anything, and has no deadline: use it beside another

@@ -9,6 +9,7 @@ use tidewater_model::{ByteCount, WorkerId};
 use tidewater_net::{ClusterId, Connection, Dialer, Identity, Listener, NetError, Service, Trouble};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 
 const SERVER: WorkerId = WorkerId(1);
 const LIMIT: usize = 8 << 20;
@@ -151,7 +152,7 @@ async fn a_pooled_connection_is_reused_and_a_stale_one_fails_no_call() {
         count.fetch_add(1, Ordering::Relaxed);
         async move {
             for _ in 0..3 {
-                let number: u32 = connection.next_request(5).await.unwrap().unwrap();
+                let number: u32 = connection.next_request(5, &Semaphore::new(5)).await.unwrap().unwrap();
                 connection.send_message(&number).await.unwrap();
             }
         }

@@ -10,7 +10,7 @@ use tidewater_model::{AttemptId, Coverage, JobId, StageId};
 use tidewater_run::{Run, Stretch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::protocol::{Description, Lost, Piece, Selection};
+use crate::protocol::{Description, Lost, MESSAGE_BYTES, Piece, Selection};
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -26,6 +26,8 @@ pub struct Holdings {
     /// However many readers ask at once, they take turns with these buffers.
     turns: Arc<Semaphore>,
     spare: Mutex<Vec<Pages>>,
+    /// For the bytes of requests that are still arriving.
+    pub(crate) request_room: Semaphore,
 }
 
 /// What is left to read of a transfer.
@@ -73,7 +75,12 @@ impl Holdings {
     /// Serves in `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
         let turns = Arc::new(Semaphore::new((memory / CHUNK_BYTES).max(2)));
-        Arc::new(Self { runs: Mutex::default(), turns, spare: Mutex::default() })
+        Arc::new(Self {
+            runs: Mutex::default(),
+            turns,
+            spare: Mutex::default(),
+            request_room: Semaphore::new(MESSAGE_BYTES),
+        })
     }
 
     pub fn insert(&self, job: JobId, attempt: AttemptId, run: HeldRun) {

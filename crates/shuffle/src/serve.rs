@@ -12,7 +12,7 @@ use crate::protocol::{Lost, MESSAGE_BYTES, Piece, Request, Selection};
 impl Holdings {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
-        while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES).await {
+        while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES, &self.request_room).await {
             // When a wait for the disk runs out, the reader has given up too, so we just hang up.
             let answered = match request {
                 Request::Describe(selection) => {

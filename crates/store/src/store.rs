@@ -52,6 +52,7 @@ pub struct Store {
     incoming: Buffers,
     /// Bounds the transfers being served. Callers hold none of these, so they form no cycle.
     turns: Semaphore,
+    request_room: Semaphore,
     relocated: Mutex<BTreeMap<FileId, Vec<WorkerId>>>,
 }
 
@@ -65,6 +66,7 @@ impl Store {
             outgoing: Arc::new(Buffers::within(3 * eighth)),
             incoming: Buffers::within(3 * eighth),
             turns: Semaphore::new((2 * eighth / TRANSFER_BYTES).max(1)),
+            request_room: Semaphore::new(MESSAGE_BYTES),
             relocated: Mutex::default(),
         }))
     }
@@ -133,7 +135,7 @@ impl Store {
 
     /// Answers a connection for [`tidewater_net::Service::Store`] until it ends.
     pub async fn serve(&self, mut connection: Connection) {
-        while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES).await {
+        while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES, &self.request_room).await {
             let Ok(_turn) = timeout(PATIENCE, self.turns.acquire()).await else { return };
             // Boxed, so that an idle connection does not carry the state of a transfer.
             let served = match request {

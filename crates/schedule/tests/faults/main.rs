@@ -266,3 +266,11 @@ fn many_unreachable_workers_are_found_together() {
     world.run().unwrap();
     assert!(world.now_ms < 60_000, "{} ms", world.now_ms);
 }
+
+#[test]
+fn a_job_fails_soon_when_every_disk_is_full() {
+    let mut world = grid();
+    (0..16).for_each(|worker| world.plan_fault(2_000, Fault::Illness(worker, Health::FullDisk)));
+    assert!(world.run().unwrap_err().message.contains("the disk is full"));
+    assert!(world.now_ms < 40_000, "{} ms", world.now_ms);
+}

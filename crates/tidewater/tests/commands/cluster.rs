@@ -6,13 +6,13 @@ use std::fs;
 use crate::common::{Cluster, Signal, eventually, is_alive};
 use crate::{TOTALS, TOTALS_CSV, trips};
 
-fn save_trips(cluster: &Cluster) {
+pub fn save_trips(cluster: &Cluster) {
     trips(cluster.path(""));
     cluster.run(&["table", "put", "t", &cluster.path("trips.csv")]).succeeded();
 }
 
 #[track_caller]
-fn check_trips(cluster: &Cluster) {
+pub fn check_trips(cluster: &Cluster) {
     assert_eq!(cluster.run(&["run", TOTALS, "--format", "csv"]).succeeded().stdout, TOTALS_CSV);
 }
 

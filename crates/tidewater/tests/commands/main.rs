@@ -7,6 +7,7 @@ mod cluster;
 mod jobs;
 mod run;
 mod tables;
+mod worker;
 
 use std::fs;
 use std::path::Path;

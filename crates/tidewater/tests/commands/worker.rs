@@ -1,0 +1,80 @@
+//! One worker's process: its folder, its port, and what it does when it is removed.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use crate::cluster::{check_trips, save_trips};
+use crate::common::{Cluster, Signal, eventually, is_alive, tidewater};
+
+#[test]
+fn a_folder_or_a_port_that_is_in_use_is_refused() {
+    let cluster = Cluster::start(1);
+    let first = cluster.leader();
+    let node = |data: &str, listen: &str| {
+        tidewater(&["node", "--data", data, "--listen", listen, "--memory", "64MiB"])
+    };
+    node(first.data_dir.to_str().unwrap(), "127.0.0.1:0").ended_with(1, "another worker is using");
+    node(&cluster.path("second"), &first.address).ended_with(1, "could not listen");
+}
+
+/// A connection that has said a proper hello, as a client of the same version would.
+fn greeted(address: &str, service: u8) -> TcpStream {
+    let mut answer = Vec::new();
+    let mut probe = TcpStream::connect(address).unwrap();
+    probe.write_all(b"TIDEWR\xff\xff").unwrap();
+    probe.read_to_end(&mut answer).unwrap();
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(&[&answer[..8], &[service], &[0; 24]].concat()).unwrap();
+    stream.read_exact(&mut answer).unwrap();
+    stream
+}
+
+#[test]
+fn garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap() {
+    let cluster = Cluster::start(1);
+    let worker = cluster.leader();
+    let mut noise = (1..).map(|n: u64| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8);
+    let mut stalled = Vec::new();
+    for service in 0..4 {
+        for length in (0..200).chain([u32::MAX]) {
+            let frame: Vec<u8> = length.to_le_bytes().into_iter().chain(noise.by_ref().take(200)).collect();
+            let _ = greeted(&worker.address, service).write_all(&frame);
+        }
+        // Together these would be far over the cap, if each were given room on its word.
+        for _ in 0..150 {
+            let mut stream = greeted(&worker.address, service);
+            stream.set_nonblocking(true).unwrap();
+            let _ = stream.write_all(&[&(1u32 << 20).to_le_bytes()[..], &[0; 900 << 10]].concat());
+            stalled.push(stream);
+        }
+    }
+    assert_eq!(cluster.leader().pid, worker.pid);
+    drop(stalled);
+    save_trips(&cluster);
+    check_trips(&cluster);
+    let status = fs::read_to_string(format!("/proc/{}/status", worker.pid.unwrap())).unwrap();
+    let peak_kib: u64 =
+        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(peak_kib <= 64 << 10, "{peak_kib} KiB");
+}
+
+#[test]
+fn a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one() {
+    let cluster = Cluster::start(4);
+    save_trips(&cluster);
+    let frozen = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
+    frozen.signal(Signal::STOP);
+    eventually("the removal", || {
+        (cluster.run(&["cluster", "remove", &frozen.id]).code == Some(0)).then_some(())
+    });
+    eventually("its id to go", || {
+        cluster.workers().iter().all(|worker| worker.id != frozen.id).then_some(())
+    });
+    frozen.signal(Signal::CONT);
+    let back = eventually("its return", || {
+        cluster.workers().into_iter().find(|worker| worker.address == frozen.address && worker.state == "up")
+    });
+    assert!(back.id != frozen.id && is_alive(frozen.pid.unwrap()));
+    check_trips(&cluster);
+}
