@@ -35,3 +35,6 @@ sockets, but needs a rule for who dials and for when both do, between workers th
 yet. Measured with 1,000 workers on one busy 32-core machine: the leader had 2,014 open files and
 9.3 MB of heap in all, of which the tasks for its connections are about 4 KB a peer, and used 11% of
 a core when idle. That was not worth a second protocol.
+
+**The rate limit, measured.** Five workers limited to 8 MiB/s ran a rollup in 13.0 s, against 3.4 s with
+no limit. Each received about 68 MB of runs, which alone take 8.1 s at that rate.

@@ -4,7 +4,7 @@
 //! no limits of their own, because the control plane starts one write at a time and one attempt for
 //! each slot, and asks only for the removal of things that exist.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
@@ -39,8 +39,6 @@ pub(crate) enum Chore {
     DropRun(JobId, AttemptId),
     DropJob(JobId),
     DeleteFiles(Vec<FileId>),
-    /// Gives up every run, since runs can be made again and the log cannot go on without room.
-    MakeRoom,
 }
 
 struct Attempt {
@@ -54,8 +52,6 @@ struct Shared {
     store: Arc<Store>,
     events: Events,
     running: Mutex<HashMap<(JobId, AttemptId), Cancel>>,
-    /// The jobs that may have runs here.
-    jobs: Mutex<BTreeSet<JobId>>,
 }
 
 pub(crate) struct Hands {
@@ -75,8 +71,7 @@ impl Hands {
         data_runtime: Handle,
         events: Events,
     ) -> io::Result<Self> {
-        let shared =
-            Arc::new(Shared { engine, store, events, running: Mutex::default(), jobs: Mutex::default() });
+        let shared = Arc::new(Shared { engine, store, events, running: Mutex::default() });
         shared.tell_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
@@ -90,8 +85,8 @@ impl Hands {
         let ((chores, waiting), doer) = (mpsc::channel(), shared.clone());
         named("chores").spawn(move || doer.do_chores(&waiting))?;
 
-        let ((writes, waiting), helper, events) = (mpsc::channel(), chores.clone(), shared.events.clone());
-        named("log").spawn(move || write_log(log, &waiting, &helper, &events))?;
+        let ((writes, waiting), events) = (mpsc::channel(), shared.events.clone());
+        named("log").spawn(move || write_log(log, &waiting, &events))?;
 
         Ok(Self { shared, attempts, chores, writes, data_runtime })
     }
@@ -131,9 +126,13 @@ impl Hands {
 impl Shared {
     fn run_attempts(&self, waiting: &Mutex<Receiver<Attempt>>) {
         process::yield_to_control();
+        let mut last_stage = None;
         let next = || waiting.lock().recv();
         while let Ok(Attempt { plan, task, cancel }) = next() {
             let (job, attempt, started) = (task.job, task.attempt, Instant::now());
+            if last_stage.replace((job, task.stage)) != Some((job, task.stage)) {
+                process::release_program_text();
+            }
             let result = self.engine.run(&plan, &task, &cancel);
             match &result {
                 Ok(_) => {
@@ -143,7 +142,6 @@ impl Shared {
                 Err(error) => tracing::warn!(%job, %attempt, %error, "an attempt failed"),
             }
             self.running.lock().remove(&(job, attempt));
-            self.jobs.lock().insert(job);
             self.tell_vitals();
             tell(&self.events, Event::AttemptEnded { job, attempt, result });
         }
@@ -168,7 +166,6 @@ impl Shared {
         match chore {
             Chore::DropRun(job, attempt) => self.engine.drop_run(job, attempt),
             Chore::DropJob(job) => {
-                self.jobs.lock().remove(&job);
                 self.engine.drop_job(job);
                 process::release_free_memory();
             }
@@ -177,13 +174,6 @@ impl Shared {
                     if let Err(error) = self.store.delete(file) {
                         tracing::warn!(%file, %error, "could not delete a copy");
                     }
-                }
-            }
-            Chore::MakeRoom => {
-                let jobs = std::mem::take(&mut *self.jobs.lock());
-                for job in jobs {
-                    tracing::warn!(%job, "the disk is full: giving up this job's runs");
-                    self.engine.drop_job(job);
                 }
             }
         }
@@ -198,19 +188,15 @@ impl Shared {
     }
 }
 
-/// A write that fails is tried until it works. Meanwhile consensus sees a stalled disk, and the
-/// cluster goes on without this worker.
-fn write_log(mut log: LogFile, writes: &Receiver<Write>, chores: &Sender<Chore>, events: &Events) {
+/// A write that fails is tried until it works. Meanwhile consensus sees a stalled disk, the
+/// worker gives up its runs to make room, and the cluster goes on without it.
+fn write_log(mut log: LogFile, writes: &Receiver<Write>, events: &Events) {
     for write in writes {
         let mut failures = 0u64;
         while let Err(error) = log.write(&write) {
             failures += 1;
             if failures.is_power_of_two() {
                 tracing::error!(%error, failures, "could not write the log");
-            }
-            // The first failure only gives up the log's ballast, which is usually enough.
-            if failures > 1 && error.kind() == io::ErrorKind::StorageFull {
-                let _ = chores.send(Chore::MakeRoom);
             }
             thread::sleep(LOG_RETRY);
         }
