@@ -23,7 +23,7 @@ pub struct Snapshot {
     pub(crate) version: Version,
     manifest: Manifest,
     schema: SchemaRef,
-    lease: Lease,
+    pub(crate) lease: Lease,
 }
 
 impl Client {
@@ -86,12 +86,13 @@ impl Snapshot {
             self.write_no_rows(&staged.file(0))?;
         }
         let (staging, fetched) = (&staged, &fetched);
-        stream::iter(self.manifest.files.iter().enumerate())
-            .map(Ok)
-            .try_for_each_concurrent(DOWNLOADS_AT_ONCE, |(index, file)| async move {
+        let downloads = stream::iter(self.manifest.files.iter().enumerate()).map(Ok).try_for_each_concurrent(
+            DOWNLOADS_AT_ONCE,
+            |(index, file)| async move {
                 self.download(file, &staging.file(index)).await.map(|()| fetched(file.size))
-            })
-            .await?;
+            },
+        );
+        self.lease.guard(downloads).await?;
         staged.publish()
     }
 

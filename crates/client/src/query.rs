@@ -139,7 +139,11 @@ impl Client {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let explain = bound.statement.explain;
-        let planned = bound.plan(query.sql, open, workers, options).await?;
+        let planning = bound.plan(query.sql, open, workers, options);
+        let planned = match &input {
+            Some(snapshot) => snapshot.lease.guard(planning).await?,
+            None => planning.await?,
+        };
         Ok(Prepared { explain, planned, as_of: cluster.as_of, input })
     }
 

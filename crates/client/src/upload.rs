@@ -91,10 +91,8 @@ impl Client {
 
         let stop = StopOnDrop(Cancel::default());
         let (client, next_copyset, cancel) = (self.clone(), AtomicU64::new(0), stop.0.clone());
-        match Arc::new(Uploading { client, terms, input, schema, next_copyset, cancel })
-            .store_all(progress)
-            .await
-        {
+        let uploading = Arc::new(Uploading { client, terms, input, schema, next_copyset, cancel });
+        match lease.guard(uploading.store_all(progress)).await {
             Ok(manifest) => {
                 let publish = Request::Publish { id, name: name.into(), manifest: manifest.clone() };
                 self.change(publish, wrong_reply).await.map(|()| manifest)
