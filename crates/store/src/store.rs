@@ -30,7 +30,7 @@ const TRANSFER_BYTES: usize = 2 * ALIGN;
 const SUMS_CACHED_FOR_SCANS: usize = 4;
 
 const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
-/// The scrub rests this long before each pass, and ten times as long as the last one took.
+/// The scrub rests this long before each pass, or for as long as the last one took if that is more.
 const SCRUB_REST: Duration = Duration::from_secs(20);
 
 pub struct StoreConfig {
@@ -186,7 +186,7 @@ impl Store {
     pub async fn scrub(&self) {
         let mut last_pass = Duration::ZERO;
         loop {
-            sleep(SCRUB_REST + 10 * last_pass).await;
+            sleep(SCRUB_REST.max(last_pass)).await;
             let started = Instant::now();
             self.scrub_once().await;
             last_pass = started.elapsed();
