@@ -1,0 +1,96 @@
+//! Each table as a register: is there one order of its changes that explains every read?
+//!
+//! No two writes have the same stamp, so no search is needed (Gibbons and Korach, 1997). A *version*
+//! is a write with the reads that saw it. It must have been current from the first end of any of
+//! those calls, and until the last beginning. Two versions clash if each must come before the other.
+//!
+//! Drops all look alike. A read that finds no table needs only some drop that could explain it.
+
+use std::collections::BTreeMap;
+
+use super::jobs::Requests;
+use super::{Promise, Verdict};
+use crate::history::{Ask, Call, Exit, Millis};
+
+#[derive(Clone, Copy)]
+struct Version<'a> {
+    made_by: &'a Call,
+    /// It had been made by then. It is never, for a change that may not have been made.
+    from: Millis,
+    /// It was current at some time no earlier than this.
+    until: Millis,
+}
+
+impl<'a> Version<'a> {
+    fn new(made_by: &'a Call, confirmed: Option<Millis>) -> Self {
+        Self { made_by, from: confirmed.unwrap_or(Millis::MAX), until: made_by.began }
+    }
+
+    fn seen_by(self, read: &Call) -> Self {
+        Self { from: self.from.min(read.ended), until: self.until.max(read.began), ..self }
+    }
+
+    fn clashes_with(&self, other: &Self) -> bool {
+        !std::ptr::eq(self.made_by, other.made_by) && self.from < other.until && other.from < self.until
+    }
+}
+
+#[derive(Default)]
+struct Table<'a> {
+    writes: BTreeMap<u32, Version<'a>>,
+    drops: Vec<Version<'a>>,
+    /// The calls that were told that there is no such table.
+    misses: Vec<&'a Call>,
+}
+
+pub fn check(calls: &[&Call], requests: &Requests, verdict: &mut Verdict) {
+    let mut tables = BTreeMap::<&str, Table>::new();
+    for (&number, request) in &requests.0 {
+        if let Some((table, first)) = request.sendings().find_map(|sent| Some((sent.table?, sent.call))) {
+            tables.entry(table).or_default().writes.insert(number, Version::new(first, request.confirmed()));
+        }
+    }
+    for &call in calls {
+        let (Ask::Get { table } | Ask::Drop { table }) = &call.ask else { continue };
+        let table = tables.entry(table).or_default();
+        match (&call.ask, call.exit) {
+            (_, Exit::Code(2)) => table.misses.push(call),
+            (Ask::Drop { .. }, Exit::Code(1 | 3)) => {}
+            (Ask::Drop { .. }, _) => {
+                table.drops.push(Version::new(call, call.succeeded().then_some(call.ended)))
+            }
+            _ => {
+                for stamp in call.content.iter().flat_map(|content| &content.stamps) {
+                    table.writes.entry(stamp.request).and_modify(|version| *version = version.seen_by(call));
+                }
+            }
+        }
+    }
+    tables.values().for_each(|table| table.check(verdict));
+}
+
+impl Table<'_> {
+    fn check(&self, verdict: &mut Verdict) {
+        let versions: Vec<_> = self.writes.values().chain(&self.drops).collect();
+        for (position, one) in versions.iter().enumerate() {
+            if let Some(other) = versions[position + 1..].iter().find(|other| one.clashes_with(other)) {
+                let what = format!(
+                    "{:?} was read until {}, though {:?} had replaced it by {}, or the other way round",
+                    one.made_by.ask, one.until, other.made_by.ask, other.from
+                );
+                verdict.report(Promise::Saved, one.from.max(other.from), what);
+            }
+        }
+        for &miss in &self.misses {
+            let never_written = self.writes.values().all(|write| write.from >= miss.began);
+            let explains = |drop: &Version| {
+                let dropped = drop.seen_by(miss);
+                drop.made_by.began <= miss.ended
+                    && !self.writes.values().any(|write| dropped.clashes_with(write))
+            };
+            if !never_written && !self.drops.iter().any(explains) {
+                verdict.blame(Promise::Saved, miss, "a saved table is gone, and no drop explains it");
+            }
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! What clients sent and got back, and what was done to the cluster meanwhile: a line of JSON each.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds of Unix time. One machine's clock times a whole history.
+pub type Millis = u64;
+
+pub fn now() -> Millis {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as Millis)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    Call(Box<Call>),
+    /// These workers, named by their addresses, have just been struck.
+    Fault {
+        at: Millis,
+        fault: Fault,
+        workers: Vec<String>,
+    },
+    /// Every fault is about to be undone.
+    Healing {
+        at: Millis,
+    },
+    /// Every worker is up again.
+    Whole {
+        at: Millis,
+    },
+    Seen {
+        at: Millis,
+        sight: Sight,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    Kill,
+    Pause,
+    /// Killed, with the loss of whatever was not fsynced.
+    PowerLoss,
+    /// Killed, to come back at the same address with nothing.
+    EmptyDisk,
+    /// Killed, to come back with an earlier copy of its disk.
+    OldDisk,
+    /// Killed, to come back with a bit flipped in its part of the replicated log.
+    CorruptLog,
+    /// Killed and removed from the cluster, to come back all the same.
+    Remove,
+    /// Cut off from the workers that were not struck, but not from clients.
+    Partition,
+    /// Cut off from everyone.
+    Blackout,
+    /// Its packets to other workers are lost.
+    Mute,
+    /// Other workers' packets to it are lost.
+    Deaf,
+    /// Cut off from one other worker.
+    BrokenLink,
+    FullDisk,
+    HungDisk,
+    SlowDisk,
+    /// In its runs and its copies of tables.
+    FlipBits,
+    Drain,
+    /// A new worker joins, to be drained later.
+    Join,
+}
+
+/// What only somebody on the workers' machines can see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sight {
+    /// `VmHWM`, as the kernel gave it.
+    PeakMemory { worker: String, bytes: u64, cap: u64 },
+    /// A worker's process ended, though nobody had ended it.
+    Crashed { worker: String, how: String },
+    /// These workers were not all up in good time after their faults were undone.
+    Absent { workers: Vec<String> },
+    /// These files still had a missing or corrupt copy when the time for repair was up.
+    Unrepaired { files: Vec<String> },
+    /// These files were still there when the time for their removal was up.
+    Leftovers { files: Vec<String> },
+}
+
+/// Goes into every row of what is written, so that a reader can tell whose rows it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub request: u32,
+    /// Counts the times that the request was sent. A job that ran twice would show two of these.
+    pub sending: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ask {
+    Run(Run),
+    Put { table: String, stamp: Stamp, expected: String },
+    Get { table: String },
+    Drop { table: String },
+    Show { request: u32 },
+    Wait { request: u32 },
+    Cancel { request: u32 },
+    Status,
+}
+
+/// One sending of the rollup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub stamp: Stamp,
+    /// Whether it reads files that every worker can reach, and not a table whose copies can be lost.
+    pub reads_shared: bool,
+    /// The table to replace. With none, the result is exported.
+    pub save: Option<String>,
+    pub detach: bool,
+    /// The fingerprint of the right answer.
+    pub expected: String,
+}
+
+/// One run of the `tidewater` command.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub began: Millis,
+    pub ended: Millis,
+    pub ask: Ask,
+    pub exit: Exit,
+    /// Its standard error.
+    pub message: String,
+    pub job: Option<Job>,
+    /// What it left in the folder that it was to write, if anything.
+    pub content: Option<Content>,
+    pub workers: Vec<Worker>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exit {
+    Code(i32),
+    /// On purpose, by the workload.
+    Killed,
+    /// It outlasted the bound on every call.
+    Hung,
+    /// By a signal that nobody sent.
+    Crashed,
+}
+
+/// What a call said of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub id: String,
+    /// None if the call does not show that the cluster ever accepted it.
+    pub state: Option<State>,
+    /// The kind of its failure.
+    pub cause: Option<String>,
+    pub copies: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    #[serde(alias = "queued", alias = "running")]
+    Open,
+    Succeeded,
+    Failed,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Content {
+    pub stamps: BTreeSet<Stamp>,
+    pub fingerprint: String,
+}
+
+/// One entry of `cluster status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Worker {
+    pub id: String,
+    pub address: String,
+    pub state: String,
+    pub leader: bool,
+    pub memory_bytes: u64,
+    pub peak_rss_bytes: u64,
+}
+
+impl Fault {
+    /// Whether the other workers hear nothing more from one that it strikes.
+    pub fn silences(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            Kill | Pause
+                | PowerLoss
+                | EmptyDisk
+                | OldDisk
+                | CorruptLog
+                | Remove
+                | Partition
+                | Blackout
+                | Mute
+        )
+    }
+}
+
+impl Worker {
+    pub fn is_up(&self) -> bool {
+        self.state == "up"
+    }
+}
+
+impl Ask {
+    /// The request that it sends, or asks about.
+    pub fn request(&self) -> Option<u32> {
+        match self {
+            Self::Run(Run { stamp, .. }) | Self::Put { stamp, .. } => Some(stamp.request),
+            Self::Show { request } | Self::Wait { request } | Self::Cancel { request } => Some(*request),
+            Self::Get { .. } | Self::Drop { .. } | Self::Status => None,
+        }
+    }
+
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Run(Run { save: Some(_), .. }) => "run --save",
+            Self::Run(_) => "run --output",
+            Self::Put { .. } => "table put",
+            Self::Get { .. } => "table get",
+            Self::Drop { .. } => "table drop",
+            Self::Show { .. } => "job show",
+            Self::Wait { .. } => "job wait",
+            Self::Cancel { .. } => "job cancel",
+            Self::Status => "cluster status",
+        }
+    }
+}
+
+impl Call {
+    pub fn succeeded(&self) -> bool {
+        self.exit == Exit::Code(0)
+    }
+
+    pub fn state(&self) -> Option<State> {
+        self.job.as_ref()?.state
+    }
+}
+
+/// Appends to a history. Each line is one write, so threads and processes may share the file.
+pub struct Recorder(File);
+
+impl Recorder {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        File::options().append(true).create(true).open(path).map(Self)
+    }
+
+    pub fn record(&self, event: &Event) -> io::Result<()> {
+        (&self.0).write_all((serde_json::to_string(event)? + "\n").as_bytes())
+    }
+
+    pub fn saw(&self, sight: Sight) -> io::Result<()> {
+        self.record(&Event::Seen { at: now(), sight })
+    }
+}
+
+pub fn read(path: &Path) -> io::Result<Vec<Event>> {
+    fs::read_to_string(path)?.lines().map(|line| Ok(serde_json::from_str(line)?)).collect()
+}

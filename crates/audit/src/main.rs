@@ -1,0 +1,110 @@
+//! The audit by hand: long soaks on this machine, and the workload against machines elsewhere.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tidewater_audit::check::{Verdict, check};
+use tidewater_audit::history::{self, Event, Fault, Recorder, now};
+use tidewater_audit::nemesis::Episode;
+use tidewater_audit::rig::Layout;
+use tidewater_audit::trial::Trial;
+use tidewater_audit::workload::{Caller, Load, Target, Workload};
+
+/// Check Tidewater's promises on real processes. Exits with 1 if one was broken
+#[derive(Parser)]
+enum Command {
+    /// Run a cluster on this machine, under load and random faults, and check the history
+    Soak {
+        /// A new folder, for the history and the workers' logs
+        folder: PathBuf,
+        #[arg(long, default_value_t = 300)]
+        seconds: u64,
+        #[command(flatten)]
+        layout: Layout,
+        #[command(flatten)]
+        load: Load,
+    },
+    /// Run the clients against a cluster until the file HISTORY.stop appears, and check the history.
+    /// Whoever causes faults meanwhile says so with `struck` and `healing`
+    Clients {
+        history: PathBuf,
+        /// The addresses of all its workers
+        #[arg(long, required = true, value_delimiter = ',')]
+        cluster: Vec<String>,
+        /// A folder for input that every worker has at the same path. See `share`
+        #[arg(long)]
+        shared: PathBuf,
+        #[arg(long, default_value = "target/release/tidewater")]
+        program: PathBuf,
+        #[command(flatten)]
+        load: Load,
+    },
+    /// Make the shared input on a machine that does not share the clients' file system
+    Share {
+        folder: PathBuf,
+        #[command(flatten)]
+        load: Load,
+    },
+    /// Note in a history that these workers have just been struck
+    Struck {
+        history: PathBuf,
+        fault: Fault,
+        #[arg(required = true, value_delimiter = ',')]
+        addresses: Vec<String>,
+    },
+    /// Note in a history that every fault is about to be undone
+    Healing { history: PathBuf },
+    /// Note in a history that every worker is up again
+    Whole { history: PathBuf },
+    /// Check a history
+    Check { history: PathBuf },
+}
+
+fn main() -> io::Result<ExitCode> {
+    let note = |history: &Path, event| Recorder::open(history)?.record(&event).map(|()| ExitCode::SUCCESS);
+    let verdict = match Command::parse() {
+        Command::Soak { folder, seconds, layout, load } => soak(&folder, seconds, &layout, load)?,
+        Command::Clients { history, cluster, shared, program, load } => {
+            let command = vec![program.canonicalize()?.to_string_lossy().into()];
+            clients(&history, Target { command, addresses: cluster }, load, &shared)?
+        }
+        Command::Share { folder, load } => return load.write_shared(&folder).map(|_| ExitCode::SUCCESS),
+        Command::Struck { history, fault, addresses } => {
+            return note(&history, Event::Fault { at: now(), fault, workers: addresses });
+        }
+        Command::Healing { history } => return note(&history, Event::Healing { at: now() }),
+        Command::Whole { history } => return note(&history, Event::Whole { at: now() }),
+        Command::Check { history } => check(&history::read(&history)?),
+    };
+    println!("{verdict}");
+    Ok(if verdict.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn soak(folder: &Path, seconds: u64, layout: &Layout, load: Load) -> io::Result<Verdict> {
+    fs::create_dir(folder)?;
+    let (trial, began) = (Trial::start(layout, load, folder)?, Instant::now());
+    let mut random = StdRng::seed_from_u64(load.seed);
+    let episodes = std::iter::repeat_with(|| Episode::draw(&mut random, layout.workers));
+    let episodes = episodes.take_while(|_| began.elapsed().as_secs() < seconds);
+    trial.play(episodes.inspect(|episode| eprintln!("{} {episode:?}", now())))
+}
+
+fn clients(history: &Path, target: Target, load: Load, shared: &Path) -> io::Result<Verdict> {
+    let scratch = tempfile::tempdir()?;
+    let workload = Workload::prepare(Caller::new(target, scratch.path(), history)?, load, shared)?;
+    eprintln!("The inputs are stored, and the clients are starting.");
+    workload.run(|| {
+        while !history.with_added_extension("stop").exists() {
+            sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    })?;
+    Ok(check(&history::read(history)?))
+}

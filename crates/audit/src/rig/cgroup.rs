@@ -1,0 +1,37 @@
+//! A memory cgroup, where page cache and socket buffers count against the cap too.
+
+use std::fs;
+use std::io;
+use std::path::PathBuf;
+
+pub struct Cgroup(PathBuf);
+
+impl Cgroup {
+    /// It is made inside this process's own, whose limits therefore still hold.
+    pub fn new(name: &str, cap_bytes: u64) -> io::Result<Self> {
+        let own = fs::read_to_string("/proc/self/cgroup")?;
+        let path_after = |mark| own.lines().find_map(|line| Some(line.split_once(mark)?.1));
+        let (parent, limit) = match (path_after(":memory:"), path_after("0::")) {
+            (Some(path), _) => (format!("/sys/fs/cgroup/memory{path}"), "memory.limit_in_bytes"),
+            (None, Some(path)) => (format!("/sys/fs/cgroup{path}"), "memory.max"),
+            (None, None) => return Err(io::Error::other("there is no memory controller")),
+        };
+        let folder = PathBuf::from(parent).join(name);
+        fs::create_dir(&folder)?;
+        let group = Self(folder);
+        fs::write(group.0.join(limit), cap_bytes.to_string())?;
+        Ok(group)
+    }
+
+    /// What to put before a command, so that it is in the group from its first page on.
+    pub fn enter(&self) -> Vec<String> {
+        let script = format!("echo $$ > '{}/cgroup.procs' && exec \"$@\"", self.0.display());
+        vec!["sh".into(), "-c".into(), script, "sh".into()]
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir(&self.0);
+    }
+}

@@ -1,0 +1,240 @@
+//! Machines made on this one, each with a `tidewater node`.
+//!
+//! With root, each has a network namespace and a file system of its own. Without, they are plain
+//! processes and folders, and [`Rig::sandbox`] is None: they cannot be partitioned, and their disks
+//! cannot fill, hang or lose power.
+
+mod cgroup;
+mod disk;
+mod files;
+mod sandbox;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
+
+use self::cgroup::Cgroup;
+pub use self::disk::Disk;
+pub use self::files::Flip;
+pub use self::sandbox::Sandbox;
+use self::sandbox::shell;
+use crate::history::{Recorder, Sight};
+use crate::workload::Target;
+
+const CAP_BYTES: u64 = 64 << 20;
+const PORT: u16 = 7440;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Layout {
+    /// The `tidewater` program
+    #[arg(long, default_value = "target/release/tidewater")]
+    pub program: PathBuf,
+    #[arg(long, default_value_t = 5)]
+    pub workers: usize,
+    /// Put each worker in a cgroup of exactly its cap
+    #[arg(long)]
+    pub cgroups: bool,
+}
+
+struct Machine {
+    address: String,
+    /// Where its disk is mounted.
+    mount: PathBuf,
+    process: Option<Child>,
+    cgroup: Option<Cgroup>,
+}
+
+pub struct Rig {
+    /// What the workers are run with. Tests wrap it to plant bugs.
+    pub program: PathBuf,
+    /// The founders, and then one spare.
+    machines: Vec<Machine>,
+    pub sandbox: Option<Sandbox>,
+    history: Recorder,
+}
+
+impl Rig {
+    /// Starts no worker yet. Says on standard error what this host does not allow.
+    pub fn new(layout: &Layout, folder: &Path, history: &Path) -> io::Result<Self> {
+        let folder = folder.canonicalize()?;
+        let mounts: Vec<_> = (0..=layout.workers).map(|machine| folder.join(machine.to_string())).collect();
+        mounts.iter().try_for_each(fs::create_dir)?;
+        // The last host is the clients'.
+        let sandbox = Sandbox::new(mounts.len() + 1, &folder).and_then(|sandbox| {
+            mounts.iter().try_for_each(|mount| Disk { sandbox: &sandbox, mount }.make()).map(|()| sandbox)
+        });
+        let sandbox = or_say("partitions, and disks that fill, hang or lose power", sandbox);
+        let (high, low) = (rand::random_range(1..255), rand::random::<u8>());
+        let machine = |(number, mount)| {
+            let loopback = format!("127.{high}.{low}.{}", number + 1);
+            let address = format!("{}:{PORT}", sandbox.as_ref().map_or(loopback, |_| Sandbox::ip(number)));
+            let name = format!("tidewater-audit-{high}-{low}-{number}");
+            let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, CAP_BYTES))).flatten();
+            Machine { address, mount, process: None, cgroup }
+        };
+        let machines = mounts.into_iter().enumerate().map(machine).collect();
+        Ok(Self {
+            program: layout.program.canonicalize()?,
+            machines,
+            sandbox,
+            history: Recorder::open(history)?,
+        })
+    }
+
+    pub fn founders(&self) -> usize {
+        self.machines.len() - 1
+    }
+
+    pub fn spare(&self) -> usize {
+        self.founders()
+    }
+
+    pub fn client_host(&self) -> usize {
+        self.machines.len()
+    }
+
+    pub fn address(&self, machine: usize) -> &str {
+        &self.machines[machine].address
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&machine| self.machines[machine].process.is_some()).collect()
+    }
+
+    pub fn target(&self) -> Target {
+        let mut command =
+            self.sandbox.as_ref().map_or(Vec::new(), |net| net.on_network_of(self.client_host()));
+        command.push(self.program.to_string_lossy().into());
+        Target {
+            command,
+            addresses: (0..self.founders()).map(|machine| self.address(machine).into()).collect(),
+        }
+    }
+
+    pub fn disk(&self, machine: usize) -> io::Result<Disk<'_>> {
+        Ok(Disk { sandbox: self.need_sandbox()?, mount: &self.machines[machine].mount })
+    }
+
+    pub fn need_sandbox(&self) -> io::Result<&Sandbox> {
+        self.sandbox.as_ref().ok_or_else(|| io::Error::other("this fault needs namespaces and loop devices"))
+    }
+
+    /// The worker's data folder, as this process reaches it.
+    fn data(&self, machine: usize) -> PathBuf {
+        let data = self.machines[machine].mount.join("data");
+        self.sandbox.as_ref().map_or(data.clone(), |sandbox| sandbox.outside(&data))
+    }
+
+    /// Does nothing if it is running. The worker ends with the thread that starts it, at the latest.
+    pub fn start(&mut self, machine: usize) -> io::Result<()> {
+        let Machine { address, mount, process: None, cgroup } = &self.machines[machine] else {
+            return Ok(());
+        };
+        let mut words: Vec<String> = cgroup.iter().flat_map(Cgroup::enter).collect();
+        words.extend(self.sandbox.iter().flat_map(|sandbox| sandbox.on(machine)));
+        words.push(self.program.to_string_lossy().into());
+        let process = Command::new(&words[0])
+            .args(&words[1..])
+            .args(["node", "--listen", address, "--peers", &self.target().addresses.join(",")])
+            .args(["--label", &format!("machine-{machine}"), "--cores", "1"])
+            .args(["--memory", &CAP_BYTES.to_string(), "--die-with", &std::process::id().to_string()])
+            .arg("--data")
+            .arg(mount.join("data"))
+            // If this process's group were orphaned, the kernel would hang up on its paused members.
+            .process_group(0)
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(File::options().append(true).create(true).open(mount.with_extension("log"))?)
+            .spawn()?;
+        self.machines[machine].process = Some(process);
+        Ok(())
+    }
+
+    pub fn signal(&self, machine: usize, signal: Signal) -> io::Result<()> {
+        let process = self.machines[machine].process.as_ref();
+        Ok(process.map_or(Ok(()), |process| kill_process(Pid::from_child(process), signal))?)
+    }
+
+    /// Kills them all at the same moment, and records their peak memory.
+    pub fn kill(&mut self, machines: &[usize]) -> io::Result<()> {
+        machines.iter().try_for_each(|&machine| self.signal(machine, Signal::STOP))?;
+        for &machine in machines {
+            self.has_ended(machine)?;
+            let Some(mut process) = self.machines[machine].process.take() else { continue };
+            if let Some(bytes) = peak_memory(&process) {
+                let worker = self.address(machine).into();
+                self.history.saw(Sight::PeakMemory { worker, bytes, cap: CAP_BYTES })?;
+            }
+            process.kill()?;
+            process.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Whether its process is gone. One that ended by itself, with an error, is recorded as a crash.
+    pub fn has_ended(&mut self, machine: usize) -> io::Result<bool> {
+        let Some(process) = &mut self.machines[machine].process else { return Ok(true) };
+        let Some(status) = process.try_wait()? else { return Ok(false) };
+        let Machine { address, mount, process, .. } = &mut self.machines[machine];
+        *process = None;
+        if !status.success() {
+            let log = fs::read_to_string(mount.with_extension("log"))?;
+            let how = format!("{status}, after {:?}", log.lines().rev().take(3).collect::<Vec<_>>());
+            self.history.saw(Sight::Crashed { worker: address.clone(), how })?;
+        }
+        Ok(true)
+    }
+
+    pub fn wipe(&self, machine: usize) -> io::Result<()> {
+        shell(&[], &format!("rm -rf '{}'", self.data(machine).display()))
+    }
+
+    /// Keeps a copy of its disk as it is now.
+    pub fn back_up(&self, machine: usize) -> io::Result<()> {
+        let (data, copy) = (self.data(machine), self.machines[machine].mount.with_extension("old"));
+        self.signal(machine, Signal::STOP)?;
+        // A thread that was in the kernel may still remove a file, which is no loss to the copy.
+        let copied =
+            shell(&[], &format!("rm -rf '{1}'; cp -a '{0}' '{1}' || true", data.display(), copy.display()));
+        self.signal(machine, Signal::CONT).and(copied)
+    }
+
+    /// Puts that copy in the place of its disk.
+    pub fn restore(&self, machine: usize) -> io::Result<()> {
+        let (data, copy) = (self.data(machine), self.machines[machine].mount.with_extension("old"));
+        shell(&[], &format!("rm -rf '{0}'; cp -a '{1}' '{0}'; sync -f '{0}'", data.display(), copy.display()))
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        let mut processes: Vec<_> =
+            self.machines.iter_mut().filter_map(|machine| machine.process.take()).collect();
+        processes.iter_mut().for_each(|process| drop(process.kill()));
+        // This thaws the disks, without which a process may never end.
+        self.sandbox = None;
+        processes.iter_mut().for_each(|process| drop(process.wait()));
+        for Machine { mount, .. } in &self.machines {
+            let _ = fs::remove_file(mount.with_extension("image"));
+            let _ = fs::remove_dir_all(mount.with_extension("old"));
+            let _ = fs::remove_dir_all(mount);
+        }
+    }
+}
+
+fn or_say<T>(what: &str, made: io::Result<T>) -> Option<T> {
+    use std::io::Write;
+    // Not `eprintln!`, which a test that passes would hide.
+    made.inspect_err(|error| drop(writeln!(io::stderr(), "NOT TESTED on this host: {what} ({error})"))).ok()
+}
+
+fn peak_memory(process: &Child) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{}/status", process.id())).ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}

@@ -1,0 +1,117 @@
+//! Namespaces that give each machine a network interface and a disk of its own.
+//!
+//! A *hub* holds every mount and routes every packet, so a partition is a routing rule there. Each
+//! namespace is kept alive by a process that reads a pipe from this one. So however this process
+//! ends, they all go, and nothing was ever visible to the rest of the host.
+
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+/// Runs a script, which has to succeed.
+pub fn shell(through: &[String], script: &str) -> io::Result<()> {
+    let words: Vec<&str> = through.iter().map(String::as_str).chain(["sh", "-ec", script]).collect();
+    let output = Command::new(words[0]).args(&words[1..]).stdin(Stdio::null()).output()?;
+    let complaint = || io::Error::other(format!("`{script}`: {}", String::from_utf8_lossy(&output.stderr)));
+    output.status.success().then_some(()).ok_or_else(complaint)
+}
+
+struct Holder(Child);
+
+impl Holder {
+    fn start(words: &[&str], last_words: &str) -> io::Result<Self> {
+        // Ctrl-C must not keep it from its last words.
+        let script = format!("trap '' INT TERM; echo ready; cat; {last_words}");
+        let mut command = Command::new(words[0]);
+        command.args(&words[1..]).args(["sh", "-c", &script]);
+        let mut holder =
+            Self(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?);
+        match holder.0.stdout.take().and_then(|out| BufReader::new(out).lines().next()) {
+            Some(_) => Ok(holder),
+            None => Err(io::Error::other(format!("`{}` is not allowed here", words.join(" ")))),
+        }
+    }
+
+    fn enter(&self, namespaces: &[&str]) -> Vec<String> {
+        ["nsenter", "-t", &self.0.id().to_string()]
+            .iter()
+            .chain(namespaces)
+            .map(|&word| word.into())
+            .collect()
+    }
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        // Waiting closes its pipe.
+        let _ = self.0.wait();
+    }
+}
+
+pub struct Sandbox {
+    hub: Holder,
+    hosts: Vec<Holder>,
+}
+
+impl Sandbox {
+    /// `mounts` is the folder that the disks will be mounted in.
+    pub fn new(hosts: usize, mounts: &Path) -> io::Result<Self> {
+        // A process that waits for a frozen disk cannot even be killed.
+        let thaw = format!("for disk in '{}'/*/; do fsfreeze -u \"$disk\"; done", mounts.display());
+        let mut sandbox = Self { hub: Holder::start(&["unshare", "-n", "-m"], &thaw)?, hosts: Vec::new() };
+        sandbox.in_hub("echo 1 > /proc/sys/net/ipv4/ip_forward")?;
+        for host in 0..hosts {
+            let hub = sandbox.hub.0.id().to_string();
+            let holder = Holder::start(&["nsenter", "-t", &hub, "-m", "unshare", "-n"], "")?;
+            let (pid, ip, gateway) = (holder.0.id(), Self::ip(host), format!("10.0.{host}.1"));
+            sandbox.in_hub(&format!(
+                "ip link add name to{host} type veth peer name eth0 netns {pid}
+                 ip address add {gateway}/24 dev to{host}; ip link set to{host} up"
+            ))?;
+            let configure = format!(
+                "ip link set lo up; ip address add {ip}/24 dev eth0; ip link set eth0 up
+                 ip route add default via {gateway}"
+            );
+            shell(&holder.enter(&["-n"]), &configure)?;
+            sandbox.hosts.push(holder);
+        }
+        Ok(sandbox)
+    }
+
+    pub fn ip(host: usize) -> String {
+        format!("10.0.{host}.2")
+    }
+
+    /// What to put before a command to run it on a host's network.
+    pub fn on_network_of(&self, host: usize) -> Vec<String> {
+        self.hosts[host].enter(&["-n"])
+    }
+
+    /// The same, with the disks in sight.
+    pub fn on(&self, host: usize) -> Vec<String> {
+        self.hosts[host].enter(&["-n", "-m"])
+    }
+
+    pub fn in_hub(&self, script: &str) -> io::Result<()> {
+        shell(&self.hub.enter(&["-n", "-m"]), script)
+    }
+
+    /// How this process reaches what the hub has at an absolute path.
+    pub fn outside(&self, path: &Path) -> PathBuf {
+        format!("/proc/{}/root{}", self.hub.0.id(), path.display()).into()
+    }
+
+    /// Silently drops the packets that go each of these ways.
+    pub fn cut(&self, ways: impl IntoIterator<Item = (usize, usize)>) -> io::Result<()> {
+        let rule = |(from, to)| {
+            format!("rule add priority 1 from {} to {} blackhole\n", Self::ip(from), Self::ip(to))
+        };
+        let rules: std::collections::BTreeSet<String> = ways.into_iter().map(rule).collect();
+        // A rule that is there already is refused, and that is as good.
+        self.in_hub(&format!("echo '{}' | ip -force -batch - || true", String::from_iter(rules)))
+    }
+
+    pub fn mend(&self) -> io::Result<()> {
+        self.in_hub("while ip rule delete priority 1; do :; done")
+    }
+}

@@ -1,0 +1,184 @@
+//! One client, which does one thing after another at random.
+
+use std::io;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::{COLD_TABLES, HOT_TABLES, Workload, table_name};
+use crate::history::{Ask, Call, Run, State};
+
+/// Only so many of a client's requests are sent again later, all well within the cluster's memory.
+const REQUESTS_KEPT: usize = 16;
+const PLANS: [&[&str]; 4] =
+    [&[], &["--split-size", "1MiB"], &["--fan-in", "2"], &["--levels", "2", "--split-size", "2MiB"]];
+
+struct Request {
+    run: Run,
+    flags: Vec<String>,
+    job: Option<String>,
+    has_ended: bool,
+}
+
+pub struct Client<'a> {
+    workload: &'a Workload,
+    random: StdRng,
+    /// Those that have ended and that saved a table, oldest first.
+    ended: Vec<Request>,
+    /// Those whose outcome this client has not heard.
+    unknown: Vec<Request>,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(workload: &'a Workload, seed: u64) -> Self {
+        Self { workload, random: StdRng::seed_from_u64(seed), ended: Vec::new(), unknown: Vec::new() }
+    }
+
+    pub fn write(&mut self) -> io::Result<()> {
+        let (caller, table) = (&self.workload.caller, self.table());
+        match self.random.random_range(0..100) {
+            0..30 => self.begin(Some(table), None),
+            30..40 => self.begin(None, None),
+            40..48 => {
+                let kill_after = self.moment();
+                self.begin(Some(table), Some(kill_after))
+            }
+            48..50 => {
+                let kill_after = self.moment();
+                self.begin(None, Some(kill_after))
+            }
+            50..60 => self.detach(table),
+            60..72 => self.resume(),
+            72..80 => self.repeat(),
+            80..90 => caller.put(&table, None).map(drop),
+            90..94 => caller.put(&table, Some(self.moment() / 10)).map(drop),
+            _ => caller.drop_table(&table).map(drop),
+        }
+    }
+
+    pub fn read(&mut self) -> io::Result<()> {
+        sleep(self.moment() / 4);
+        self.workload.caller.get(&self.table()).map(drop)
+    }
+
+    /// Learns the outcome of everything that it sent.
+    pub fn settle(&mut self) -> io::Result<()> {
+        (0..self.unknown.len()).try_for_each(|_| self.resume())
+    }
+
+    /// Sends a new job.
+    pub fn begin(&mut self, save: Option<String>, kill_after: Option<Duration>) -> io::Result<()> {
+        // The result of an export with a request id is kept for a while, so most go without.
+        let repeatable = save.is_some() || kill_after.is_some();
+        let mut request = self.request(save, repeatable);
+        self.send(&mut request, kill_after)?;
+        self.file(request);
+        Ok(())
+    }
+
+    /// Sends a job without following it, and then either cancels it or waits for it.
+    fn detach(&mut self, table: String) -> io::Result<()> {
+        let mut request = self.request(Some(table), true);
+        request.run.detach = true;
+        self.send(&mut request, None)?;
+        request.run.detach = false;
+        sleep(self.moment() / 2);
+        let number = request.run.stamp.request;
+        if self.random.random_bool(0.6) {
+            self.ask(&mut request, Ask::Cancel { request: number }, "cancel")?;
+        } else {
+            self.ask(&mut request, Ask::Wait { request: number }, "wait")?;
+        }
+        self.file(request);
+        Ok(())
+    }
+
+    /// Goes back to the oldest request whose outcome is unknown.
+    fn resume(&mut self) -> io::Result<()> {
+        if self.unknown.is_empty() {
+            return Ok(());
+        }
+        let mut request = self.unknown.remove(0);
+        let number = request.run.stamp.request;
+        self.ask(&mut request, Ask::Show { request: number }, "show")?;
+        if request.flags.iter().any(|flag| flag == "--request-id") {
+            self.send(&mut request, None)?;
+        } else {
+            self.ask(&mut request, Ask::Wait { request: number }, "wait")?;
+        }
+        self.file(request);
+        Ok(())
+    }
+
+    /// Sends a request again long after it has ended, when its table has likely been replaced.
+    fn repeat(&mut self) -> io::Result<()> {
+        if self.ended.is_empty() {
+            return Ok(());
+        }
+        let mut request = self.ended.remove(self.random.random_range(0..self.ended.len()));
+        let number = request.run.stamp.request;
+        self.send(&mut request, None)?;
+        self.ask(&mut request, Ask::Show { request: number }, "show")
+    }
+
+    fn request(&mut self, save: Option<String>, repeatable: bool) -> Request {
+        let stamp = self.workload.caller.new_stamp();
+        let input = self.workload.inputs.choose(&mut self.random).expect("there are inputs");
+        let plan = PLANS.choose(&mut self.random).expect("there are plans");
+        let mut flags: Vec<String> =
+            plan.iter().map(|&flag| flag.into()).chain(input.flags.clone()).collect();
+        if repeatable {
+            flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, stamp.request)]);
+        }
+        let (reads_shared, expected) = (!input.flags.is_empty(), input.expected.clone());
+        let run = Run { stamp, reads_shared, save, detach: false, expected };
+        Request { run, flags, job: None, has_ended: false }
+    }
+
+    fn send(&self, request: &mut Request, kill_after: Option<Duration>) -> io::Result<()> {
+        let call = self.workload.caller.run(&request.run, &request.flags, kill_after)?;
+        request.run.stamp.sending += 1;
+        self.learn(request, call);
+        Ok(())
+    }
+
+    fn ask(&self, request: &mut Request, ask: Ask, verb: &str) -> io::Result<()> {
+        if let Some(id) = &request.job {
+            let call = self.workload.caller.call(ask, &["job", verb, id, "--json"], None)?;
+            self.learn(request, call);
+        }
+        Ok(())
+    }
+
+    fn learn(&self, request: &mut Request, call: Call) {
+        request.has_ended |= matches!(call.state(), Some(State::Succeeded | State::Failed));
+        if let Some(job) = call.job {
+            if request.run.save.is_none() && job.state == Some(State::Succeeded) {
+                self.workload.exports.lock().insert(job.id.clone());
+            }
+            request.job = Some(job.id);
+        }
+    }
+
+    fn file(&mut self, request: Request) {
+        if !request.has_ended {
+            self.unknown.push(request);
+        } else if request.run.save.is_some() {
+            self.ended.push(request);
+            self.ended.drain(..self.ended.len().saturating_sub(REQUESTS_KEPT));
+        }
+    }
+
+    fn table(&mut self) -> String {
+        let tables = if self.random.random_bool(0.7) { HOT_TABLES } else { HOT_TABLES + COLD_TABLES };
+        table_name(self.random.random_range(0..tables))
+    }
+
+    /// Up to about as long as a job takes.
+    fn moment(&mut self) -> Duration {
+        Duration::from_millis(self.random.random_range(0..1000))
+    }
+}

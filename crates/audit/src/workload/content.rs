@@ -1,0 +1,90 @@
+//! Making the files that go in, and taking the fingerprint of those that come out.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tidewater_scans::{Digest, Night, ROLLUP};
+
+use super::INPUT_TABLE;
+use crate::history::{Content, Stamp};
+
+/// A table of numbers has several files, so that a reader could get a mixture.
+const NUMBER_FILES: i64 = 4;
+const NUMBERS_PER_FILE: i64 = 20_000;
+
+pub fn stamped_rollup(Stamp { request, sending }: Stamp) -> String {
+    ROLLUP
+        .replacen("SELECT", &format!("SELECT {request} AS request, {sending} AS sending,"), 1)
+        .replace("FROM scans", &format!("FROM {INPUT_TABLE}"))
+}
+
+/// Gives the fingerprint of the night's rollup.
+pub fn write_night(night: &Night, folder: &Path) -> io::Result<String> {
+    fs::create_dir_all(folder)?;
+    for file in 0..night.files() {
+        let written = night.write_file(file, File::create(folder.join(format!("{file}.parquet")))?)?;
+        // A job pins each file's time, so copies made on different machines must agree on it.
+        written.set_modified(UNIX_EPOCH)?;
+    }
+    Ok(night.reference().to_string())
+}
+
+/// Writes a small table, and gives its fingerprint.
+pub fn write_numbers(stamp: Stamp, folder: &Path) -> io::Result<String> {
+    let constant = |value: u32| Arc::new(Int64Array::from_value(value.into(), NUMBERS_PER_FILE as usize));
+    let mut digest = Digest::default();
+    for file in 0..NUMBER_FILES {
+        let numbers = Int64Array::from_iter_values(file * NUMBERS_PER_FILE..(file + 1) * NUMBERS_PER_FILE);
+        digest = digest + digest_of_numbers(&numbers);
+        let columns: [(_, ArrayRef); 3] = [
+            ("request", constant(stamp.request)),
+            ("sending", constant(stamp.sending)),
+            ("number", Arc::new(numbers)),
+        ];
+        let batch = RecordBatch::try_from_iter(columns).map_err(io::Error::other)?;
+        let out = File::create(folder.join(format!("{file}.parquet")))?;
+        let mut writer = ArrowWriter::try_new(out, batch.schema(), None)?;
+        writer.write(&batch)?;
+        writer.close()?;
+    }
+    Ok(digest.to_string())
+}
+
+fn digest_of_numbers(numbers: &Int64Array) -> Digest {
+    let cube = |number: Option<i64>| (number.unwrap_or(-1) as u128).wrapping_pow(3);
+    numbers.iter().map(|number| Digest { rows: 1, hash: cube(number) }).sum()
+}
+
+/// None if there is no such folder. One that cannot be read has a fingerprint that nothing expects.
+pub fn read(folder: &Path) -> Option<Content> {
+    let unreadable = |error| Content { fingerprint: format!("unreadable: {error}"), ..Content::default() };
+    folder.exists().then(|| try_read(folder).unwrap_or_else(unreadable))
+}
+
+fn try_read(folder: &Path) -> Result<Content, Box<dyn std::error::Error>> {
+    let (mut content, mut digest) = (Content::default(), Digest::default());
+    for entry in fs::read_dir(folder)? {
+        for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(entry?.path())?)?.build()? {
+            let batch = batch?;
+            let column = |name| -> Result<Int64Array, Box<dyn std::error::Error>> {
+                let column = batch.column_by_name(name).ok_or(format!("no column {name}"))?;
+                Ok(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
+            };
+            for (&request, &sending) in column("request")?.values().iter().zip(column("sending")?.values()) {
+                content.stamps.insert(Stamp { request: request.try_into()?, sending: sending.try_into()? });
+            }
+            let part = column("number").map(|numbers| digest_of_numbers(&numbers));
+            digest = digest + part.or_else(|_| Digest::of_batch(&batch))?;
+        }
+    }
+    content.fingerprint = digest.to_string();
+    Ok(content)
+}

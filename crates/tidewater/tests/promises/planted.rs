@@ -1,0 +1,111 @@
+//! Bugs planted in real workers, by wrapping the program, to show that the audit sees them.
+//! Each story is also played without its bug. More are planted in histories, in `tidewater_audit::check`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tidewater_audit::check::{Promise, Verdict};
+use tidewater_audit::history::{Event, Fault, now};
+use tidewater_audit::nemesis::await_whole;
+use tidewater_audit::rig::Layout;
+use tidewater_audit::trial::Trial;
+
+use crate::{LOAD, assert_kept, common, layout, start};
+
+const NO_FSYNC: &str = "int fsync(int file) { return 0; } int fdatasync(int file) { return 0; }";
+
+/// A script in the place of the program. In `line`, TIDEWATER stands for the real one.
+fn wrapper(folder: &Path, line: &str) -> PathBuf {
+    let (source, path) = (folder.join("source"), folder.join("tidewater"));
+    let line = line.replace("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"));
+    fs::write(&source, format!("#!/bin/sh\n{line}\n")).unwrap();
+    fs::set_permissions(&source, fs::Permissions::from_mode(0o755)).unwrap();
+    // A file that this process had open for writing could be held open by another test's fork.
+    assert!(Command::new("cp").arg(source).arg(&path).status().unwrap().success());
+    path
+}
+
+fn kill(trial: &mut Trial, fault: Fault, machines: &[usize]) {
+    trial.rig.kill(machines).unwrap();
+    let workers = machines.iter().map(|&machine| trial.rig.address(machine).into()).collect();
+    trial.workload.caller.history.record(&Event::Fault { at: now(), fault, workers }).unwrap();
+}
+
+fn restart(trial: &mut Trial, machines: &[usize]) {
+    trial.workload.caller.history.record(&Event::Healing { at: now() }).unwrap();
+    machines.iter().for_each(|&machine| trial.rig.start(machine).unwrap());
+}
+
+/// None where disks cannot lose power.
+fn power_cut(mut trial: Trial) -> Option<Verdict> {
+    trial.rig.sandbox.as_ref()?;
+    trial.workload.save_two(0).unwrap();
+    kill(&mut trial, Fault::PowerLoss, &[0, 1, 2]);
+    (0..3).for_each(|machine| trial.rig.disk(machine).unwrap().lose_power().unwrap());
+    restart(&mut trial, &[0, 1, 2]);
+    await_whole(&mut trial.rig, &trial.workload.caller).unwrap();
+    trial.workload.read_all().unwrap();
+    Some(trial.conclude().unwrap())
+}
+
+#[test]
+fn a_skipped_fsync_is_caught() {
+    let (trial, folder) = start(&layout(3), LOAD);
+    let Some(verdict) = power_cut(trial) else { return };
+    assert_kept(&verdict, folder);
+
+    let plant = common::scratch();
+    fs::write(plant.path().join("plant.c"), NO_FSYNC).unwrap();
+    let built =
+        Command::new("cc").args(["-shared", "-o", "plant.so", "plant.c"]).current_dir(&plant).status();
+    assert!(built.unwrap().success());
+    let line = format!("LD_PRELOAD='{}/plant.so' exec TIDEWATER \"$@\"", plant.path().display());
+    let (trial, _folder) = start(&Layout { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
+    let verdict = power_cut(trial).unwrap();
+    assert!(verdict.breaks(Promise::Saved), "{verdict}");
+}
+
+/// Machines 0 and 1 save a table that 2 never hears of. Then 2 meets 1, which has forgotten it.
+fn old_disk_in_a_bare_majority(trial: &mut Trial) {
+    trial.rig.back_up(1).unwrap();
+    kill(trial, Fault::Kill, &[2]);
+    assert!(trial.workload.caller.put("late", None).unwrap().succeeded());
+    kill(trial, Fault::OldDisk, &[0, 1]);
+    trial.rig.restore(1).unwrap();
+    restart(trial, &[1, 2]);
+    trial.workload.caller.get("late").unwrap();
+}
+
+#[test]
+fn an_old_disk_does_not_vote() {
+    let (mut trial, folder) = start(&layout(3), LOAD);
+    old_disk_in_a_bare_majority(&mut trial);
+    restart(&mut trial, &[0]);
+    await_whole(&mut trial.rig, &trial.workload.caller).unwrap();
+    assert!(trial.workload.caller.get("late").unwrap().succeeded());
+    assert_kept(&trial.conclude().unwrap(), folder);
+}
+
+#[test]
+fn a_vote_from_an_old_disk_is_caught() {
+    let (mut trial, folder) = start(&layout(3), LOAD);
+    trial.rig.program = wrapper(folder.path(), "exec TIDEWATER \"$@\" --trust-disk");
+    old_disk_in_a_bare_majority(&mut trial);
+    let verdict = trial.conclude().unwrap();
+    assert!(verdict.breaks(Promise::Saved), "{verdict}");
+}
+
+/// The first split's rows are counted twice, because the file that holds them is stored twice.
+#[test]
+fn rows_counted_twice_are_caught() {
+    let plant = common::scratch();
+    let line =
+        "case \"$3\" in audit_scans) cp \"$4/0.parquet\" \"$4/again.parquet\"; esac; exec TIDEWATER \"$@\"";
+    let (trial, _folder) = start(&Layout { program: wrapper(plant.path(), line), ..layout(3) }, LOAD);
+    (0..8).for_each(|seed| trial.workload.save_two(2 * seed).unwrap());
+    trial.workload.read_all().unwrap();
+    let verdict = trial.conclude().unwrap();
+    assert!(verdict.breaks(Promise::Exact), "{verdict}");
+}

@@ -1,0 +1,38 @@
+//! The bugs of journal/bugs-audit.md that the trials meet only now and then, each brought about on purpose.
+
+use std::fs;
+
+use crate::common::{self, Cluster, Signal, duckdb, eventually};
+
+fn is_staging(folder: &str) -> bool {
+    let mut entries = fs::read_dir(folder).unwrap().flatten();
+    entries.any(|entry| entry.file_name().to_string_lossy().starts_with(".tidewater-staged"))
+}
+
+#[test]
+fn a_reader_that_loses_the_majority_half_way_says_so() {
+    let cluster = Cluster::start(3);
+    let (input, workers) = (cluster.path("t.parquet"), cluster.workers());
+    duckdb(&format!("COPY (SELECT hash(i) AS n FROM range(12000000) AS t(i)) TO '{input}'"));
+    cluster.run(&["table", "put", "t", &input]).succeeded();
+    // Each try is stopped once it has begun to fetch. One that has all but finished by then is no use.
+    let reader = eventually("a reader to be caught half way", || {
+        let _ = fs::remove_dir_all(cluster.path("output"));
+        let mut reader = cluster.spawn(&["table", "get", "t", &cluster.path("output"), "--patience", "5s"]);
+        let is_fetching = eventually("the reader to begin", || {
+            is_staging(&cluster.path("")).then_some(true).or(reader.has_ended().then_some(false))
+        });
+        is_fetching.then(|| common::signal(reader.pid(), Signal::STOP))?;
+        let io = fs::read_to_string(format!("/proc/{}/io", reader.pid())).unwrap();
+        let written: u64 = io.lines().find_map(|line| line.strip_prefix("wchar: "))?.parse().ok()?;
+        if written < fs::metadata(&input).unwrap().len() / 2 {
+            return Some(reader);
+        }
+        common::signal(reader.pid(), Signal::CONT);
+        reader.wait();
+        None
+    });
+    workers.iter().for_each(|worker| worker.signal(Signal::STOP));
+    common::signal(reader.pid(), Signal::CONT);
+    reader.wait().ended_with(4, "no majority");
+}

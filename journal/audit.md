@@ -1,0 +1,44 @@
+# Checking the promises from outside
+
+**The problem.** The simulator has the real control plane, but only models of the engine, the store, the sockets and the
+client. Whatever goes wrong between those needs real processes, and a judge that takes nothing from the code it judges.
+
+## Telling what a reader saw
+
+Comparing each answer with the reference shows that it is exact, but not that it is the *latest*, since every run of the
+rollup gives the same rows. So each write puts its own number in a column of every row, and each repeat of a request id
+puts a different one there. A mixture, a stale read and a second run then each show in the rows themselves.
+
+With every value unique, no search for an order is needed, as general checkers of linearizability must make: two versions
+of a table either clash or do not. Drops are the exception, since they all look alike. A read that finds no table needs
+only some drop that could explain it, which could miss a fault that only two such reads together would show.
+
+## Making the faults real
+
+| Fault | Not chosen | Chosen |
+|---|---|---|
+| Partition | A proxy before each worker. On loopback it cannot tell who is calling without reading the protocol, and it acknowledges packets that should be lost | A network namespace each, and rules in one that routes between them |
+| Power loss | `kill -9`, which keeps the page cache, so that a skipped fsync passes | ext4 on a loop device, shut down without flushing its journal |
+| Full disk, hung disk | Failing calls from a preloaded library, which tests only the calls that it knows | The same file system, filled or frozen |
+
+Making a disk takes 20 ms. The price is root: without it those faults are left out, and the tests say so. A frozen file
+system holds up writes but not reads. Any fsync commits the whole journal, so one missing fsync among many can hide: the
+planted bug skips them all, and the simulator plants each kind alone.
+
+## Holding a fault
+
+A fault that is healed after a fixed time rescues every wait that has no deadline. So a fault that leaves a majority is
+held until every call that it interrupted has ended, and a new job has too.
+
+A job on a table may rightly fail when three workers are gone. Half of the jobs therefore read shared files, and have no
+excuse while a majority is alive. The first plan was a table with a copy in every majority, but a file can have only four.
+
+## Where the audit itself was wrong
+
+- It took the cluster for whole when `cluster status` showed every worker up, though one had been killed 2.8 s before and
+  not yet missed. The death that followed looked like one declared for nothing. It now lets the 5 s pass first.
+- It counted copies on the disks, and so counted those of a removed worker, which were about to be deleted. It struck
+  again while a table had two, and blamed the cluster for two reads. It now needs `table list` to agree.
+- It took five full disks for a lost majority, and wanted exit code 4 from clients whose leader was answering. It now
+  keeps the disks full until every job has ended.
+- Paused workers died of SIGHUP when the shell that had started the tests ended. Each now has its own process group.
