@@ -40,3 +40,21 @@ not to, its negation always wraps, and Arrow compares floats by their bits. Each
 
 A chain of 2,000 additions overflowed the stack while the syntax tree was being copied, before the
 check on depth was reached. Depth is now checked straight after parsing, on a thread with a deep stack.
+
+## Keeping the planner off the workers was not enough
+
+The guess was that evaluating costs little program text. On 20,000 rows, a worker peaked at 14.3 MiB
+for `max(i)` and at 23.1 MiB for a query with a few casts, LIKE and `upper`. With full buffers, a query
+with a dozen expressions broke the cap. Two changes were made together: a task unmaps the program's
+text once its expressions are built, so that only the code that runs them comes back, and a query that
+computes anything gives up 4 MiB of each task's memory.
+
+Peak of two workers, on 16 million rows that are all groups of their own, one run each:
+
+| Cap | Bare columns | Expressions, before | Expressions, after |
+|---|---|---|---|
+| 64 MiB | 48.1 | **65.9** | 51.7 |
+| 48 MiB | 36.3 | **52.2** | 40.5 |
+
+Still open: an expression can make a batch much larger than the scan sized it, as `replace` does with
+a long replacement, or a key that is a long constant. Nothing measures that before it is allocated.
