@@ -11,16 +11,28 @@ use tidewater_model::{Aggregate, Failure, Function};
 
 /// `SELECT key, function(argument) GROUP BY key`.
 fn grouping(argument: &DataType, function: Function, distinct: bool) -> Grouping {
-    let column = |name, data_type: &DataType| [(Field::new(name, data_type.clone(), true), Dictionary::default())];
+    let column =
+        |name, data_type: &DataType| [(Field::new(name, data_type.clone(), true), Dictionary::default())];
     let aggregate = Aggregate { function, argument: Some(0), distinct, name: "f(x)".into() };
     Grouping::new(column("key", &DataType::Int64), &[vec![0]], column("x", argument), &[aggregate])
 }
 
 /// Combines in `memory`, and then completes in a table that has room for everything.
-fn answer(keys: &[Option<i64>], argument: ArrayRef, function: Function, distinct: bool, memory: usize) -> Result<Vec<(ArrayRef, ArrayRef)>, Failure> {
+fn answer(
+    keys: &[Option<i64>],
+    argument: ArrayRef,
+    function: Function,
+    distinct: bool,
+    memory: usize,
+) -> Result<Vec<(ArrayRef, ArrayRef)>, Failure> {
     let grouping = grouping(argument.data_type(), function, distinct);
-    let rows = Encoder::new(&grouping, usize::MAX).encode(keys.len(), &[Arc::new(Int64Array::from(keys.to_vec()))], &[argument])?;
-    let (mut first, mut second) = (Combiner::new(&grouping, memory, 0.01), Combiner::new(&grouping, 1 << 30, 0.0));
+    let rows = Encoder::new(&grouping, usize::MAX).encode(
+        keys.len(),
+        &[Arc::new(Int64Array::from(keys.to_vec()))],
+        &[argument],
+    )?;
+    let (mut first, mut second) =
+        (Combiner::new(&grouping, memory, 0.01), Combiner::new(&grouping, 1 << 30, 0.0));
     let mut pass_on = |stream, batch: Batch| second.add(stream, &batch, &mut |_, _| panic!("there is room"));
     match distinct {
         true => DistinctCounter::new(&grouping).count(0, &rows.rows(0, true), &mut first, &mut pass_on),
@@ -40,11 +52,16 @@ fn answer(keys: &[Option<i64>], argument: ArrayRef, function: Function, distinct
 
 fn float(function: Function, values: &[f64]) -> f64 {
     let argument = Arc::new(Float64Array::from(values.to_vec()));
-    answer(&vec![None; values.len()], argument, function, false, 0).unwrap()[0].1.as_primitive::<Float64Type>().value(0)
+    answer(&vec![None; values.len()], argument, function, false, 0).unwrap()[0]
+        .1
+        .as_primitive::<Float64Type>()
+        .value(0)
 }
 
 fn sums(groups: Vec<(ArrayRef, ArrayRef)>) -> BTreeMap<Option<i64>, Option<i128>> {
-    let pairs = groups.iter().flat_map(|(keys, sums)| keys.as_primitive::<Int64Type>().iter().zip(sums.as_primitive::<Decimal128Type>()));
+    let pairs = groups.iter().flat_map(|(keys, sums)| {
+        keys.as_primitive::<Int64Type>().iter().zip(sums.as_primitive::<Decimal128Type>())
+    });
     pairs.collect()
 }
 
@@ -96,7 +113,10 @@ fn float_sums_follow_ieee_754_at_the_edges() {
 #[test]
 fn only_the_final_sum_has_to_fit() {
     let most = 10i128.pow(38) - 1;
-    let sum = |values: Vec<i128>| answer(&vec![None; values.len()], Arc::new(Decimal128Array::from(values)), Function::Sum, false, 0).map(sums);
+    let sum = |values: Vec<i128>| {
+        answer(&vec![None; values.len()], Arc::new(Decimal128Array::from(values)), Function::Sum, false, 0)
+            .map(sums)
+    };
     assert_eq!(sum(vec![most, most, most, -most, -most]).unwrap()[&None], Some(most));
     assert_eq!(sum(vec![most, 1]).unwrap_err().message, "f(x) overflows: it needs more than 38 digits");
 }

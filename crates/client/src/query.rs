@@ -6,6 +6,7 @@ use tidewater_control::protocol::{Readable, Request, Submission, Version, Worker
 use tidewater_format::{Open, Paths, Source, pin};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, Member};
 use tidewater_plan::{Overrides, Planned};
+use tidewater_scans::Night;
 use tidewater_sql::{Explain, Statement};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -145,6 +146,12 @@ impl Client {
             None => planning.await?,
         };
         Ok(Prepared { explain, planned, as_of: cluster.as_of, input })
+    }
+
+    /// A job in which the workers make a table of sample scans.
+    pub async fn prepare_scans(&self, night: Night, destination: Destination) -> Result<Prepared> {
+        let planned = tidewater_plan::plan_scans(night, destination)?;
+        Ok(Prepared { explain: Explain::No, planned, as_of: self.cluster().await?.as_of, input: None })
     }
 
     /// Returns once the job is accepted, now or earlier. From then on it does not need its client.

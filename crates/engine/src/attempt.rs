@@ -6,13 +6,13 @@ use std::sync::Arc;
 use tidewater_aggregate::Grouping;
 use tidewater_machine::Cancel;
 use tidewater_model::{
-    ByteCount, Coverage, Failure, JobPlan, Ranges, Splits, StoredFile, Task, TaskError, TaskStats,
+    ByteCount, Coverage, JobPlan, Ranges, Splits, Stage, StoredFile, Task, TaskError, TaskStats,
 };
 use tidewater_plan::{Program, Shares};
 use tidewater_run::{Buckets, Partitioner, Run, RunWriter, Seal};
 use tidewater_shuffle::Survey;
 
-use crate::Engine;
+use crate::{Engine, map, merge, reduce};
 
 /// A job's plan, made ready once for all of its tasks on this worker.
 pub struct Job {
@@ -26,17 +26,10 @@ pub struct Job {
 
 impl Job {
     /// A worker that joined after the plan was made may have less memory than it counted on.
-    pub fn prepare(plan: Arc<JobPlan>, task_memory: ByteCount) -> Result<Self, Failure> {
-        let mut program = Program::from_bytes(&plan.program)?;
+    pub fn prepare(plan: Arc<JobPlan>, mut program: Program, task_memory: ByteCount) -> Self {
         let longest_block = 4 * Shares::record(&program) + (256 << 10);
         program.task_memory = program.task_memory.min(task_memory);
-        Ok(Self {
-            grouping: program.grouping(),
-            splits: Splits::of(&plan.input),
-            plan,
-            program,
-            longest_block,
-        })
+        Self { grouping: program.grouping(), splits: Splits::of(&plan.input), plan, program, longest_block }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
@@ -73,6 +66,16 @@ impl<'a> Attempt<'a> {
         Self { engine, job, task, cancel, files_made: Cell::new(0), spilled: Cell::default() }
     }
 
+    pub fn run(&self, stage: Stage) -> Result<Made, TaskError> {
+        let mut made = match stage {
+            Stage::Map => map::run(self),
+            Stage::Merge { exchange, level } => merge::run(self, exchange, level),
+            Stage::Reduce { exchange } => reduce::run(self, exchange),
+        }?;
+        made.stats.spilled_bytes = self.spilled.get();
+        Ok(made)
+    }
+
     pub fn check(&self) -> Result<(), TaskError> {
         if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(()) }
     }
@@ -100,9 +103,5 @@ impl<'a> Attempt<'a> {
 
     pub fn count_spill(&self, bytes: u64) {
         self.spilled.set(self.spilled.get() + ByteCount(bytes));
-    }
-
-    pub fn spilled(&self) -> ByteCount {
-        self.spilled.get()
     }
 }

@@ -15,17 +15,20 @@ mod map;
 mod merge;
 mod outlet;
 mod reduce;
+mod scans;
 
 use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_machine::{Cancel, process};
 use tidewater_model::{AttemptId, Coverage, JobId, JobPlan, MemoryPlan, Sealed, Stage, Task, TaskError};
 use tidewater_net::{Connection, Dialer};
+use tidewater_plan::Work;
 use tidewater_run::RunMemory;
+use tidewater_scans::Night;
 use tidewater_shuffle::{HeldRun, Holdings, Shuffle};
 use tidewater_store::Store;
 
@@ -47,7 +50,14 @@ pub struct Engine {
     run_memory: RunMemory,
     store: Arc<Store>,
     shuffle: Shuffle,
-    jobs: Mutex<HashMap<JobId, Arc<Job>>>,
+    jobs: Mutex<Jobs>,
+}
+
+type Jobs = HashMap<JobId, Arc<Prepared>>;
+
+enum Prepared {
+    Query(Box<Job>),
+    Scans(Night),
 }
 
 impl Engine {
@@ -64,40 +74,42 @@ impl Engine {
 
     /// Runs one attempt on this thread. Its run is served from then on, until it is dropped.
     pub fn run(&self, plan: &Arc<JobPlan>, task: &Task, cancel: &Cancel) -> Result<Sealed, TaskError> {
-        let job = self.job(task.job, plan, cancel)?;
-        let attempt = Attempt::new(self, &job, task, cancel);
         let stage = plan.stage(task.stage);
-        let made = match stage {
-            Stage::Map => map::run(&attempt),
-            Stage::Merge { exchange, level } => merge::run(&attempt, exchange, level),
-            Stage::Reduce { exchange } => reduce::run(&attempt, exchange),
+        let made = match &*self.prepare(task.job, plan, cancel)? {
+            Prepared::Query(job) => Attempt::new(self, job, task, cancel).run(stage),
+            Prepared::Scans(night) => scans::run(night, task, &self.store, cancel),
         };
         process::release_free_memory();
         let Made { covers, run, files, mut stats } = made?;
-        stats.spilled_bytes = attempt.spilled();
         if let Some(run) = run {
             stats.run_bytes.0 = run.bytes();
             let is_reduce = matches!(stage, Stage::Reduce { .. });
             let covers = if is_reduce { Coverage::span(task.ranges.iter()) } else { covers.clone() };
-            // A job's attempts are called off before it is dropped, so under the lock no run slips in after.
-            let _jobs = self.jobs.lock();
-            attempt.check()?;
+            let _jobs = self.lock_jobs(cancel)?;
             self.shuffle.holdings.insert(task.job, task.attempt, HeldRun { run, stage: task.stage, covers });
         }
         Ok(Sealed { attempt: task.attempt, stage: task.stage, ranges: task.ranges, covers, files, stats })
     }
 
-    fn job(&self, id: JobId, plan: &Arc<JobPlan>, cancel: &Cancel) -> Result<Arc<Job>, TaskError> {
-        let mut jobs = self.jobs.lock();
-        if cancel.is_cancelled() {
-            return Err(TaskError::Cancelled);
+    /// A job's attempts are called off before it is dropped, so nothing done under this lock outlives it.
+    fn lock_jobs(&self, cancel: &Cancel) -> Result<MutexGuard<'_, Jobs>, TaskError> {
+        let jobs = self.jobs.lock();
+        if cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(jobs) }
+    }
+
+    fn prepare(&self, id: JobId, plan: &Arc<JobPlan>, cancel: &Cancel) -> Result<Arc<Prepared>, TaskError> {
+        let mut jobs = self.lock_jobs(cancel)?;
+        if let Some(prepared) = jobs.get(&id) {
+            return Ok(prepared.clone());
         }
-        if let Some(job) = jobs.get(&id) {
-            return Ok(job.clone());
-        }
-        let job = Arc::new(Job::prepare(plan.clone(), self.memory.task)?);
-        jobs.insert(id, job.clone());
-        Ok(job)
+        let prepared = Arc::new(match Work::from_bytes(&plan.program)? {
+            Work::Query(program) => {
+                Prepared::Query(Job::prepare(plan.clone(), *program, self.memory.task).into())
+            }
+            Work::Scans(night) => Prepared::Scans(night),
+        });
+        jobs.insert(id, prepared.clone());
+        Ok(prepared)
     }
 
     /// Answers a connection for [`tidewater_net::Service::Shuffle`] until it ends.

@@ -9,6 +9,7 @@ mod explain;
 mod memory;
 mod program;
 mod sample;
+mod scans;
 mod shape;
 mod strategy;
 
@@ -17,7 +18,8 @@ use tidewater_model::{ByteCount, Destination, Failure, JobPlan, Member, MemoryPl
 use tidewater_sql::Query;
 
 pub use memory::Shares;
-pub use program::{Program, Purpose, Route};
+pub use program::{Program, Purpose, Route, Work};
+pub use scans::plan_scans;
 
 use crate::sample::Sample;
 use crate::shape::{Cluster, Shaped};
@@ -81,7 +83,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         sql: sql.into(),
         input,
         exchanges: shaped.iter().map(|shaped| shaped.exchange.clone()).collect(),
-        program: program.to_bytes().into(),
+        program: Work::Query(program.clone().into()).to_bytes().into(),
         result_schema: tidewater_format::encode_schema(&program.query.result_schema()),
         grouping_sets: program.query.sets().len() as u32,
         disk: ByteCount((shuffled + result * f64::from(destination.copies)) as u64),

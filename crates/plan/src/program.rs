@@ -5,7 +5,27 @@
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Dictionary, Grouping, StreamId};
 use tidewater_model::{ByteCount, Failure};
+use tidewater_scans::Night;
 use tidewater_sql::Query;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    Query(Box<Program>),
+    /// Making sample scans.
+    Scans(Night),
+}
+
+impl Work {
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Failure> {
+        let misread =
+            |error| Failure::internal(format!("the plan is from another version of Tidewater: {error}"));
+        postcard::from_bytes(bytes).map_err(misread)
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
@@ -79,15 +99,5 @@ impl Program {
     /// greater `depth`, since all its records share the top of the first hash.
     pub fn seed(exchange: usize, depth: u32, stream: StreamId) -> u64 {
         (1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(stream.0)
-    }
-
-    pub(crate) fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("plain data")
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Failure> {
-        let misread =
-            |error| Failure::internal(format!("the plan is from another version of Tidewater: {error}"));
-        postcard::from_bytes(bytes).map_err(misread)
     }
 }

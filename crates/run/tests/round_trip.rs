@@ -16,7 +16,8 @@ type Record = (u32, [i64; 3], Vec<u8>);
 
 fn records(stream: StreamId, batch: &Batch) -> Vec<Record> {
     let words: [_; 3] = std::array::from_fn(|lane| batch.lanes[lane].words(batch.rows));
-    let record = |row| (stream.0, words.each_ref().map(|words| words[row]), batch.lanes[3].string(row).to_vec());
+    let record =
+        |row| (stream.0, words.each_ref().map(|words| words[row]), batch.lanes[3].string(row).to_vec());
     (0..batch.rows).map(record).collect()
 }
 
@@ -25,25 +26,42 @@ fn words(rows: usize) -> impl Strategy<Value = Lane> {
     let steps = prop::sample::select(vec![1i64, 1, 3, 1000, 1 << 40, i64::MIN]);
     let spread = (any::<i64>(), 0..64u32, steps, 0..64u32, prop::collection::vec(any::<u64>(), rows));
     let lane = |(base, shift, step, narrowing, draws): (i64, u32, i64, u32, Vec<u64>)| {
-        draws.iter().map(|draw| (base >> shift).wrapping_add(((draw >> narrowing) as i64).wrapping_mul(step))).collect()
+        draws
+            .iter()
+            .map(|draw| (base >> shift).wrapping_add(((draw >> narrowing) as i64).wrapping_mul(step)))
+            .collect()
     };
     prop_oneof![Just(Lane::ZERO), any::<i64>().prop_map(Lane::Constant), spread.prop_map(lane)]
 }
 
 fn batch() -> impl Strategy<Value = (u32, Batch)> {
     (1..600usize).prop_flat_map(|rows| {
-        let strings = prop::option::of(prop::collection::vec(prop::collection::vec(any::<u8>(), 0..40), rows));
-        (0..3u32, words(rows), words(rows), prop::option::of(words(rows)), strings).prop_map(move |(stream, a, b, c, strings)| {
-            let strings = strings.map_or(Lane::ZERO, |strings| Lane::strings(strings.iter().map(Vec::as_slice)));
-            (stream, Batch { rows, lanes: vec![a, b.clone(), c.unwrap_or(b), strings] })
-        })
+        let strings =
+            prop::option::of(prop::collection::vec(prop::collection::vec(any::<u8>(), 0..40), rows));
+        (0..3u32, words(rows), words(rows), prop::option::of(words(rows)), strings).prop_map(
+            move |(stream, a, b, c, strings)| {
+                let strings =
+                    strings.map_or(Lane::ZERO, |strings| Lane::strings(strings.iter().map(Vec::as_slice)));
+                (stream, Batch { rows, lanes: vec![a, b.clone(), c.unwrap_or(b), strings] })
+            },
+        )
     })
 }
 
 /// Gives the run, and what each of its buckets should hold.
-fn write(folder: &Path, batches: &[(u32, Batch)], buckets: &Buckets, memory: usize) -> (Run, BTreeMap<u32, Vec<Record>>) {
+fn write(
+    folder: &Path,
+    batches: &[(u32, Batch)],
+    buckets: &Buckets,
+    memory: usize,
+) -> (Run, BTreeMap<u32, Vec<Record>>) {
     let mut buffer = Partitioner::new(buckets.clone(), 32 << 10);
-    let mut writer = RunWriter::new(folder.join("run"), Seal::of(JobId(1), ATTEMPT), buckets.clone(), RunMemory::new(memory));
+    let mut writer = RunWriter::new(
+        folder.join("run"),
+        Seal::of(JobId(1), ATTEMPT),
+        buckets.clone(),
+        RunMemory::new(memory),
+    );
     let (mut expected, mut hashes) = (BTreeMap::<u32, Vec<Record>>::new(), Vec::new());
     for (stream, batch) in batches {
         hash_lanes(&batch.lanes, batch.rows, 1, &mut hashes);

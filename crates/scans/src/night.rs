@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 const SCANS_PER_SHIPMENT: u64 = 8;
 pub(crate) const LEGS_PER_DEPOT: u64 = 2;
 pub(crate) const LEGS_PER_ROUTE: u64 = 4;
@@ -21,7 +23,7 @@ const MIDNIGHT_MS: i64 = 1_798_761_600_000; // 2027-01-01
 const DAY_MS: f64 = 86_400_000.0;
 
 /// One night's scans.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Night {
     pub seed: u64,
     pub rows: u64,

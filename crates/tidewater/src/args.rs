@@ -38,6 +38,13 @@ Examples:
     tidewater run --workers 800 --table scans='scans/*.parquet' \\
         'EXPLAIN SELECT depot, count(DISTINCT shipment_id) FROM scans GROUP BY depot'";
 
+const SCANS_EXAMPLES: &str = "\
+Example, in which the last two commands must print the same line:
+  tidewater scans save scans --cluster night --rows 100000000 --seed 7
+  tidewater run --cluster night --save totals \"$(tidewater scans sql)\"
+  tidewater scans digest totals --cluster night
+  tidewater scans expect --rows 100000000 --seed 7";
+
 const NODE_EXAMPLES: &str = "\
 Examples:
   On each of three machines, with its own address after --listen. The cluster is founded once all three run:
@@ -66,6 +73,9 @@ pub enum Command {
     /// List, follow and cancel a cluster's jobs
     #[command(subcommand)]
     Job(JobCommand),
+    /// Make sample scans of any size, and check their rollup
+    #[command(subcommand, after_help = SCANS_EXAMPLES)]
+    Scans(ScansCommand),
     /// Run one worker of a cluster
     #[command(after_help = NODE_EXAMPLES)]
     Node(Node),
@@ -75,6 +85,55 @@ pub enum Command {
     /// Once standard input ends, stop a temporary cluster and remove its folder
     #[command(hide = true)]
     Sweep { folder: PathBuf },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum ScansCommand {
+    /// Write scans as Parquet files, in a new folder
+    Write {
+        dir: PathBuf,
+        #[command(flatten)]
+        night: NightArgs,
+    },
+    /// Have a cluster's workers make scans, and save them as a table
+    Save {
+        name: String,
+        #[command(flatten)]
+        night: NightArgs,
+        #[command(flatten)]
+        copies: Copies,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Print the rollup's SQL
+    Sql,
+    /// Print the digest that the rollup must have, worked out on this machine without the engine
+    Expect {
+        #[command(flatten)]
+        night: NightArgs,
+    },
+    /// Print the digest of a saved rollup
+    Digest {
+        name: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct NightArgs {
+    /// How many scans there are
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    pub rows: u64,
+    /// Each seed gives other scans
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The share of all scans that one hub makes
+    #[arg(long, default_value_t = 0.3)]
+    pub hub: f64,
+    /// How many scans go in each file
+    #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..))]
+    pub rows_per_file: u64,
 }
 
 #[derive(Debug, Args)]

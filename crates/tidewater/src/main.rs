@@ -30,6 +30,7 @@ fn main() -> ExitCode {
         Command::Cluster(command) => as_client(commands::cluster::execute(command)),
         Command::Table(command) => as_client(commands::table::execute(command)),
         Command::Job(command) => as_client(commands::job::execute(command)),
+        Command::Scans(command) => as_client(commands::scans::execute(command)),
         Command::Node(node) => commands::node::serve(node),
         Command::Completions { shell } => print_completions(shell),
         Command::Sweep { folder } => local::sweep(&folder),

@@ -1,27 +1,22 @@
 //! `tidewater demo`: the nightly rollup in small, from nothing to totals.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter};
-use std::path::Path;
 use std::time::Duration;
 
 use tidewater_client::{Client, JobName, Options, Overrides, Query};
 use tidewater_model::Destination;
 use tidewater_scans::{Night, ROLLUP};
-use tokio::task::JoinSet;
 
 use super::follow::Follower;
 use super::run::see_through;
 use crate::args::{Delivery, Demo};
-use crate::error::{Error, Result};
+use crate::error::Result;
 use crate::interrupt::Interrupts;
-use crate::local::{Temporary, usable_cores};
+use crate::local::Temporary;
 use crate::terminal::report::describe;
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print};
 
 const ROWS_PER_FILE: u64 = 1_000_000;
-const MOST_WRITERS: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Each of the rollup's grouping sets: its key, and its value of GROUPING.
@@ -34,7 +29,7 @@ pub async fn demo(Demo { rows, size }: Demo) -> Result<()> {
     let scans = temporary.folder().join("scans");
     note(format!("Making {}, 30% of them at one hub.", count(rows, "sample scan")));
     interrupts
-        .guard(write_scans(Night { rows_per_file: ROWS_PER_FILE, ..Night::new(1, rows) }, &scans))
+        .guard(super::scans::write(Night { rows_per_file: ROWS_PER_FILE, ..Night::new(1, rows) }, &scans))
         .await?;
 
     let cluster = interrupts.guard(temporary.start(size)).await?;
@@ -74,20 +69,4 @@ async fn ask(
     let mut follower = Follower::new(name.id, Delivery { format, ..Delivery::default() })?;
     see_through(client, name, Some(prepared), &mut follower, interrupts).await?;
     Ok(follower)
-}
-
-async fn write_scans(night: Night, folder: &Path) -> Result<()> {
-    fs::create_dir(folder)?;
-    let writers = usable_cores().min(MOST_WRITERS);
-    let mut writing = JoinSet::new();
-    for first in 0..writers as u64 {
-        let folder = folder.to_owned();
-        writing.spawn_blocking(move || {
-            (first..night.files()).step_by(writers).try_for_each(|file| {
-                let out = BufWriter::new(File::create(folder.join(format!("scans-{file:05}.parquet")))?);
-                night.write_file(file, out)?.into_inner().map(drop).map_err(io::Error::from)
-            })
-        });
-    }
-    writing.join_all().await.into_iter().try_for_each(|written| written.map_err(Error::from))
 }

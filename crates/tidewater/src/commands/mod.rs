@@ -6,6 +6,7 @@ mod follow;
 pub mod job;
 pub mod node;
 pub mod run;
+pub mod scans;
 pub mod table;
 
 use std::io::{self, BufWriter};
