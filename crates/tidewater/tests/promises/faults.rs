@@ -105,10 +105,12 @@ fn disks_hang() {
 
 #[test]
 fn bits_flip_in_runs_and_tables() {
+    // The second time comes just after the scrub has passed, and so has the longest wait.
+    let flip = Episode::of_followers(&[FlipBits]);
     check_with(
         &layout(5),
         Load { rows: 2_000_000, ..LOAD },
-        &[Episode::of_followers(&[FlipBits]), briefly(Episode::of_leader(&[CorruptLog]))],
+        &[flip.clone(), flip, briefly(Episode::of_leader(&[CorruptLog]))],
     );
 }
 
