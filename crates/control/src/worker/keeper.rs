@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use tidewater_model::{FileId, JobId, WorkerId};
+use tidewater_model::{ByteCount, FileId, JobId, WorkerId};
 
 use crate::catalog::{Catalog, File, FileAt};
 use crate::channel::Channel;
@@ -30,6 +30,9 @@ const BETWEEN_SWEEPS: Duration = Duration::from_millis(300);
 const RETRY_FETCH_AFTER: Duration = Duration::from_secs(5);
 /// While jobs run and two other copies are up, rest this many times as long as the last fetch took.
 const REST_FOR_JOBS: u32 = 9;
+/// But no longer than the file would take at this rate. On a busy disk a small fetch is nearly all
+/// waiting, which took nothing from the jobs.
+const RESTING_BYTES_PER_S: f64 = (4 << 20) as f64;
 const LONGEST_REST: Duration = Duration::from_secs(30);
 const MOST_QUEUED_FETCHES: usize = 256;
 const MOST_LACKS_TOLD: usize = 4096;
@@ -43,8 +46,8 @@ pub(crate) struct Keeper {
     next_sweep: Duration,
     /// The most urgent last.
     to_fetch: Vec<FileAt>,
-    /// The file being fetched, and since when.
-    fetching: Option<(FileId, Duration)>,
+    /// The file being fetched, its size, and since when.
+    fetching: Option<(FileId, ByteCount, Duration)>,
     rested_at: Duration,
     /// Files that are wanted and could not be fetched, with when to try again.
     lacks: BTreeMap<FileId, Duration>,
@@ -95,8 +98,11 @@ impl Keeper {
     }
 
     pub fn fetch_ended(&mut self, cx: &Context, file: FileId) {
-        let Some((_, since)) = self.fetching.take_if(|(fetching, _)| *fetching == file) else { return };
-        self.rested_at = cx.now + ((cx.now - since) * REST_FOR_JOBS).min(LONGEST_REST);
+        let Some((_, size, since)) = self.fetching.take_if(|(fetching, ..)| *fetching == file) else {
+            return;
+        };
+        let longest = LONGEST_REST.min(Duration::from_secs_f64(size.0 as f64 / RESTING_BYTES_PER_S));
+        self.rested_at = cx.now + ((cx.now - since) * REST_FOR_JOBS).min(longest);
         if !self.has(file) {
             self.lacks.insert(file, cx.now + RETRY_FETCH_AFTER);
         }
@@ -145,7 +151,7 @@ impl Keeper {
                 }
                 let mut stored = file.stored();
                 stored.holders.retain(|&holder| holder != cx.me);
-                self.fetching = Some((file.id, cx.now));
+                self.fetching = Some((file.id, stored.size, cx.now));
                 cx.act(Action::Fetch(stored));
             }
             self.to_fetch.pop();
@@ -199,7 +205,7 @@ impl Keeper {
         let Catalog { jobs, version: current, .. } = &cx.catalog;
         let (mut garbage, mut must_ask) = (Vec::new(), false);
         for (&file, held) in &mut self.files {
-            let is_being_fetched = self.fetching.is_some_and(|(fetching, _)| fetching == file);
+            let is_being_fetched = self.fetching.is_some_and(|(fetching, ..)| fetching == file);
             if held.is_listed || is_being_fetched || jobs.is_open(held.owner) {
                 continue;
             }

@@ -148,6 +148,19 @@ fn a_corrupt_copy_is_fetched_again() {
 }
 
 #[test]
+fn small_files_are_not_repaired_at_a_crawl_on_a_busy_disk() {
+    let mut world = World::new(3);
+    let (table, at) = (world.put("scans", 20), world.follower());
+    world.submit(plan(10_000, 200, None));
+    world.fetch_delay = SECOND;
+    for file in &table.files {
+        world.machines[at].disk.files.get_mut(&file.id).unwrap().1 = false;
+        world.give(at, Event::FileDamaged(file.id));
+    }
+    world.until(25 * SECOND, |world| world.is_whole(&table));
+}
+
+#[test]
 fn a_dead_holder_is_replaced_and_its_copies_go_when_it_returns() {
     let mut world = World::new(6);
     let table = world.put("scans", 40);

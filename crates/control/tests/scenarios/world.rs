@@ -56,6 +56,8 @@ pub struct World {
     pub deaths: Vec<(usize, WorkerId)>,
     /// Every so many messages, one is lost and the next comes twice, the second time late.
     pub mishap_every: Option<u64>,
+    /// How much longer each fetch takes than on an idle disk.
+    pub fetch_delay: Duration,
     founders: usize,
     serial: u64,
     messages: u64,
@@ -303,7 +305,7 @@ impl World {
         if let Some(&(owner, _)) = copies.find(|held| held.1) {
             self.store(at, file.id, owner);
         }
-        self.plan(at, 10 * MS, Due::Event(Event::FetchEnded(file.id)));
+        self.plan(at, 10 * MS + self.fetch_delay, Due::Event(Event::FetchEnded(file.id)));
     }
 }
 
