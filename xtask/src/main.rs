@@ -8,11 +8,9 @@ const USAGE: &str = "\
 Usage: cargo xtask CHORE
 
   test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
+  bench [ARGS]  Time Tidewater against the floor, DuckDB and Spark. See `cargo xtask bench --help`
   setup         Only install what the tests need: DuckDB and pyarrow, in target/venv
   lint          Check the formatting, and run clippy";
-
-const VENV: &str = "target/venv";
-const REQUIREMENTS: &str = "xtask/requirements.txt";
 
 type Outcome = Result<(), String>;
 
@@ -20,8 +18,9 @@ fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let arguments: Vec<&str> = arguments.iter().map(String::as_str).collect();
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-    let entered = env::set_current_dir(&root).map_err(|error| format!("{}: {error}", root.display()));
-    let outcome = entered.and_then(|()| match arguments[..] {
+    let started_in = env::current_dir().unwrap_or_else(|_| root.clone());
+    let outcome = enter(&root).and_then(|()| match arguments[..] {
+        ["bench", ref rest @ ..] => bench(&root, &started_in, rest),
         ["test", ref rest @ ..] => test(rest),
         ["setup"] => setup(),
         ["lint"] => lint(),
@@ -41,6 +40,15 @@ fn test(arguments: &[&str]) -> Outcome {
     run("cargo", &[&["test", "--release", "--workspace", "--no-fail-fast"], arguments].concat())
 }
 
+/// Paths among the arguments are relative to where the command was typed.
+fn bench(root: &Path, started_in: &Path, arguments: &[&str]) -> Outcome {
+    install("target/bench-venv", "bench/requirements.txt")?;
+    enter(started_in)?;
+    let root = root.display();
+    let (python, program) = (format!("{root}/target/bench-venv/bin/python"), format!("{root}/bench"));
+    run(&python, &[&[program.as_str()], arguments].concat())
+}
+
 fn lint() -> Outcome {
     for (subcommand, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
         if !succeeds("cargo", &[subcommand, "--version"]) {
@@ -51,15 +59,19 @@ fn lint() -> Outcome {
     run("cargo", &["clippy", "--release", "--workspace", "--all-targets", "--", "-D", "warnings"])
 }
 
-/// Needs no network once the requirements are met.
 fn setup() -> Outcome {
-    let python = format!("{VENV}/bin/python");
+    install("target/venv", "xtask/requirements.txt")
+}
+
+/// Needs no network once the requirements are met.
+fn install(venv: &str, requirements: &str) -> Outcome {
+    let python = format!("{venv}/bin/python");
     if !succeeds(&python, &["-m", "pip", "--version"]) {
         install_python()?;
         fs::create_dir_all("target").map_err(|error| format!("target: {error}"))?;
-        run("python3", &["-m", "venv", "--clear", VENV])?;
+        run("python3", &["-m", "venv", "--clear", venv])?;
     }
-    run(&python, &["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "-r", REQUIREMENTS])
+    run(&python, &["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "-r", requirements])
 }
 
 /// Debian and Ubuntu ship Python without the module that makes virtual environments.
@@ -69,7 +81,11 @@ fn install_python() -> Outcome {
     }
     run("apt-get", &["update"])
         .and_then(|()| run("apt-get", &["install", "--yes", "python3-venv"]))
-        .map_err(|error| format!("{error}\nThe tests need Python 3 with its venv module: please install it."))
+        .map_err(|error| format!("{error}\nThis needs Python 3 with its venv module: please install it."))
+}
+
+fn enter(folder: &Path) -> Outcome {
+    env::set_current_dir(folder).map_err(|error| format!("{}: {error}", folder.display()))
 }
 
 fn succeeds(program: &str, arguments: &[&str]) -> bool {

@@ -1,0 +1,71 @@
+"""Every case: an input, a query, a cluster, and the peers that run beside it."""
+
+from dataclasses import dataclass
+
+import data
+import queries
+from queries import Query
+
+FLOOR, DUCKDB, DUCKDB_EQUAL, SPARK = "floor", "duckdb", "duckdb-equal", "spark"
+PEERS = (FLOOR, DUCKDB, DUCKDB_EQUAL, SPARK)
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    title: str
+    input: data.Scans | data.Lineitem = data.SCANS
+    query: Query = queries.ROLLUP
+    peers: tuple[str, ...] = ()
+    workers: int = 8
+    cores: int = 8
+    memory_mib: int = 64
+    # One worker is lost at this fraction of the median time of CLEAN_NIGHT.
+    lose_at: float | None = None
+
+
+def workload(name, title, peers=(), **fields):
+    return Case(name, title, peers=(*peers, DUCKDB, DUCKDB_EQUAL), **fields)
+
+
+ROLLUP = Case("rollup", "The rollup, 8 workers of 64 MiB", peers=PEERS)
+TWO_WORKERS = Case("two-workers", "The rollup, 2 workers on 2 cores", workers=2, cores=2)
+NO_HUB = Case("no-hub", "The rollup with no hub", input=data.Scans(hub=0))
+LARGE = [
+    Case(f"large-{cores}", f"One worker of 16 GiB on {cores} cores", workers=1, cores=cores, memory_mib=16 << 10)
+    for cores in (8, 32)
+]
+CLEAN_NIGHT = Case("clean-night", "The rollup, 15 workers on 8 cores", workers=15)
+BAD_NIGHTS = [
+    Case(f"lose-at-{at}", f"One of 15 workers lost at {at:.0%}", workers=15, lose_at=at) for at in (0.3, 0.6, 0.9)
+]
+FEW_GROUPS = workload("few-groups", "Few groups, no distinct", query=queries.FEW_GROUPS, peers=(FLOOR,))
+WORKLOADS = [
+    FEW_GROUPS,
+    workload("several-distinct", "Several distinct columns", query=queries.SEVERAL_DISTINCT),
+    workload("near-unique", "Near-unique groups", query=queries.NEAR_UNIQUE),
+    workload("tracking", "String tracking numbers", input=data.TRACKING_NUMBERS),
+    workload("hot-value", "One distinct value in a fifth of rows", input=data.HOT_VALUE),
+    workload("few-values", "A distinct column with few values", input=data.FEW_VALUES, query=queries.rollup("service")),
+    workload("late-hub", "A hub that appears late", input=data.LATE_HUB),
+    workload("hot-nulls", "Hot NULLs", input=data.HOT_NULLS),
+    workload("sorted", "Input sorted by key", input=data.Scans(sorted_by="customer_id")),
+    workload("tpch-q1", "TPC-H Q1", input=data.Lineitem(), query=queries.TPCH_Q1),
+]
+
+# In the order in which they run. Neighbours with the same input share one copy of it.
+CASES = {case.name: case for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, CLEAN_NIGHT, *BAD_NIGHTS, *WORKLOADS]}
+GROUPS = {
+    "main": [NO_HUB, ROLLUP, TWO_WORKERS],
+    "large": LARGE,
+    "bad-night": [CLEAN_NIGHT, *BAD_NIGHTS],
+    "workloads": WORKLOADS,
+}
+
+
+def select(names):
+    """The cases that these names of cases and groups stand for. A bad night brings its clean night along."""
+    chosen = {case for name in names for case in GROUPS.get(name) or [CASES[name]]}
+    if chosen.intersection(BAD_NIGHTS):
+        chosen.add(CLEAN_NIGHT)
+    return [case for case in CASES.values() if case in chosen]

@@ -1,0 +1,93 @@
+"""One SVG of two bar charts: the rollup's seconds for each engine, and the other workloads against DuckDB."""
+
+from dataclasses import dataclass
+from html import escape
+
+import cases
+from figures import Scores, binaries
+
+WIDTH, LEFT, PLOT, ROW, MARGIN = 850, 270, 420, 24, 20
+INK, FAINT, OURS, OLDER, PEER = "#1f2933", "#616e7c", "#0b6fb8", "#9cc7e6", "#b4bcc4"
+PEER_LABELS = {
+    cases.FLOOR: "The floor: read every column",
+    cases.DUCKDB: "DuckDB, all memory",
+    cases.DUCKDB_EQUAL: "DuckDB, 512 MiB",
+    cases.SPARK: "Spark, tuned",
+}
+
+
+@dataclass(frozen=True)
+class Bar:
+    label: str
+    length: float | None
+    caption: str
+    colour: str
+
+
+def svg(results):
+    names = binaries(results)
+    scores = Scores(results, names[-1] if names else None)
+    panels = [
+        ("The rollup on 8 cores, from a cold cache: seconds", rollup_bars(scores, names), {}),
+        ("Other workloads: time against DuckDB with all memory", workload_bars(scores), {1: "aim", 1.5: "must"}),
+    ]
+    shapes, top = [], MARGIN
+    for title, bars, marks in panels:
+        if any(bar.length for bar in bars):
+            shapes += panel(top, title, bars, marks)
+            top += (len(bars) + 2) * ROW + MARGIN
+    shapes.append(text(MARGIN, top, "Shorter is better. Tidewater's worst run, and each peer's median.", FAINT))
+    style = f'viewBox="0 0 {WIDTH} {top + MARGIN}" width="{WIDTH}" font-family="system-ui, sans-serif" font-size="13"'
+    body = "\n".join(['<rect width="100%" height="100%" fill="white"/>', *shapes])
+    return f'<svg xmlns="http://www.w3.org/2000/svg" {style}>\n{body}\n</svg>\n'
+
+
+def rollup_bars(scores, names):
+    bars = []
+    for engine in [cases.FLOOR, *reversed(names), cases.DUCKDB, cases.DUCKDB_EQUAL, cases.SPARK]:
+        runs = scores.runs(cases.ROLLUP, engine)
+        if not runs:
+            continue
+        is_peer = engine in PEER_LABELS
+        label = PEER_LABELS.get(engine) or f"Tidewater{f' ({engine})' if len(names) > 1 else ''}, 8 × 64 MiB"
+        colour = PEER if is_peer else OURS if engine == names[-1] else OLDER
+        failures = [run.outcome.replace("-", " ") for run in runs if run.failed]
+        if len(failures) == len(runs) or (failures and not is_peer):
+            bars.append(Bar(label, None, failures[0], colour))
+            continue
+        seconds = scores.median(cases.ROLLUP, engine) if is_peer else max(run.seconds for run in runs)
+        memory = f" in {max(run.peak_mib or 0 for run in runs) / 1024:.1f} GiB"
+        bars.append(
+            Bar(label, seconds, f"{seconds:.1f} s{memory if is_peer and engine != cases.FLOOR else ''}", colour)
+        )
+    return bars
+
+
+def workload_bars(scores):
+    bars = []
+    for case in cases.WORKLOADS:
+        times = scores.against(case, cases.DUCKDB)
+        if any(run.failed for run in scores.runs(case)):
+            bars.append(Bar(case.title, None, "failed", OURS))
+        elif times:
+            bars.append(Bar(case.title, times, f"{times:.2f}", OURS))
+    return sorted(bars, key=lambda bar: bar.length or float("inf"))
+
+
+def panel(top, title, bars, marks):
+    scale = PLOT / max([bar.length or 0 for bar in bars] + list(marks))
+    first, bottom = top + ROW, top + (len(bars) + 1) * ROW
+    yield text(MARGIN, top + 10, title, INK, 'font-size="15" font-weight="600"')
+    for value, name in marks.items():
+        x = LEFT + value * scale
+        yield f'<path d="M{x:.0f} {first}V{bottom}" stroke="{PEER}" stroke-dasharray="3 3"/>'
+        yield text(x, bottom + 14, name, FAINT, 'text-anchor="middle"')
+    for number, bar in enumerate(bars):
+        y, length = first + number * ROW, (bar.length or 0) * scale
+        yield text(LEFT - 10, y + 16, bar.label, INK, 'text-anchor="end"')
+        yield f'<rect x="{LEFT}" y="{y + 4}" width="{length:.1f}" height="16" fill="{bar.colour}"/>'
+        yield text(LEFT + length + 6, y + 16, bar.caption, INK, 'stroke="white" stroke-width="4" paint-order="stroke"')
+
+
+def text(x, y, words, colour, more=""):
+    return f'<text x="{x:.0f}" y="{y}" fill="{colour}" {more}>{escape(words)}</text>'

@@ -1,0 +1,139 @@
+"""Times Tidewater from outside: a fresh local cluster for each run, from submit to saved result."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import statistics
+import subprocess
+import time
+from dataclasses import dataclass
+
+import machine
+from results import ENDED_BEFORE_LOSS, RunFailed
+
+CLIENT_LIMIT_MIB = 256
+POLL_S = 0.01
+
+
+@dataclass(frozen=True)
+class Loss:
+    after_s: float
+    leader: bool
+    seed: int
+
+
+class Cluster:
+    """A local cluster that is stopped when the block ends. Everything that it writes is under `folder`."""
+
+    def __init__(self, binary, folder, workers, memory_mib):
+        self.binary, self.folder, self.size, self.memory_mib = binary, folder, workers, memory_mib
+        self.workers, self.cgroups, self.lost = [], [], None
+
+    def __enter__(self):
+        try:
+            self.call("cluster", "up", "--workers", self.size, "--memory", f"{self.memory_mib}MiB")
+            self.workers = self.status()
+            self.cgroups = [machine.confine(worker["pid"], self.memory_mib) for worker in self.workers]
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        if self.lost:
+            os.kill(self.lost["pid"], signal.SIGKILL)
+        subprocess.run(self.command("cluster", "down"), timeout=120, capture_output=True, check=False)
+        for group in filter(None, self.cgroups):
+            with contextlib.suppress(OSError):
+                group.rmdir()
+
+    def command(self, *words):
+        return list(map(str, [self.binary, *words, "--cluster", self.folder / "cluster"]))
+
+    def call(self, *words):
+        done = subprocess.run(
+            self.command(*words), timeout=machine.RUN_LIMIT_S, capture_output=True, text=True, check=False
+        )
+        if done.returncode != 0:
+            raise RunFailed("failed", done.stderr)
+        return done.stdout
+
+    def status(self):
+        return json.loads(self.call("cluster", "status", "--json"))["workers"]
+
+    def cpu_seconds(self):
+        """Includes this process's children, of which the client is one."""
+        own = os.times()
+        workers = sum(machine.cpu_seconds(worker["pid"]) for worker in self.workers)
+        return workers + own.children_user + own.children_system
+
+    def peak_mib(self):
+        peaks = [machine.peak_mib(worker["pid"]) for worker in self.workers]
+        if None in peaks:
+            raise RunFailed("worker-died", "a worker died by itself")
+        return max(peaks)
+
+    def choose_victim(self, loss):
+        return random.Random(loss.seed).choice([w for w in self.status() if w["leader"] == loss.leader])
+
+    def lose(self, victim):
+        """A dead machine sends no resets and keeps no disk: freeze the worker, and remove its data."""
+        self.lost = victim
+        os.kill(victim["pid"], signal.SIGSTOP)
+        shutil.rmtree(victim["data_dir"], ignore_errors=True)
+
+    def run(self, query, data, output, loss=None):
+        """Gives the run's measurements, and leaves a copy of the saved result in `output`."""
+        report = self.folder / "report.json"
+        words = ["run", query.sql, "--table", f"{query.table}={data}", "--save", "result", "--report", report]
+        victim = loss and self.choose_victim(loss)
+        cpu_before = self.cpu_seconds()
+        seconds = self.time_job(words, victim, loss and loss.after_s)
+        self.peak_mib()  # A worker that died has no CPU time to read.
+        cpu_seconds = self.cpu_seconds() - cpu_before
+        self.call("table", "get", "result", output)
+        measured = {"seconds": seconds, "cpu_seconds": cpu_seconds, "peak_mib": self.peak_mib()}
+        if measured["peak_mib"] > self.memory_mib:
+            measured["outcome"] = "over-cap"
+        elif loss and not self.lost:
+            measured["outcome"] = ENDED_BEFORE_LOSS
+        elif not all(self.cgroups):
+            measured["outcome"] = "exact-unconfined"
+        return measured | traffic(json.loads(report.read_text()))
+
+    def time_job(self, words, victim, lose_after_s):
+        log = self.folder / "client.log"
+        started = time.monotonic()
+        with log.open("w") as stderr, subprocess.Popen(self.command(*words), stderr=stderr) as job:
+            try:
+                while job.poll() is None:
+                    seconds = time.monotonic() - started
+                    if seconds > machine.RUN_LIMIT_S:
+                        raise RunFailed("timed-out", log.read_text())
+                    if (machine.peak_mib(job.pid) or 0) > CLIENT_LIMIT_MIB:
+                        raise RunFailed("over-cap", f"the client used over {CLIENT_LIMIT_MIB} MiB")
+                    if victim and not self.lost and seconds >= lose_after_s:
+                        self.lose(victim)
+                    time.sleep(POLL_S)
+            finally:
+                job.kill()
+        if job.returncode != 0:
+            raise RunFailed("failed", log.read_text())
+        return time.monotonic() - started
+
+
+def traffic(report):
+    """What crossed the network, by the job's own report. A hop is a stage that received anything."""
+    received = [worker["received_bytes"] for worker in report["workers"]]
+    median, source = statistics.median(received), report["input"]
+    return {
+        "median_received_mib": median / 2**20,
+        "busiest_to_median": max(received) / median if median else None,
+        "reread_percent": 100 * report["redone"]["input_bytes"] / source["bytes"],
+        "hop_bytes_per_row": [
+            stage["received_bytes"] / source["rows"] for stage in report["stages"] if stage["received_bytes"]
+        ],
+    }

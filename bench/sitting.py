@@ -1,0 +1,123 @@
+"""Runs cases. Within a case the engines take turns, so that a slow spell of the machine falls on all of them."""
+
+import contextlib
+import itertools
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import answers
+import cases
+import machine
+import peers
+from cluster import Cluster, Loss
+from results import ENDED_BEFORE_LOSS, Run, RunFailed, median_seconds
+
+MOST_EARLY_ENDS = 4
+
+
+class Sitting:
+    def __init__(self, options, results, folder):
+        self.options, self.results, self.folder = options, results, folder
+        self.data, self.expected = folder / "data", folder / "expected"
+        self.on_disk, self.answered = None, None
+        self.first_run = 0 if options.resume else len(results.runs)
+        self.deadline = time.monotonic() + 60 * options.minutes
+
+    def run(self, chosen):
+        """Whether every run was made in the time given."""
+        for case in chosen:
+            if case.cores > len(machine.CORES):
+                self.results.note(f"{case.name} was left out: it needs {case.cores} cores")
+                continue
+            engines = [engine for engine in [*case.peers, *self.options.binary] if engine not in self.options.without]
+            for repeat, engine in itertools.product(range(self.options.repeats), engines):
+                while self.is_due(case, engine, repeat):
+                    if time.monotonic() > self.deadline:
+                        return False
+                    self.results.record(self.run_once(case, engine, repeat))
+                    run = self.results.runs[-1]
+                    print(f"{case.name} {engine}: {run.seconds or '-'} s, {run.outcome}", file=sys.stderr)
+        return True
+
+    def is_due(self, case, engine, repeat):
+        """Only a run that ended before its worker was lost is made again: it was no bad night."""
+        runs = self.made(case, engine)
+        early = sum(run.outcome == ENDED_BEFORE_LOSS for run in runs)
+        return len(runs) - early <= repeat and early < MOST_EARLY_ENDS
+
+    def rows(self, case):
+        return self.options.workload_rows if case in cases.WORKLOADS else self.options.rows
+
+    def made(self, case, engine):
+        key = (case.name, engine, self.rows(case), self.options.seed)
+        return [run for run in self.results.runs[self.first_run :] if run.key == key]
+
+    def run_once(self, case, engine, repeat):
+        key = (case.name, engine, self.rows(case), self.options.seed)
+        self.make_data(case)
+        with self.scratch() as scratch:
+            output = scratch / "output"
+            machine.make_cold(self.data)
+            try:
+                with machine.pinned(case.cores):
+                    run = Run(*key, **self.measure(case, engine, repeat, scratch, output))
+            except RunFailed as failure:
+                if failure.outcome != "out-of-memory":
+                    print(str(failure)[-1000:], file=sys.stderr)
+                return Run(*key, failure.outcome)
+            if engine != cases.FLOOR and not self.is_exact(case, engine, output, scratch):
+                run.outcome = "wrong"
+            return run
+
+    def measure(self, case, engine, repeat, scratch, output):
+        place = {"data": self.data, "scratch": scratch, "cores": case.cores}
+        job = {"parts": case.query.parts, "table": case.query.table, "output": output, **place}
+        match engine:
+            case cases.FLOOR:
+                return peers.run("floor", **place) | {"outcome": "read"}
+            case cases.DUCKDB:
+                return peers.run("duckdb", **job)
+            case cases.DUCKDB_EQUAL:
+                return peers.run("duckdb", memory_mib=case.workers * case.memory_mib, **job)
+            case cases.SPARK:
+                return peers.run("spark", **job)
+        loss = case.lose_at and self.plan_loss(case, engine, repeat)
+        with Cluster(self.options.binary[engine], scratch, case.workers, case.memory_mib) as cluster:
+            return cluster.run(case.query, self.data, output, loss)
+
+    def plan_loss(self, case, engine, repeat):
+        """The first repeat loses the leader, and the others a follower."""
+        clean_s = median_seconds(self.made(cases.CLEAN_NIGHT, engine))
+        if clean_s is None:
+            raise RunFailed("failed", "no clean night has succeeded, so the loss cannot be timed")
+        early = [run.seconds for run in self.made(case, engine) if run.outcome == ENDED_BEFORE_LOSS]
+        return Loss(case.lose_at * min([clean_s, *early]), leader=repeat == 0, seed=self.options.seed + repeat)
+
+    def make_data(self, case):
+        """Only one input is on disk at a time."""
+        wanted = (case.input, self.rows(case))
+        if self.on_disk != wanted:
+            shutil.rmtree(self.data, ignore_errors=True)
+            *_, generator = self.options.binary.values()
+            case.input.write(self.data, self.rows(case), self.options.seed, generator)
+            self.on_disk, self.answered = wanted, None
+
+    def is_exact(self, case, engine, output, scratch):
+        """The reference is DuckDB's first answer: from a timed run if there is one, or else made now."""
+        if self.answered != case.query:
+            shutil.rmtree(self.expected, ignore_errors=True)
+            self.answered = case.query
+            if engine == cases.DUCKDB:
+                output.rename(self.expected)
+                return True
+            job = {"parts": case.query.parts, "table": case.query.table, "cores": len(machine.CORES)}
+            peers.run("duckdb", data=self.data, output=self.expected, scratch=scratch, **job)
+        return answers.same(self.expected, output, scratch)
+
+    @contextlib.contextmanager
+    def scratch(self):
+        with tempfile.TemporaryDirectory(dir=self.folder) as path:
+            yield Path(path)
