@@ -30,16 +30,20 @@ impl Open for Paths {
         let Location::Path { path, modified_ns } = &file.location else {
             return Err(Failure::internal(format!("{} has no path", file.name())).into());
         };
-        let opened = DirectFile::open(Path::new(path)).map_err(|error| unreadable(path, &error))?;
+        let failed = |error| unreadable(path, &error);
+        let direct = DirectFile::open(Path::new(path)).map_err(failed)?;
+        let cached = DirectFile::open_cached(Path::new(path)).map_err(failed)?;
         let pinned =
-            Pinned { file: opened, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
+            Pinned { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
         pinned.check_unchanged()?;
         Ok(Arc::new(pinned))
     }
 }
 
 struct Pinned {
-    file: DirectFile,
+    direct: DirectFile,
+    /// Input never fills the page cache, but what someone else has put there saves a read of the disk.
+    cached: DirectFile,
     path: String,
     size: u64,
     modified_ns: i64,
@@ -47,9 +51,11 @@ struct Pinned {
 
 impl Pinned {
     fn check_unchanged(&self) -> Result<(), TaskError> {
-        let now = self.file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
-        if (now.len(), modified_ns(&now)) != (self.size, self.modified_ns) {
-            return Err(Failure::data(format!("{} changed while the job was running", self.path)).into());
+        for file in [&self.direct, &self.cached] {
+            let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
+            if (now.len(), modified_ns(&now)) != (self.size, self.modified_ns) {
+                return Err(Failure::data(format!("{} changed while the job was running", self.path)).into());
+            }
         }
         Ok(())
     }
@@ -57,7 +63,8 @@ impl Pinned {
 
 impl ReadAt for Pinned {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        let read = self.file.read(bytes, buffer);
+        let file = if self.cached.is_cached(&bytes) { &self.cached } else { &self.direct };
+        let read = file.read(bytes, buffer);
         // Checked after each read, because a file may be rewritten in place while it is open.
         self.check_unchanged()?;
         read.map_err(|error| unreadable(&self.path, &error))

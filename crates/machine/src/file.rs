@@ -43,6 +43,14 @@ impl DirectFile {
         Self::open_with(OpenOptions::new().read(true), path)
     }
 
+    /// Opens a file for those of its bytes that are in the page cache already, with no read-ahead.
+    pub fn open_cached(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        // SAFETY: advice on a descriptor that is open. A refusal is harmless.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
+        Ok(Self(file))
+    }
+
     /// Makes an empty file, for writing and reading.
     pub fn create(path: &Path) -> io::Result<Self> {
         Self::open_with(OpenOptions::new().read(true).write(true).create(true).truncate(true), path)
@@ -66,11 +74,28 @@ impl DirectFile {
         (align_up(bytes.end) - align_down(bytes.start)) as usize
     }
 
+    /// Where in its buffer [`DirectFile::read`] puts these bytes.
+    pub fn place_of(bytes: &Range<u64>) -> Range<usize> {
+        let first = align_down(bytes.start);
+        (bytes.start - first) as usize..(bytes.end - first) as usize
+    }
+
+    /// Whether the page cache already holds all of these bytes. An old kernel never says so.
+    pub fn is_cached(&self, bytes: &Range<u64>) -> bool {
+        const CACHESTAT: libc::c_long = 451;
+        let (range, mut pages) = ([align_down(bytes.start), Self::room_for(bytes) as u64], [0u64; 5]);
+        // SAFETY: the two arrays have the layouts of `cachestat_range` and `cachestat`.
+        let failed =
+            unsafe { libc::syscall(CACHESTAT, self.0.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) };
+        // SAFETY: it only reads a constant.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
+        failed == 0 && pages[0] * page_bytes >= range[1]
+    }
+
     /// Reads the pages that hold `bytes` into the start of an aligned buffer, and says where in the
     /// buffer those bytes are. A file that is too short is an error.
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        let first = align_down(bytes.start);
-        let wanted = (bytes.start - first) as usize..(bytes.end - first) as usize;
+        let (first, wanted) = (align_down(bytes.start), Self::place_of(&bytes));
         let buffer = &mut buffer[..Self::room_for(&bytes)];
         let mut filled = 0;
         while filled < wanted.end {

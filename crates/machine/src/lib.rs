@@ -10,8 +10,10 @@ mod cancel;
 mod file;
 mod pages;
 pub mod process;
+mod ring;
 
 pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
 pub use file::{ALIGN, DirectFile, align_down, align_up, free_disk_bytes};
 pub use pages::{Pages, prefetch};
+pub use ring::{Read, read_together};

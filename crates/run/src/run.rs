@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidewater_machine::{DirectFile, Pages, Reservation, align_down};
+use tidewater_machine::{DirectFile, Pages, Read, Reservation, align_down, read_together};
 use tidewater_model::TaskError;
 
 use crate::block::{Block, BlockReader, CHECKSUM_BYTES, Seal};
@@ -84,8 +84,8 @@ impl Run {
             return Ok(Cow::Borrowed(ends));
         }
         let length = 4 * self.buckets.span.len() + CHECKSUM_BYTES;
-        let mut stored = Stretch { data: spill.data.clone(), bytes: spill.size..spill.size + length as u64 };
-        let mut buffer = Pages::new(length + 2 * tidewater_machine::ALIGN);
+        let stored = Stretch { data: spill.data.clone(), bytes: spill.size..spill.size + length as u64 };
+        let mut buffer = Pages::new(stored.room());
         let at = stored.read(&mut buffer)?;
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
         if self.seal.checksum(ends) != checksum {
@@ -127,7 +127,7 @@ impl Run {
         let (mut buffer, mut reader) = (Pages::new(READ_BYTES), BlockReader::new(self.longest_block()));
         for mut stretch in self.stretches(buckets).map_err(unreadable)? {
             while stretch.bytes() > 0 {
-                let at = stretch.read(&mut buffer).map_err(unreadable)?;
+                let at = stretch.split_front(READ_BYTES).read(&mut buffer).map_err(unreadable)?;
                 let mut piece = &buffer[at];
                 while let Some(block) = reader.next(&mut piece, self.seal, buckets)? {
                     visit(block)?;
@@ -190,22 +190,47 @@ impl Stretch {
         self.bytes = self.bytes.start + within.start..self.bytes.start + within.end;
     }
 
-    /// Moves as much as fits from the front of the stretch into a buffer of whole, aligned pages, and
-    /// says where in the buffer it is.
-    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        let Range { start, end } = self.bytes;
-        let at = match &self.data {
-            Data::Memory(held) => {
-                let length = buffer.len().min((end - start) as usize);
-                buffer[..length].copy_from_slice(&held.0[start as usize..][..length]);
-                0..length
+    /// Takes as much from the front as can be read into `room` bytes of whole pages.
+    pub fn split_front(&mut self, room: usize) -> Self {
+        let cut = self.bytes.end.min(align_down(self.bytes.start) + room as u64);
+        Self { data: self.data.clone(), bytes: std::mem::replace(&mut self.bytes.start, cut)..cut }
+    }
+
+    /// Reads one stretch into the start of an aligned buffer with [`Stretch::room`], and says where it is.
+    pub fn read(&self, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        Self::read_all(std::slice::from_ref(self), buffer)
+            .map(|places| places[0].clone())
+            .map_err(|(_, error)| error)
+    }
+
+    /// Reads stretches one after another into a buffer with room for all, and says where each is. An
+    /// error comes with the position of its stretch.
+    pub fn read_all(
+        stretches: &[Self],
+        mut buffer: &mut [u8],
+    ) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
+        let (mut places, mut reads, mut positions, mut used) = (Vec::new(), Vec::new(), Vec::new(), 0);
+        for (position, stretch @ Self { data, bytes }) in stretches.iter().enumerate() {
+            let (place, room) =
+                (DirectFile::place_of(bytes), buffer.split_off_mut(..stretch.room()).expect("room for all"));
+            places.push(used + place.start..used + place.end);
+            used += room.len();
+            match data {
+                Data::Memory(held) => {
+                    room[place].copy_from_slice(&held.0[bytes.start as usize..bytes.end as usize])
+                }
+                Data::File(file, offset) => {
+                    reads.push(Read {
+                        file: &file.direct,
+                        bytes: offset + bytes.start..offset + bytes.end,
+                        buffer: room,
+                    });
+                    positions.push(position);
+                }
             }
-            Data::File(file, offset) => {
-                let end = end.min(align_down(start) + buffer.len() as u64);
-                file.direct.read(offset + start..offset + end, buffer)?
-            }
-        };
-        self.bytes.start += at.len() as u64;
-        Ok(at)
+        }
+        let mut outcomes = positions.into_iter().zip(read_together(&mut reads));
+        outcomes.try_for_each(|(position, outcome)| outcome.map(drop).map_err(|error| (position, error)))?;
+        Ok(places)
     }
 }

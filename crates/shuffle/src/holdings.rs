@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_machine::{Pages, align_up};
+use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, Coverage, JobId, StageId};
 use tidewater_run::{Run, Stretch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::protocol::{Description, Lost, MESSAGE_BYTES, Piece, Selection};
 
-const CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_BYTES: usize = 384 << 10;
 
 #[derive(Debug)]
 pub struct HeldRun {
@@ -48,19 +48,20 @@ impl Chunk {
     }
 
     fn fill(&mut self, unread: &mut Unread) -> Result<(), Lost> {
-        let (buffer, mut used) = (self.buffer.as_mut().expect("held until dropped"), 0);
-        while let Some((run, stretch)) = unread.front_mut() {
-            // A stretch that would fit the next chunk whole is not cut into two reads.
-            if used > 0 && used + stretch.room() > buffer.len() {
-                break;
-            }
-            let at = stretch.read(&mut buffer[used..]).map_err(|error| Lost::new(*run, error))?;
-            self.filled.push(used + at.start..used + at.end);
-            used += align_up(at.end as u64) as usize;
-            if stretch.bytes() == 0 {
-                unread.pop_front();
-            }
+        let (mut runs, mut stretches, mut room) = (Vec::new(), Vec::new(), CHUNK_BYTES);
+        // A stretch that would fit the next chunk whole is not cut into two reads.
+        while let Some((run, stretch)) =
+            unread.front_mut().filter(|(_, next)| runs.is_empty() || next.room() <= room)
+        {
+            let front = stretch.split_front(room);
+            room -= front.room();
+            runs.push(*run);
+            stretches.push(front);
+            unread.pop_front_if(|(_, rest)| rest.bytes() == 0);
         }
+        let buffer = self.buffer.as_mut().expect("held until dropped");
+        self.filled =
+            Stretch::read_all(&stretches, buffer).map_err(|(at, error)| Lost::new(runs[at], error))?;
         Ok(())
     }
 }
