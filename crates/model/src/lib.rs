@@ -24,7 +24,7 @@ pub use error::{Failure, FailureKind, TaskError};
 pub use function::{Aggregate, Function};
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
 pub use input::{Format, Input, InputFile, Location, Slice, Split, Splits};
-pub use member::{Member, MemoryPlan};
+pub use member::{LEADER_RESTS_FROM, Member, MemoryPlan};
 pub use plan::{Destination, Exchange, JobPlan, Level, Stage};
 pub use report::{
     ExchangeReceipt, InputReport, JobReport, JobState, OutputReport, Receipt, RedoneReport, ShuffleReport,

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ByteCount, Failure, WorkerId};
 
+/// In a cluster of this many, the leader has enough to do, and takes no tasks.
+pub const LEADER_RESTS_FROM: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: WorkerId,
@@ -60,7 +63,7 @@ impl MemoryPlan {
 
     pub fn divide(cap: ByteCount, cores: u32) -> Self {
         let cap = cap.max(Self::SMALLEST_CAP).0;
-        let process = (18 << 20) + cap / 16;
+        let process = (14 << 20) + cap / 16;
         let serving = (cap / 32).min(128 << 20);
         let store = (cap / 64).min(64 << 20);
         let shared = cap - process - serving - store;

@@ -6,6 +6,8 @@ use crate::{Program, Purpose};
 const WORKING_BYTES: usize = 3 << 20;
 /// Reading further ahead than this gains nothing.
 const AMPLE_READ_AHEAD: usize = 24 << 20;
+/// A scan of this few columns leaves more for the buffer, whose size sets that of every later read.
+const NARROW_COLUMNS: usize = 8;
 /// A combiner that is not paying shows it only when it fills, so at the map it fills soon.
 const AMPLE_COMBINER: usize = 64 << 20;
 
@@ -47,8 +49,9 @@ impl Shares {
 
     pub fn map(program: &Program) -> Self {
         let (usable, part) = Self::usable(program);
-        let input = part(30).min(4 * AMPLE_READ_AHEAD);
-        let combiner = part(if program.sends_only_rows() { 6 } else { 35 }).min(AMPLE_COMBINER);
+        let is_narrow = program.query.columns().fields().len() <= NARROW_COLUMNS;
+        let input = part(if is_narrow { 22 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
+        let combiner = part(if program.sends_only_rows() { 3 } else { 45 }).min(AMPLE_COMBINER);
         Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
     }
 
@@ -66,11 +69,11 @@ impl Shares {
         let none = Self { input, ..Self::default() };
         match purpose {
             Purpose::Distinct if program.routes_by_value() => Self {
-                rows: buffer(36),
+                rows: buffer(39),
                 table: part(5),
                 overflow: buffer(5),
-                combiner: part(34),
-                buffer: buffer(10),
+                combiner: part(32),
+                buffer: buffer(9),
                 ..none
             },
             Purpose::Distinct => {

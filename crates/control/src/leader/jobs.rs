@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use tidewater_consensus::MAX_COMMAND;
 use tidewater_model::{
-    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobReport, JobState, Sealed, TaskError,
-    WorkerId,
+    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobReport, JobState, LEADER_RESTS_FROM,
+    Sealed, TaskError, WorkerId,
 };
 use tidewater_schedule::{Finished, Order as Wish, Schedule};
 
@@ -28,8 +28,6 @@ use crate::protocol::Version;
 const MOST_RUNNING: usize = 32;
 /// A job that has been queued this long fails.
 const LONGEST_QUEUED: Duration = Duration::from_secs(3600);
-/// From this many members on, the leader's memory and core are kept for leading.
-const LEADER_RESTS_FROM: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Jobs {
