@@ -120,7 +120,7 @@ impl<'a> Mapper<'a> {
         }
         let mut ways = [const { Vec::new() }; 3];
         for row in 0..rows.rows {
-            let is_hot = hashes.get(row).is_some_and(|hash| hot.contains(hash));
+            let is_hot = hashes.get(row).is_some_and(|&hash| hot.contains(&Program::hot_mark(hash)));
             let way =
                 if nulls.is_some_and(|nulls| nulls.is_null(row)) { 2 } else { usual.max(is_hot.into()) };
             ways[way].push(row as u32);

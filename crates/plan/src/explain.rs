@@ -150,8 +150,7 @@ fn levels_reason(shaped: &Shaped) -> String {
         .iter()
         .map(|(levels, seconds)| format!("{} {seconds:.2} s", counted(*levels, "level")))
         .collect();
-    let direct =
-        if shaped.considered[0].0 > 1 { " A direct one would give each worker too many peers." } else { "" };
+    let direct = if shaped.considered[0].0 > 1 { " Others would open too many connections." } else { "" };
     format!("{kind}, which the model finds quickest: {}.{direct}", times.join(", "))
 }
 

@@ -14,7 +14,9 @@ mod shape;
 mod strategy;
 
 use tidewater_format::{Open, Source};
-use tidewater_model::{ByteCount, Destination, Failure, JobPlan, Member, MemoryPlan, Splits};
+use tidewater_model::{
+    ByteCount, Destination, Failure, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan, Splits,
+};
 use tidewater_sql::Query;
 
 pub use memory::Shares;
@@ -64,7 +66,8 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let text = if query.computes() { EXPRESSION_TEXT } else { ByteCount(0) };
     let task_memory = ByteCount(memory_of(smallest).task.0 - text.0)
         .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
-    let cluster = Cluster { workers: workers.len() as u32, slots: workers.iter().map(Member::slots).sum() };
+    let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
+    let cluster = Cluster { workers: working.len() as u32, slots: working.iter().map(Member::slots).sum() };
 
     let size = source.files.iter().map(|file| file.size).sum();
     let split_size = overrides.split_size.unwrap_or_else(|| cluster.split_size(size, task_memory));

@@ -67,6 +67,11 @@ impl Program {
     /// The seed of the hashes in [`Route::ByValue`].
     pub const HOT_SEED: u64 = 0x407;
 
+    /// The part of such a hash that is kept. A value that shares it with a hot one only goes the slow way.
+    pub fn hot_mark(hash: u64) -> u64 {
+        hash >> 16 << 16
+    }
+
     pub(crate) fn new(query: Query, task_memory: ByteCount, workers: u32) -> Self {
         Self {
             key_dictionaries: vec![Dictionary::default(); query.keys().len()],

@@ -43,6 +43,7 @@ pub struct DistinctColumn {
 pub struct Spread {
     records: f64,
     distinct: f64,
+    /// Keys seen in one place only, however often: in sorted input, a key's rows come together.
     seen_once: f64,
     /// One record, packed, as an input row gives it.
     pub packed_bytes: f64,
@@ -78,28 +79,27 @@ impl Spread {
 
 /// The sorted hashes of a stream's keys, and their spread.
 fn survey(grouping: &Grouping, stream: Stream, batches: impl Iterator<Item = Batch>) -> (Vec<u64>, Spread) {
+    // A sighting is a hash with the number of its batch in the low bits, so that one sort orders both.
+    const BATCH_MASK: u64 = 0xffff;
     let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
-    for batch in batches {
-        hash_lanes(
-            grouping.routing_lanes(grouping.id(stream), &batch),
-            batch.rows,
-            Program::HOT_SEED,
-            &mut hashes,
-        );
-        all.extend_from_slice(&hashes);
+    for (number, batch) in (0..).zip(batches) {
+        let keys = grouping.routing_lanes(grouping.id(stream), &batch);
+        hash_lanes(keys, batch.rows, Program::HOT_SEED, &mut hashes);
+        all.extend(hashes.iter().map(|&hash| Program::hot_mark(hash) | number & BATCH_MASK));
         packed += packed_bytes(&batch);
         table += batch.group_bytes() * batch.rows;
     }
     all.sort_unstable();
-    let (keys, records) = (|| all.chunk_by(u64::eq), all.len() as f64);
+    let (keys, records) = (|| all.chunk_by(|a, b| a ^ b <= BATCH_MASK), all.len() as f64);
     let spread = Spread {
         records,
         distinct: keys().count() as f64,
-        seen_once: keys().filter(|sightings| sightings.len() == 1).count() as f64,
+        seen_once: keys().filter(|sightings| sightings[sightings.len() - 1] - sightings[0] <= 1).count()
+            as f64,
         packed_bytes: packed as f64 / records.max(1.0),
         table_bytes: table as f64 / records.max(1.0),
     };
-    (all, spread)
+    (all.into_iter().map(Program::hot_mark).collect(), spread)
 }
 
 impl Sample {

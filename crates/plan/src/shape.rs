@@ -17,11 +17,13 @@ const MOST_PEERS: u32 = 256;
 /// Work is cut much finer than a piece for each slot, so that fast workers can take more, and so that
 /// what a dead one did is redone by many.
 const SPLITS_PER_SLOT: u64 = 24;
-const RANGES_PER_SLOT: f64 = 16.0;
+const RANGES_PER_SLOT: f64 = 20.0;
+/// Each range of the result is a file to fsync and to name in the log, so there are fewer of those.
+const RESULT_RANGES_PER_SLOT: f64 = 3.0;
 /// Less than this is not worth a task.
 const SMALLEST_TASK_BYTES: u64 = 8 << 20;
 /// A merge task reads about this much.
-const MERGE_BYTES: f64 = (48 << 20) as f64;
+const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// A disk that reads less than this at a time is slower than one more pass over the data.
 const SMALLEST_BLOCK: f64 = (16 << 10) as f64;
 /// Buckets differ in size, and estimates are off, so one is meant to fill this share of its room.
@@ -53,10 +55,16 @@ impl Cluster {
     }
 
     /// The least fan-in with which this many levels reach every worker.
-    fn fan_in_for(self, levels: u32) -> u32 {
+    fn least_fan_in(self, levels: u32) -> u32 {
         (2..)
             .find(|fan_in: &u32| fan_in.saturating_pow(levels) >= self.workers)
             .expect("one that is large enough")
+    }
+
+    /// A fan-in a little over the least, that leaves few workers over for a ragged last row.
+    fn fan_in_for(self, levels: u32) -> u32 {
+        let least = self.least_fan_in(levels);
+        (least..=least + least / 4).min_by_key(|fan_in| self.workers % fan_in).expect("at least one")
     }
 }
 
@@ -80,16 +88,18 @@ impl Shaped<'_> {
 }
 
 pub fn exchanges(flows: &[Flow], cluster: Cluster, splits: u32, overrides: Overrides) -> Vec<Shaped<'_>> {
-    let mut pieces = splits;
+    let (mut pieces, mut grid) = (splits, None);
     let choose = |flow| {
-        let shaped = choose(flow, cluster, pieces, overrides);
+        let shaped = choose(flow, cluster, pieces, grid, overrides);
         pieces = shaped.exchange.ranges;
+        grid = Some(shaped.exchange.levels()).filter(|&levels| levels > 1 && pieces >= cluster.workers);
         shaped
     };
     flows.iter().map(choose).collect()
 }
 
-fn choose(flow: &Flow, cluster: Cluster, pieces: u32, overrides: Overrides) -> Shaped<'_> {
+/// After an exchange on a `grid` of some levels, the next keeps to it, and so to its connections.
+fn choose(flow: &Flow, cluster: Cluster, pieces: u32, grid: Option<u32>, overrides: Overrides) -> Shaped<'_> {
     let with = |levels, fan_in: Option<u32>| {
         shape(flow, cluster, pieces, levels, fan_in.unwrap_or(cluster.fan_in_for(levels)))
     };
@@ -97,11 +107,12 @@ fn choose(flow: &Flow, cluster: Cluster, pieces: u32, overrides: Overrides) -> S
         _ if flow.purpose == Purpose::Order => with(1, None),
         (Some(levels), fan_in) => with(levels, fan_in),
         (None, Some(fan_in)) => {
-            let levels = (1..MOST_LEVELS).find(|&levels| cluster.fan_in_for(levels) <= fan_in);
+            let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
             with(levels.unwrap_or(MOST_LEVELS), Some(fan_in))
         }
         (None, None) => {
-            let is_allowed = |&levels: &u32| cluster.fan_in_for(levels).min(pieces) <= MOST_PEERS;
+            let peers = |levels| cluster.least_fan_in(levels).min(pieces);
+            let is_allowed = |&levels: &u32| grid.map_or(peers(levels) <= MOST_PEERS, |grid| levels == grid);
             let candidates: Vec<_> =
                 (1..=PLANNED_LEVELS).filter(is_allowed).map(|levels| with(levels, None)).collect();
             let considered =
@@ -183,6 +194,7 @@ fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64) -> u32 {
         return tasks as u32;
     }
     // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
-    let per_slot = (tasks / slots).sqrt().mul_add(1.5, -0.5).round().min(RANGES_PER_SLOT);
+    let most = if flow.purpose == Purpose::Group { RESULT_RANGES_PER_SLOT } else { RANGES_PER_SLOT };
+    let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).round().min(most);
     (per_slot * slots) as u32
 }
