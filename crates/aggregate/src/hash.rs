@@ -10,7 +10,8 @@ use crate::Lane;
 #[inline(always)]
 fn fold(a: u64, b: u64) -> u64 {
     let product = u128::from(a) * u128::from(b);
-    product as u64 ^ (product >> 64) as u64
+    // No vector unit has this multiplication. Left to try, the compiler doubles the cost of a loop.
+    std::hint::black_box(product as u64 ^ (product >> 64) as u64)
 }
 
 /// An odd multiplier with no pattern in it, from the SplitMix64 generator.

@@ -5,6 +5,7 @@
 //! says where. An index of tagged group numbers, probed linearly, leads to the rows.
 
 mod probe;
+mod shortcut;
 mod update;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use tidewater_machine::Pages;
 
 use crate::state::Op;
 use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};
+use shortcut::Shortcut;
 pub use update::Sightings;
 
 /// A slot of the index has 24 bits for a group's number.
@@ -54,6 +56,7 @@ pub struct Table {
     blank: Vec<i64>,
     rows: Pages,
     index: Pages,
+    shortcut: Shortcut,
     heap: Heap,
     groups: usize,
     capacity: usize,
@@ -92,6 +95,7 @@ impl Table {
             blank: Vec::new(),
             rows: Pages::new(0),
             index: Pages::new(0),
+            shortcut: Shortcut::default(),
             heap: Heap { bytes: Pages::new(0), used: 0 },
             groups: 0,
             capacity: 0,
@@ -110,7 +114,11 @@ impl Table {
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.rows.len() + self.index.len() + self.heap.bytes.len() + self.hashes.capacity() * 8
+        self.rows.len()
+            + self.index.len()
+            + self.heap.bytes.len()
+            + self.hashes.capacity() * 8
+            + self.shortcut.bytes()
     }
 
     /// Grows until every row of the batch could be a new group, unless that takes over `limit` bytes.
@@ -151,6 +159,7 @@ impl Table {
     fn widen(&mut self, initial: i64) -> usize {
         let width = self.blank.len();
         self.blank.push(initial);
+        self.shortcut = Shortcut::default();
         self.rows.resize(self.capacity * (width + 1) * 8);
         let words = self.rows.words_mut();
         for group in (0..self.groups).rev() {
@@ -206,6 +215,7 @@ impl Table {
 
     pub fn clear(&mut self) {
         self.index.fill(0);
+        self.shortcut = Shortcut::default();
         (self.groups, self.heap.used) = (0, 0);
     }
 

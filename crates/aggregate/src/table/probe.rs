@@ -79,13 +79,19 @@ impl Table {
         if words.is_empty() && strings.is_empty() && self.groups == 1 {
             return vec![0; batch.rows];
         }
+        let places = (strings.is_empty() && self.groups > 0).then(|| self.shortcut.places(&words)).flatten();
+        if let Some(found) = places.as_ref().and_then(|places| self.shortcut.find(places)) {
+            return found;
+        }
         hash_lanes(keys, batch.rows, SEED, &mut self.hashes);
-        match words[..] {
+        let found = match words[..] {
             _ if !strings.is_empty() => self.probe(WithStrings(Words(&words), &strings)),
             [a] => self.probe(Words([a])),
             [a, b] => self.probe(Words([a, b])),
             _ => self.probe(Words(&words[..])),
-        }
+        };
+        places.inspect(|places| self.shortcut.learn(places, &found));
+        found
     }
 
     #[inline(never)]

@@ -7,6 +7,17 @@ use super::{Place, Table};
 use crate::state::Op;
 use crate::{Batch, Lane};
 
+/// Records are combined this many at a time, so that their groups stay in the fastest cache from the
+/// first lane to the last.
+const STEP_ROWS: usize = 256;
+
+/// The groups of a batch's records, from the `first` on.
+#[derive(Clone, Copy)]
+struct Records<'a> {
+    first: usize,
+    groups: &'a [u32],
+}
+
 /// The values that a batch's records hold, when the batch has every record that holds any of them.
 pub struct Sightings<'a> {
     /// Each record's value, as a number from zero.
@@ -54,25 +65,35 @@ impl Table {
     }
 
     fn update(&mut self, groups: &[u32], states: &[Lane]) {
-        for (state, lane) in states.iter().enumerate() {
+        let ops = self.shape.ops.iter().zip(states).enumerate();
+        let changes_nothing =
+            |op: &Op, lane: &Lane| matches!(lane, Lane::Constant(word) if *word == op.identity());
+        let lanes: Vec<_> = ops
+            .filter(|(_, (op, lane))| !changes_nothing(op, lane))
+            .map(|(state, (_, lane))| (state, lane))
+            .collect();
+        for (step, groups) in groups.chunks(STEP_ROWS).enumerate() {
+            self.update_step(Records { first: step * STEP_ROWS, groups }, &lanes);
+        }
+    }
+
+    fn update_step(&mut self, records: Records, lanes: &[(usize, &Lane)]) {
+        for &(state, lane) in lanes {
             let (op, width) = (self.shape.ops[state], self.blank.len());
-            if matches!(lane, Lane::Constant(word) if *word == op.identity()) {
-                continue;
-            }
             let (Place::Word(at) | Place::String(at)) = self.places[self.shape.keys + state] else {
                 unreachable!("room was made for every lane that is not zero")
             };
             let column = Column { words: &mut self.rows.words_mut()[at..], width };
             match op {
                 Op::Add { carry } => {
-                    for (group, sign) in column.add(groups, lane) {
+                    for (group, sign) in column.add(records, lane) {
                         self.carry(group, state + 1, sign * carry);
                     }
                 }
-                Op::Min => column.each(groups, lane, |_, held, word| *held = word.min(*held)),
-                Op::Max => column.each(groups, lane, |_, held, word| *held = word.max(*held)),
-                Op::MinString => self.keep_strings(at, groups, lane, Ordering::Less),
-                Op::MaxString => self.keep_strings(at, groups, lane, Ordering::Greater),
+                Op::Min => column.each(records, lane, |_, held, word| *held = word.min(*held)),
+                Op::Max => column.each(records, lane, |_, held, word| *held = word.max(*held)),
+                Op::MinString => self.keep_strings(at, records, lane, Ordering::Less),
+                Op::MaxString => self.keep_strings(at, records, lane, Ordering::Greater),
             }
         }
     }
@@ -95,9 +116,9 @@ impl Table {
     }
 
     /// A string that is beaten stays in the heap until the table is drained.
-    fn keep_strings(&mut self, at: usize, groups: &[u32], lane: &Lane, better: Ordering) {
+    fn keep_strings(&mut self, at: usize, records: Records, lane: &Lane, better: Ordering) {
         let (rows, width) = (self.rows.words_mut(), self.blank.len());
-        for (record, &group) in groups.iter().enumerate() {
+        for (record, &group) in (records.first..).zip(records.groups) {
             let (held, string) = (&mut rows[group as usize * width + at], lane.string(record));
             if !string.is_empty() && (*held == 0 || string.cmp(self.heap.get(*held)) == better) {
                 *held = self.heap.push(string);
@@ -114,22 +135,27 @@ struct Column<'a> {
 
 impl Column<'_> {
     #[inline(always)]
-    fn each(self, groups: &[u32], lane: &Lane, mut combine: impl FnMut(u32, &mut i64, i64)) {
+    fn each(
+        self,
+        Records { first, groups }: Records,
+        lane: &Lane,
+        mut combine: impl FnMut(u32, &mut i64, i64),
+    ) {
         let mut visit = |group: u32, word| combine(group, &mut self.words[group as usize * self.width], word);
         match lane {
             Lane::Constant(word) => groups.iter().for_each(|&group| visit(group, *word)),
-            lane => groups
-                .iter()
-                .zip(&lane.words(groups.len())[..])
-                .for_each(|(&group, &word)| visit(group, word)),
+            Lane::Words(words) => {
+                groups.iter().zip(&words[first..]).for_each(|(&group, &word)| visit(group, word))
+            }
+            Lane::Bytes(_) => unreachable!("strings are kept, not added"),
         }
     }
 
     /// Gives the groups whose sums wrapped, with 1 for upwards and -1 for downwards.
     #[inline(never)]
-    fn add(self, groups: &[u32], lane: &Lane) -> Vec<(u32, i64)> {
+    fn add(self, records: Records, lane: &Lane) -> Vec<(u32, i64)> {
         let mut wraps = Vec::new();
-        self.each(groups, lane, |group, held, word| {
+        self.each(records, lane, |group, held, word| {
             let wrapped;
             (*held, wrapped) = held.overflowing_add(word);
             if wrapped {
