@@ -16,3 +16,8 @@ One of three runs of `nightly.py time --workers 15 --lose 7 --lose-leader` on 16
 table: the one with `--at 0.9`. The job took 1.8 s, less than an election, so it had been committed before the seven
 were lost, in the moment before its client exited. One file's three holders were among them. Three copies outlive
 any two losses, not seven, and nothing that happens before the commit can change that.
+
+**A job was refused for the disk that the one before it was still giving back.** On 1,000 workers sharing one disk, the
+second of two nights ended with exit code 3: the first's 20 GB of runs were being removed, and free disk is as old as
+the last heartbeat. The leader now remembers for 15 s the room that an ended job will leave.
+Test: `a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended`.

@@ -28,6 +28,8 @@ use crate::protocol::Version;
 const MOST_RUNNING: usize = 32;
 /// A job that has been queued this long fails.
 const LONGEST_QUEUED: Duration = Duration::from_secs(3600);
+/// For this long after a job's end, workers may still be removing its runs, or not yet have said so.
+const CLEARING: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct Jobs {
@@ -37,6 +39,8 @@ pub(super) struct Jobs {
     /// Workers that may have room for a task, and a task to fill it.
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
+    /// When a job ended, and the disk that will be free once its runs have been removed.
+    clearing: Option<(Duration, ByteCount)>,
 }
 
 struct Running {
@@ -131,7 +135,11 @@ impl Jobs {
         }
     }
 
-    pub fn ended(&mut self, id: JobId) {
+    pub fn ended(&mut self, cx: &Context, links: &Links, id: JobId) {
+        let room = self.room_now(cx, links);
+        if self.room_lately(cx) <= room {
+            self.clearing = Some((cx.awake, room));
+        }
         self.running.remove(&id);
         self.ending.remove(&id);
         self.queue_has_changed = true;
@@ -142,10 +150,19 @@ impl Jobs {
         !self.ending.is_empty() || self.running.values().any(|job| job.schedule.uses(worker))
     }
 
-    /// Refuses a job that would not fit even after the running ones have given their disk back.
-    pub fn check_disk(&self, cx: &Context, links: &Links, needed: ByteCount) -> Result<(), Failure> {
+    /// The disk that will be free once the running jobs have given theirs back.
+    fn room_now(&self, cx: &Context, links: &Links) -> ByteCount {
         let in_use: f64 = self.running.values().map(|job| job.disk.0 as f64 * job.schedule.progress()).sum();
-        let room = ByteCount(links.free_disk(cx).0.saturating_add(in_use as u64));
+        ByteCount(links.free_disk(cx).0.saturating_add(in_use as u64))
+    }
+
+    fn room_lately(&self, cx: &Context) -> ByteCount {
+        self.clearing.filter(|(ended, _)| cx.awake < *ended + CLEARING).map_or(ByteCount(0), |(_, room)| room)
+    }
+
+    /// Refuses a job that would not fit even after the others have given their disk back.
+    pub fn check_disk(&self, cx: &Context, links: &Links, needed: ByteCount) -> Result<(), Failure> {
+        let room = self.room_now(cx, links).max(self.room_lately(cx));
         if needed > room {
             return Err(refusal(format!(
                 "this needs about {needed} of disk, and the workers have {room} free: drop a table or add workers"

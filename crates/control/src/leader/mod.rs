@@ -95,7 +95,7 @@ impl Leader {
         match change {
             Change::JobAccepted(_) => self.jobs.look_at_queue(),
             Change::JobEnded(id) => {
-                self.jobs.ended(*id);
+                self.jobs.ended(cx, &self.links, *id);
                 self.job_ended(cx, *id);
             }
             Change::Draining(worker) => {

@@ -155,6 +155,20 @@ fn jobs_are_refused_or_queued_for_want_of_disk() {
 }
 
 #[test]
+fn a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended() {
+    let mut world = World::new(3);
+    let large = || tidewater_model::JobPlan { disk: FREE_DISK + FREE_DISK, ..plan(30, 100, None) };
+    let first = world.submit(large());
+    for at in 0..3 {
+        let free_disk = ByteCount(FREE_DISK.0 / 2);
+        world.give(at, Event::Vitals(Vitals { device: at as u64, free_disk, ..Vitals::default() }));
+    }
+    world.finish(first);
+    let second = world.submit(large());
+    world.finish(second);
+}
+
+#[test]
 fn a_disk_that_workers_share_is_counted_once() {
     let mut world = World::new(3);
     (0..3).for_each(|at| world.give(at, Event::Vitals(Vitals { free_disk: FREE_DISK, ..Vitals::default() })));
