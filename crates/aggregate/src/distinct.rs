@@ -22,7 +22,7 @@ impl<'a> DistinctCounter<'a> {
 
     /// Adds a batch of [`Stream::Rows`] to the partial aggregates in `groups`.
     ///
-    /// The batch must hold *every* row of each value that it holds.
+    /// The batch must hold *every* row of each value that it holds, and no NULL value.
     pub fn count(
         &mut self,
         column: usize,

@@ -77,6 +77,9 @@ proptest! {
     ) {
         // Rounding makes values repeat.
         let rows: Vec<_> = rows.iter().map(|(key, value)| (key.map(|key| key % few), value.map(|value| value >> 59 << 59))).collect();
+        // The map keeps NULL values away from the counter.
+        let rows: Vec<_> = rows.into_iter().filter(|(_, value)| !distinct || value.is_some()).collect();
+        prop_assume!(!rows.is_empty());
         let counted: Vec<_> = if distinct { BTreeSet::from_iter(rows.clone()).into_iter().collect() } else { rows.clone() };
         let mut expected = BTreeMap::<_, Option<i128>>::new();
         for (key, value) in counted {

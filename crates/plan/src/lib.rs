@@ -63,8 +63,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     overrides.check()?;
     let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
-    let text = if query.computes() { EXPRESSION_TEXT } else { ByteCount(0) };
-    let task_memory = ByteCount(memory_of(smallest).task.0 - text.0)
+    let task_memory = task_memory(memory_of(smallest), &query, source)
         .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
     let cluster = Cluster { workers: working.len() as u32, slots: working.iter().map(Member::slots).sum() };
@@ -94,6 +93,18 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     };
     let explanation = explain::explain(&plan, &program, &sample, &strategy, &shaped, smallest, cluster);
     Ok(Planned { plan, explanation })
+}
+
+/// What is left for a task, once the job's own code and its list of files are in the process.
+fn task_memory(memory: MemoryPlan, query: &Query, source: &Source) -> ByteCount {
+    /// A list is held in the log, in the catalog and decoded, and twice more on its way in.
+    const COPIES: usize = 5;
+    /// [`MemoryPlan::process`] has this much room for lists.
+    const ROOM: usize = 1 << 20;
+    let text = if query.computes() { EXPRESSION_TEXT.0 } else { 0 };
+    let list = postcard::experimental::serialized_size(&source.files).expect("plain data");
+    let taken = text + (COPIES * list).saturating_sub(ROOM) as u64;
+    ByteCount(memory.task.0 - taken.min(memory.task.0 / 4 * 3))
 }
 
 fn memory_of(worker: &Member) -> MemoryPlan {
