@@ -211,6 +211,10 @@ impl Worker {
     pub fn is_up(&self) -> bool {
         self.state == "up"
     }
+
+    pub fn is_down(&self) -> bool {
+        self.state == "down"
+    }
 }
 
 impl Ask {

@@ -23,7 +23,7 @@ pub fn check(calls: &[&Call], requests: &Requests, outages: &Outages, verdict: &
             verdict.blame(Promise::Available, call, "no fault explains this");
         }
         let is_calm = outages.around(call.began, call).next().is_none();
-        if is_calm && let Some(worker) = call.workers.iter().find(|worker| worker.state == "down") {
+        if is_calm && let Some(worker) = call.workers.iter().find(|worker| worker.is_down()) {
             verdict.blame(
                 Promise::Deaths,
                 call,
@@ -65,15 +65,20 @@ fn is_excused(call: &Call, requests: &Requests, outages: &Outages) -> bool {
 
 fn check_deaths(calls: &[&Call], outage: &Outage, verdict: &mut Verdict) {
     for strike in outage.strikes.iter().filter(|strike| strike.fault.silences()) {
-        let shows_it_up = |call: &&&Call| {
-            let is_up = call.workers.iter().any(|worker| worker.address == strike.worker && worker.is_up());
-            is_up && strike.at <= call.began && call.ended <= outage.healing
+        // A new leader shows those that it has not heard from as joining, which declares nothing.
+        let shows_it_alive = |call: &&&Call| {
+            let is_alive =
+                call.workers.iter().any(|worker| worker.address == strike.worker && !worker.is_down());
+            is_alive && strike.at <= call.began && call.ended <= outage.healing
         };
-        let Some(&last) = calls.iter().rfind(shows_it_up) else { continue };
-        verdict.measure("time for which a silent worker was shown as up, ms", last.began - strike.at);
+        let Some(&last) = calls.iter().rfind(shows_it_alive) else { continue };
+        verdict.measure("time for which a silent worker was not shown as down, ms", last.began - strike.at);
         if last.began - strike.at > DEATH_BOUND_MS + DEATH_SLACK_MS {
-            let what =
-                format!("{} was still up {} ms after it fell silent", strike.worker, last.began - strike.at);
+            let what = format!(
+                "{} was not yet down {} ms after it fell silent",
+                strike.worker,
+                last.began - strike.at
+            );
             verdict.blame(Promise::Deaths, last, &what);
         }
     }
