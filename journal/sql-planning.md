@@ -56,5 +56,4 @@ Peak of two workers, on 16 million rows that are all groups of their own, one ru
 | 64 MiB | 48.1 | **65.9** | 51.7 |
 | 48 MiB | 36.3 | **52.2** | 40.5 |
 
-Still open: an expression can make a batch much larger than the scan sized it, as `replace` does with
-a long replacement, or a key that is a long constant. Nothing measures that before it is allocated.
+What expressions make is another matter: see [growing-expressions.md](growing-expressions.md).

@@ -15,6 +15,7 @@ use datafusion_physical_expr::expressions::{
 use datafusion_physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
 use crate::functions;
+use crate::room::{Metered, is_string, matches_patterns};
 use crate::scalar::{Operation, Scalar};
 
 pub(crate) type Compiled = Arc<dyn PhysicalExpr>;
@@ -36,9 +37,28 @@ pub(crate) fn compile(scalar: &Scalar, input: &Schema) -> Result<Compiled> {
         Scalar::Literal(literal) => Ok(Arc::new(Literal::new(literal.value()?))),
         Scalar::Apply(operation, operands) => {
             let operands = operands.iter().map(|operand| compile(operand, input));
-            apply(operation, &operands.collect::<Result<Vec<_>>>()?, input)
+            metered(operation, operands.collect::<Result<_>>()?, input)
         }
     }
+}
+
+/// Applies an operation so that any strings that it makes count against the room for a slice.
+fn metered(operation: &Operation, mut operands: Vec<Compiled>, input: &Schema) -> Result<Compiled> {
+    let gives_strings = |compiled: &Compiled| compiled.data_type(input).is_ok_and(|it| is_string(&it));
+    if *operation == Operation::Case {
+        for branch in operands.iter_mut().filter(|branch| gives_strings(branch)) {
+            *branch = Metered::counted(branch.clone());
+        }
+    }
+    let applied = apply(operation, &operands, input)?;
+    Ok(match operation {
+        Operation::Call(name) if operands.iter().any(gives_strings) => Metered::bounded(applied, name),
+        Operation::Binary(symbol) if gives_strings(&applied) || matches_patterns(symbol) => {
+            Metered::bounded(applied, symbol)
+        }
+        _ if gives_strings(&applied) => Metered::counted(applied),
+        _ => applied,
+    })
 }
 
 fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result<Compiled> {

@@ -3,22 +3,31 @@
 //! An expression that is a bare column is handed on as it came, in whatever physical form the scan
 //! chose, and runs none of DataFusion's code. Columns are converted to their logical types only for
 //! the expressions that compute with them.
+//!
+//! Rows are evaluated in slices, each as long as there is [`room`] for. Nearly always, that is all.
 
 use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, AsArray, BinaryArray, Int64Array, NullArray, RecordBatch, RecordBatchOptions, new_null_array,
 };
-use arrow::compute::{CastOptions, FilterBuilder, SortOptions, cast_with_options};
+use arrow::compute::{CastOptions, FilterBuilder, SortOptions, cast_with_options, concat};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
-use tidewater_model::Failure;
+use datafusion_common::DataFusionError;
+use tidewater_model::{ByteCount, Failure};
 
 use crate::Query;
 use crate::compile::{Compiled, cause, compile};
 use crate::query::{Column, Expression};
+use crate::room::{self, SLICE_BYTES};
 use crate::scalar::Scalar;
+
+/// A row that is a slice by itself has more room, by this many times its own size.
+const LONG_ROW_GROWTH: usize = 4;
+/// What may be computed from a batch that is wanted in one piece.
+const WHOLE_BYTES: usize = 4 * SLICE_BYTES;
 
 /// Applies WHERE to a table's rows, and computes the keys and arguments of those that pass.
 pub struct RowEvaluator {
@@ -39,11 +48,19 @@ impl RowEvaluator {
         Ok(Self { step, key_count: query.keys.len() })
     }
 
-    /// `batch` has the columns of [`Query::columns`], in that order.
+    /// `batch` has the columns of [`Query::columns`], in that order. Stop at the first failure.
+    pub fn slices(&self, batch: &RecordBatch) -> impl Iterator<Item = Result<Rows, Failure>> {
+        self.step.slices(batch.num_rows(), batch.columns().to_vec()).map(|slice| Ok(self.rows(slice?)))
+    }
+
+    /// All the [`RowEvaluator::slices`] in one. It fails if they are too large together.
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<Rows, Failure> {
-        let (count, mut keys) = self.step.evaluate(batch.num_rows(), batch.columns())?;
+        Ok(self.rows(self.step.whole(batch.num_rows(), batch.columns().to_vec())?))
+    }
+
+    fn rows(&self, (count, mut keys): Slice) -> Rows {
         let arguments = keys.split_off(self.key_count);
-        Ok(Rows { count, keys, arguments })
+        Rows { count, keys, arguments }
     }
 }
 
@@ -85,6 +102,17 @@ impl GroupEvaluator {
     }
 
     /// Takes `count` groups of one of [`Query::sets`], with the keys of that set only.
+    pub fn slices(
+        &self,
+        set: usize,
+        count: usize,
+        keys: Vec<ArrayRef>,
+        aggregates: Vec<ArrayRef>,
+    ) -> impl Iterator<Item = Result<Finished, Failure>> {
+        self.step.slices(count, self.columns(set, count, keys, aggregates)).map(|slice| self.finish(slice?))
+    }
+
+    /// All the [`GroupEvaluator::slices`] in one. It fails if they are too large together.
     pub fn evaluate(
         &self,
         set: usize,
@@ -92,6 +120,16 @@ impl GroupEvaluator {
         keys: Vec<ArrayRef>,
         aggregates: Vec<ArrayRef>,
     ) -> Result<Finished, Failure> {
+        self.finish(self.step.whole(count, self.columns(set, count, keys, aggregates))?)
+    }
+
+    fn columns(
+        &self,
+        set: usize,
+        count: usize,
+        keys: Vec<ArrayRef>,
+        aggregates: Vec<ArrayRef>,
+    ) -> Vec<ArrayRef> {
         let set = &self.sets[set];
         let keys = self.key_types.iter().enumerate().map(|(key, data_type)| match set.binary_search(&key) {
             Ok(position) => keys[position].clone(),
@@ -101,8 +139,10 @@ impl GroupEvaluator {
             let bits = arguments.iter().fold(0, |bits, key| bits << 1 | i64::from(!set.contains(key)));
             Arc::new(Int64Array::from_value(bits, count)) as ArrayRef
         });
-        let columns: Vec<_> = keys.chain(aggregates).chain(groupings).collect();
-        let (count, mut outputs) = self.step.evaluate(count, &columns)?;
+        keys.chain(aggregates).chain(groupings).collect()
+    }
+
+    fn finish(&self, (count, mut outputs): Slice) -> Result<Finished, Failure> {
         let sort_columns = outputs.split_off(self.result.fields().len());
         let sort_keys = match &self.order {
             Some(order) => Some(
@@ -114,6 +154,24 @@ impl GroupEvaluator {
             None => self.is_ordered.then(|| BinaryArray::from_iter_values(std::iter::repeat_n([], count))),
         };
         Ok(Finished { rows: RecordBatch::try_new(self.result.clone(), outputs).map_err(misfit)?, sort_keys })
+    }
+}
+
+/// How many rows passed the filter, and their outputs.
+type Slice = (usize, Vec<ArrayRef>);
+
+enum Setback {
+    /// For the expression of this name.
+    NoRoom(String),
+    Failed(Failure),
+}
+
+impl Setback {
+    fn of(error: &DataFusionError, Column { name, .. }: &Column) -> Self {
+        match room::has_run_out(error) {
+            true => Self::NoRoom(name.clone()),
+            false => Self::Failed(Failure::data(format!("cannot compute {name}: {}", cause(error)))),
+        }
     }
 }
 
@@ -137,19 +195,69 @@ impl Step {
         Ok(Self { filter, outputs: Projection::new(input, outputs)?, needed })
     }
 
-    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<(usize, Vec<ArrayRef>), Failure> {
+    /// There is always one, even of no rows. They shrink fast when room runs out, and grow back slowly.
+    fn slices(&self, count: usize, columns: Vec<ArrayRef>) -> impl Iterator<Item = Result<Slice, Failure>> {
+        let (mut next, mut rows) = (Some(0), count);
+        std::iter::from_fn(move || {
+            let start = next.take()?;
+            loop {
+                rows = rows.min(count - start);
+                let cut = |column: &ArrayRef| {
+                    if rows == count { column.clone() } else { column.slice(start, rows) }
+                };
+                let sliced: Vec<_> = columns.iter().map(cut).collect();
+                let own =
+                    sliced.iter().filter(|_| rows == 1).filter_map(|column| room::bytes_of(column).ok());
+                let room = SLICE_BYTES + LONG_ROW_GROWTH * own.sum::<usize>();
+                room::begin(room);
+                match self.evaluate(rows, &sliced) {
+                    Ok(slice) => {
+                        next = Some(start + rows).filter(|&end| end < count);
+                        rows += rows / 8 + 1;
+                        return Some(Ok(slice));
+                    }
+                    Err(Setback::NoRoom(_)) if rows > 1 => rows /= 2,
+                    Err(Setback::NoRoom(name)) => return Some(Err(too_large("one value", &name, room))),
+                    Err(Setback::Failed(failure)) => return Some(Err(failure)),
+                }
+            }
+        })
+    }
+
+    fn whole(&self, count: usize, columns: Vec<ArrayRef>) -> Result<Slice, Failure> {
+        let (mut slices, mut bytes) = (Vec::<Slice>::new(), 0);
+        for slice in self.slices(count, columns) {
+            // A single slice has been found to fit, so only those that are followed by another are counted.
+            let earlier = slices.last().into_iter().flat_map(|(_, arrays)| arrays);
+            for (output, array) in self.outputs.outputs.iter().zip(earlier) {
+                let Output::Computed(_, column) = output else { continue };
+                bytes += room::bytes_of(array).unwrap_or(0);
+                if bytes > WHOLE_BYTES {
+                    return Err(too_large("one batch", &column.name, WHOLE_BYTES));
+                }
+            }
+            slices.push(slice?);
+        }
+        if slices.len() == 1 {
+            return Ok(slices.remove(0));
+        }
+        let joined = (0..self.outputs.outputs.len()).map(|output| {
+            concat(&slices.iter().map(|(_, arrays)| &*arrays[output]).collect::<Vec<_>>()).map_err(misfit)
+        });
+        Ok((slices.iter().map(|(count, _)| count).sum(), joined.collect::<Result<_, _>>()?))
+    }
+
+    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Slice, Setback> {
         if columns.len() != self.needed.len() {
-            return Err(Failure::internal(format!(
-                "got {} columns for {}",
-                columns.len(),
-                self.needed.len()
-            )));
+            let message = format!("got {} columns for {}", columns.len(), self.needed.len());
+            return Err(Setback::Failed(Failure::internal(message)));
         }
         let Some(filter) = &self.filter else { return Ok((count, self.outputs.evaluate(count, columns)?)) };
-        let passes = FilterBuilder::new(filter.evaluate(count, columns)?[0].as_boolean()).optimize().build();
+        let verdicts = room::borrowing(|| filter.evaluate(count, columns))?;
+        let passes = FilterBuilder::new(verdicts[0].as_boolean()).optimize().build();
         let count = passes.count();
         let kept = columns.iter().zip(&self.needed).map(|(column, &needed)| match needed {
-            true => passes.filter(column).map_err(misfit),
+            true => passes.filter(column).map_err(|error| Setback::Failed(misfit(error))),
             false => Ok(unread(count)),
         });
         Ok((count, self.outputs.evaluate(count, &kept.collect::<Result<Vec<_>, _>>()?)?))
@@ -189,36 +297,53 @@ impl Projection {
         Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands })
     }
 
-    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, Failure> {
+    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, Setback> {
         let mut operands = None;
         let outputs = self.outputs.iter().map(|output| match output {
             Output::Bare(position) => Ok(columns[*position].clone()),
             // A constant that fails must not do so where no row asks for it.
             Output::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
             Output::Computed(compiled, column) => {
+                let failed = |error| Setback::of(&error, column);
                 let operands = match &operands {
                     Some(operands) => operands,
-                    None => operands.insert(self.convert(count, columns).map_err(misfit)?),
+                    None => operands.insert(self.convert(count, columns).map_err(failed)?),
                 };
-                let values = compiled.evaluate(operands).and_then(|values| values.into_array(count));
-                values.map_err(|error| {
-                    Failure::data(format!("cannot compute {}: {}", column.name, cause(&error)))
-                })
+                compute(compiled, operands).map_err(failed)
             }
         });
         outputs.collect()
     }
 
-    fn convert(&self, count: usize, columns: &[ArrayRef]) -> Result<RecordBatch, ArrowError> {
+    fn convert(&self, count: usize, columns: &[ArrayRef]) -> Result<RecordBatch, DataFusionError> {
         let strict = CastOptions { safe: false, ..CastOptions::default() };
         let columns =
             columns.iter().zip(self.operands.fields()).map(|(column, field)| match field.data_type() {
                 DataType::Null => Ok(unread(count)),
-                logical => cast_with_options(column, logical, &strict),
+                logical if logical == column.data_type() => Ok(column.clone()),
+                logical => {
+                    room::take(room::bytes_of(column)?)?;
+                    Ok(cast_with_options(column, logical, &strict)?)
+                }
             });
         let options = RecordBatchOptions::new().with_row_count(Some(count));
-        RecordBatch::try_new_with_options(self.operands.clone(), columns.collect::<Result<_, _>>()?, &options)
+        let columns = columns.collect::<Result<_, DataFusionError>>()?;
+        Ok(RecordBatch::try_new_with_options(self.operands.clone(), columns, &options)?)
     }
+}
+
+/// The values keep their room until the slice is done. A constant takes its own before it is written out.
+fn compute(compiled: &Compiled, operands: &RecordBatch) -> Result<ArrayRef, DataFusionError> {
+    let values = room::borrowing(|| compiled.evaluate(operands))?;
+    room::take(room::bytes_for(operands.num_rows(), &values)?)?;
+    values.into_array(operands.num_rows())
+}
+
+fn too_large(what: &str, name: &str, room: usize) -> Failure {
+    let (name, room) = (&name[..name.floor_char_boundary(200)], ByteCount(room as u64));
+    Failure::data(format!(
+        "{what} of {name} could be too large for the memory cap, which leaves room for {room}"
+    ))
 }
 
 /// Holds the place of a column that nothing reads.

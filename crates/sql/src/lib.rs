@@ -17,6 +17,7 @@ mod evaluate;
 mod functions;
 mod plan;
 mod query;
+mod room;
 mod scalar;
 
 pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};

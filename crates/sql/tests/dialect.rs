@@ -122,6 +122,8 @@ const SCALARS: &[(&str, &str)] = &[
     ("substr(depot, 1, 1) = 'h'", "false true NULL"),
     ("substr(depot, 1, 1) IN ('h', 'x')", "false true NULL"),
     ("lpad(depot, 4, repeat('0', 2))", "0012 0hub NULL"),
+    ("repeat(depot, i / 3)", " hubhub NULL"),
+    ("length(rpad(depot, 500000))", "500000 500000 NULL"),
     ("length(trim(depot))", "2 3 NULL"),
     ("position('u' IN depot)", "0 2 NULL"),
     ("concat(depot, i)", "120 hub7 "),
@@ -174,6 +176,46 @@ fn nothing_wraps() {
 }
 
 #[test]
+fn a_value_that_cannot_fit_is_never_made() {
+    let cases = [
+        "repeat(depot, 9223372036854775807)",
+        "repeat('a', 1000000000000)",
+        "lpad(depot, i * 100000000)",
+        "replace(rpad(depot, 100000, 'a'), 'a', repeat('b', 100000))",
+        "regexp_replace(rpad(depot, 100000), '', repeat('b', 100000), 'g')",
+    ];
+    let queries = cases.map(|case| format!("SELECT max(length({case})) FROM t"));
+    check_failures(
+        FailureKind::Data,
+        &queries.each_ref().map(|sql| (&**sql, "too large for the memory cap")),
+    );
+}
+
+#[test]
+fn rows_that_grow_come_in_slices() {
+    let depots = StringArray::from_iter_values((0..3000).map(|row| format!("{row:04}")));
+    let batch = RecordBatch::try_from_iter([("Depot", Arc::new(depots) as ArrayRef)]).unwrap();
+    for (key, length) in [
+        ("repeat(depot, 2500)", 10_000),
+        ("depot || repeat('a', 9996)", 10_000),
+        ("concat_ws(repeat('a', 4994), depot, depot, depot)", 10_000),
+        ("CASE WHEN depot <> '' THEN repeat('a', 10000) END", 10_000),
+        ("CASE WHEN depot <> '' THEN repeat('a', 10000) ELSE '' END", 10_000),
+        ("repeat('a', 10000)", 10_000),
+        ("right(rpad(depot, 10000), 3)", 3),
+    ] {
+        let query = plan(&format!("SELECT DISTINCT {key} FROM t WHERE depot >= '1000'")).unwrap();
+        let mut count = 0;
+        for rows in RowEvaluator::new(&query).unwrap().slices(&batch).map(Result::unwrap) {
+            assert!(rows.count * length <= 1 << 20, "{key}");
+            assert!(rows.keys[0].as_string::<i32>().iter().all(|it| it.unwrap().len() == length), "{key}");
+            count += rows.count;
+        }
+        assert_eq!(count, 2000, "{key}");
+    }
+}
+
+#[test]
 fn refusals_say_why() {
     let deep = format!("SELECT sum(i{}) FROM t", "+1".repeat(100_000));
     let doubling: String = (0..40).map(|n| format!(", a{n} + a{n} AS a{}", n + 1)).collect();
@@ -199,8 +241,6 @@ fn refusals_say_why() {
             ("SELECT count(*) FROM t WHERE sum(i) > 0", "inside WHERE"),
             ("SELECT count(*) FROM t WHERE i", "true or false"),
             ("SELECT count(*) FROM t WHERE random() < 0.5", "volatile"),
-            ("SELECT max(repeat('a', i)) FROM t", "memory cap"),
-            ("SELECT max(lpad(depot, 1000000)) FROM t", "memory cap"),
             ("SELECT sum(depot) FROM t", "needs a number"),
             ("SELECT sum(*) FROM t", "in place of *"),
             ("SELECT median(i) FROM t", "median"),

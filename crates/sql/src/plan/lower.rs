@@ -21,6 +21,7 @@ use super::syntax::MOST_DEPTH;
 use super::types;
 use crate::compile::{cause, compile};
 use crate::query::{Column, Expression};
+use crate::room;
 use crate::scalar::{Literal, Operation, Scalar, Type};
 
 /// Aliases, BETWEEN and COALESCE repeat their operands, so a short text can make a vast expression.
@@ -31,9 +32,6 @@ const REWRITTEN: [&str; 5] = ["coalesce", "nvl", "now", "current_date", "current
 
 /// Functions that compare their arguments.
 const COMPARING: [&str; 3] = ["nullif", "greatest", "least"];
-
-/// A batch of strings padded to this length still fits a task's working memory.
-const LONGEST_PADDING: i64 = 128;
 
 /// Lowers expressions over one set of columns.
 pub struct Lowerer<'a> {
@@ -204,31 +202,7 @@ impl<'a> Lowerer<'a> {
         let operands = args
             .iter()
             .map(|arg| if COMPARING.contains(&name) { self.compared(arg) } else { self.lower(arg) });
-        let scalar = apply(Operation::Call(name.into()), operands.collect::<Result<_>>()?);
-        if let Scalar::Apply(_, operands) = &scalar {
-            check_growth(name, operands)?;
-        }
-        Ok(scalar)
-    }
-}
-
-/// A function's result is made for a whole batch before its size is known, so one that takes its
-/// length from a number could break the memory cap.
-fn check_growth(name: &str, operands: &[Scalar]) -> Result<()> {
-    let is_short = |length: &Scalar| {
-        matches!(length, Scalar::Literal(length)
-            if matches!(length.value(), Ok(ScalarValue::Int64(Some(..=LONGEST_PADDING)))))
-    };
-    match (name, operands) {
-        ("repeat", _) => {
-            plan_err!("repeat takes only constants, since its result could outgrow the memory cap")
-        }
-        ("lpad" | "rpad", [_, length, ..]) if !is_short(length) => {
-            plan_err!(
-                "{name} needs a constant length of at most {LONGEST_PADDING}, to stay within the memory cap"
-            )
-        }
-        _ => Ok(()),
+        Ok(apply(Operation::Call(name.into()), operands.collect::<Result<_>>()?))
     }
 }
 
@@ -243,6 +217,7 @@ fn apply(operation: Operation, operands: Vec<Scalar>) -> Scalar {
 fn constant(scalar: &Scalar) -> Result<ScalarValue> {
     let options = RecordBatchOptions::new().with_row_count(Some(1));
     let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
+    room::begin(room::SLICE_BYTES);
     ScalarValue::try_from_array(&compile(scalar, &row.schema())?.evaluate(&row)?.into_array(1)?, 0)
 }
 

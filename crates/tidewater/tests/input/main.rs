@@ -5,6 +5,7 @@ mod common;
 
 mod bad;
 mod formats;
+mod growth;
 
 use std::fs;
 
