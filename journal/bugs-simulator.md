@@ -23,3 +23,11 @@ also has a test of its own where one could be scripted.
 
 Lasting broken links are still slow: in 179 of those 1,000 sieges some job took over a minute, and in 41
 over two. Links are found one 15 s silence at a time, and each job finds them afresh.
+
+## When an upload may be refused
+
+The check once excused a refusal if any fault at all overlapped the upload, even a slow machine that held none of its
+files. On review it was narrowed to the two causes that justify one: the upload outlasted its lease, or some file has
+fewer than two holders that no fault kept from the leader meanwhile. The first try counted only the victims of faults,
+and 5 of 10,000 seeds failed. In each the victim was the leader, which kept its majority while its links to the holders
+were broken, so the far ends of a leader's broken links count too. The narrower check found no bug in the cluster.

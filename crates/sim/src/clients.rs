@@ -268,12 +268,18 @@ impl Client {
         }
         let change = self.sim.world().begin_change(id, Some(table.into()), Some(contents));
         let is_whole = files.iter().all(|file| file.holders.len() >= 2);
+        let copysets: Vec<_> = files.iter().map(|file| file.holders.clone()).collect();
         let manifest = Manifest { schema: change.as_schema(), files };
         match self.ask(Request::Publish { id, name: table.into(), manifest }).await {
             Reply::Refused(_) if !is_whole => _ = self.ask(Request::Abandon(id)).await,
             // Unlike a job, an upload cannot make a file again when its holders die.
             Reply::Refused(failure) => {
-                self.refused(change, &failure, self.sim.with(|world| world.was_troubled_since(began)))
+                let has_lapsed = self.sim.now() >= began + LEASE;
+                let is_frail = |holders: &Vec<WorkerId>| {
+                    let world = self.sim.world();
+                    holders.iter().filter(|&&holder| !world.was_silenced_since(holder, began)).count() < 2
+                };
+                self.refused(change, &failure, has_lapsed || copysets.iter().any(is_frail));
             }
             _ => {
                 self.sim.world().note("uploads published", format_args!("{change:?} to {table}"));

@@ -27,11 +27,19 @@ pub struct Troubles {
     pub are_over: bool,
     /// Set once every job has ended, which is what a siege waits for.
     pub may_end: bool,
-    last_ended: Option<Duration>,
+    /// Every fault so far that may have kept a worker from answering a leader.
+    silences: Vec<Silence>,
     /// How many faults each machine is a victim of.
     victims: BTreeMap<usize, u32>,
     /// Whether a fault is under way that takes memories or members away. Only one is at a time.
     is_forgetting: bool,
+}
+
+struct Silence {
+    silenced: Vec<usize>,
+    /// The machines that could not hear them, unless none could.
+    towards: Option<Vec<usize>>,
+    ended: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +124,8 @@ pub async fn make_trouble(sim: Sim, until: Duration) {
         let Some(victims) = sim.world().begin_fault(fault) else { continue };
         sim.world().note(name, format_args!("{victims:?}"));
         sim.spawn(async move |sim| {
-            inflict(&sim, fault, &victims).await;
+            let silenced = if fault.silences() { victims.clone() } else { Vec::new() };
+            silencing(&sim, silenced, None, inflict(&sim, fault, &victims)).await;
             sim.world().end_fault(fault, &victims);
         });
     }
@@ -125,6 +134,11 @@ pub async fn make_trouble(sim: Sim, until: Duration) {
 impl Fault {
     fn forgets(self) -> bool {
         matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Ambush | Self::Drain)
+    }
+
+    /// Whether its victims may be unable to answer the leader.
+    fn silences(self) -> bool {
+        !matches!(self, Self::Mischief | Self::SlowMachine | Self::LostRuns | Self::BadCopy | Self::Join)
     }
 }
 
@@ -138,9 +152,13 @@ impl World {
         self.scenario.weather == Weather::Storm && !self.troubles.are_over
     }
 
-    /// Whether a fault may have been felt at any time since then.
-    pub fn was_troubled_since(&self, time: Duration) -> bool {
-        self.troubles.active > 0 || self.troubles.last_ended.is_some_and(|ended| ended + DEATH_BOUND > time)
+    /// Whether a fault may have kept this worker from answering the leader at any time since then.
+    pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
+        let (at, leader) = (self.homes[&worker], self.leader().map(|(at, _)| at));
+        self.troubles.silences.iter().any(|Silence { silenced, towards, ended }| {
+            let is_felt = towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| deaf.contains(&leader));
+            is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
+        })
     }
 
     /// Where nothing goes wrong but deaths, nobody else may be taken for dead.
@@ -186,7 +204,6 @@ impl World {
     fn end_fault(&mut self, fault: Fault, victims: &[usize]) {
         self.trace(format_args!("over: {fault:?} of {victims:?}"));
         self.troubles.active -= 1;
-        self.troubles.last_ended = Some(self.now);
         self.troubles.is_forgetting &= !fault.forgets();
         if fault != Fault::Destruction {
             victims
@@ -229,6 +246,19 @@ impl World {
         }
         self.note_harm(file);
     }
+}
+
+async fn silencing(
+    sim: &Sim,
+    silenced: Vec<usize>,
+    towards: Option<Vec<usize>>,
+    fault: impl Future<Output = ()>,
+) {
+    let at = sim.with(|world| world.troubles.silences.len());
+    sim.world().troubles.silences.push(Silence { silenced, towards, ended: None });
+    fault.await;
+    let ended = Some(sim.now());
+    sim.world().troubles.silences[at].ended = ended;
 }
 
 async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
@@ -336,7 +366,7 @@ async fn afflict(sim: &Sim, victims: &[usize], condition: fn(&mut Machine) -> &m
 }
 
 async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
-    let cuts = {
+    let (cuts, others) = {
         let world = &mut *sim.world();
         let mut others = world.all_but(victims);
         if fault == Fault::BrokenLinks {
@@ -344,9 +374,11 @@ async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
         }
         let (senders, receivers) = if world.chance(0.5) { (victims, &*others) } else { (&*others, victims) };
         let both_ways = fault == Fault::Partition || (fault == Fault::BrokenLinks && world.chance(0.5));
-        world.cut(senders, receivers, both_ways)
+        (world.cut(senders, receivers, both_ways), others)
     };
-    linger(sim).await;
+    // A leader keeps its majority when only some of its links break, and loses the workers at their ends.
+    let far_ends = if fault == Fault::BrokenLinks { others } else { Vec::new() };
+    silencing(sim, far_ends, Some(victims.to_vec()), linger(sim)).await;
     sim.world().mend(&cuts);
 }
 

@@ -6,6 +6,7 @@ A seed gives a query and the planner's settings. Ten seeds in a row share a tabl
 import itertools
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -29,6 +30,8 @@ SEEDS_PER_TABLE = 10
 HANG_SECONDS = 180
 # A record may take a sixteenth of a task's memory, and one here may hold a value some twenty times.
 TASK_MEMORY_FOR_LONGEST_VALUE = {4_096: ["2MiB", "2MiB", "3MiB", "8MiB"], 20_000: ["8MiB"], 66_000: ["22MiB"]}
+# Long values are also tried with too little, where a refusal is right only if they could outgrow a record.
+TIGHT_TASK_MEMORY, TIGHT_RECORD_BYTES = "2MiB", (2 << 20) // 16
 
 
 class Setting:
@@ -72,6 +75,25 @@ class Setting:
         }
         return [word for flag, values in choices.items() if random.random() < 0.55 for word in (flag, random.choice(values))]
 
+    def could_outgrow_a_tight_record(self, query):
+        """Whether the longest values of the columns do, each counted as often as the query names it."""
+        def longest(column):
+            return max((len(value) for value in column.values if isinstance(value, (str, bytes))), default=0)
+
+        mentions = Counter(re.findall(r"\bc\d+\b", query.sql()))
+        return sum(longest(column) * mentions[column.name] for column in self.columns) > TIGHT_RECORD_BYTES
+
+    def tight_complaint(self, query, flags, tally):
+        if self.longest_value <= 4_096 or "--task-memory" not in flags:
+            return None
+        flags[flags.index("--task-memory") + 1] = TIGHT_TASK_MEMORY
+        complaint = self.complaint(query, flags, Counter())
+        is_refusal = complaint and "exit code 1" in complaint and "too large for the memory cap" in complaint
+        if is_refusal and self.could_outgrow_a_tight_record(query):
+            tally["were rightly refused in too little memory"] += 1
+            return None
+        return complaint
+
     def complaint(self, query, flags, tally):
         output, report = self.folder / "output", self.folder / "report.json"
         shutil.rmtree(output, ignore_errors=True)
@@ -104,7 +126,7 @@ def run_cases(binary, scratch, seeds):
                 random = Random(f"case {seed}")
                 query, flags = Generator(random, setting.columns).query(), setting.random_flags(random)
                 try:
-                    complaint = setting.complaint(query, flags, tally)
+                    complaint = setting.complaint(query, flags, tally) or setting.tight_complaint(query, flags, tally)
                 except (duckdb.Error, pa.ArrowException, subprocess.TimeoutExpired) as error:
                     complaint = repr(error)
                 tally["failed" if complaint else "passed"] += 1
