@@ -9,6 +9,8 @@ Each has a test in `crates/control/tests/scenarios`.
 | Reading the code | A table could be confirmed as saved when two of a file's three holders had died in the last 3 s | The leader trusted every holder that it had not yet declared dead, and for an upload even those that it had. It now calls the roll of the holders first, and a job whose result has lost its copies goes back to work | `a_result_is_not_saved_on_holders_that_have_just_died`, `an_upload_is_not_saved_on_holders_that_have_just_died` |
 | The simulator | The copies of workers that died together with the leader were never repaired | The new leader had no session with them to lose, so nothing started a survey | `the_copies_of_a_leader_that_died_are_replaced` |
 | Reading the code | A local cluster admitted jobs of N times its free disk | Each worker reported the same file system. Disks are now told apart by host and device | `a_disk_that_workers_share_is_counted_once` |
+| Review | Workers that all had one label saved **one copy**, with only a warning | Two copies were required only where there were two labels. Such a save is now refused, and so is a drain that would lead there. A lone worker still saves, and says that it has one copy | `workers_that_share_a_label_refuse_to_save`, in `crates/tidewater/tests/commands` |
+| Review | After an election, a job's report forgot the workers that it had lost, and `job list` showed no progress for a moment | Losses were the leader's alone, and waiting requests were served before the first tick. A job that has lost a worker now puts its tally in the log, at most every 2 s, and a new leader adds those that died with the last. The input that the dead leader itself had mapped is still missing from `redone`, since nobody else knew of it | `a_new_leader_reports_earlier_losses_and_the_progress_so_far` |
 
 ## A failure that is not a bug
 
@@ -16,6 +18,13 @@ One of three runs of `nightly.py time --workers 15 --lose 7 --lose-leader` on 16
 table: the one with `--at 0.9`. The job took 1.8 s, less than an election, so it had been committed before the seven
 were lost, in the moment before its client exited. One file's three holders were among them. Three copies outlive
 any two losses, not seven, and nothing that happens before the commit can change that.
+
+That moment was longer than it had to be. From its last line of output to its exit, the client took 4 to 25 ms (eight
+runs, 15 workers, a busy machine). `strace` showed 10 to 23 ms in truncating the `--report` file, at the time when every
+worker is deleting its runs. The report is now overwritten in place. What is left is one log entry after the roll call,
+and the end of the process.
+
+## Admission
 
 **A job was refused for the disk that the one before it was still giving back.** On 1,000 workers sharing one disk, the
 second of two nights ended with exit code 3: the first's 20 GB of runs were being removed, and free disk is as old as

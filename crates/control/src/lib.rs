@@ -229,7 +229,7 @@ impl Control {
         }
         if leader == Some(cx.me) {
             tracing::info!(term, "leading");
-            self.leader = Some(Leader::new(cx));
+            self.leader = Some(Leader::new(cx, &self.worker.down));
         }
         self.worker.leader_changed();
     }

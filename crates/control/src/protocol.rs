@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{ByteCount, Failure, JobId, JobPlan, JobReport, JobState, Manifest, Member, WorkerId};
+use tidewater_model::{
+    ByteCount, Failure, JobId, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan, WorkerId,
+};
 
 /// How long an open version or an upload outlives its latest [`Request::Renew`] or
 /// [`Request::Upload`]. Renew about five times as often.
@@ -17,7 +19,7 @@ pub const LEASE: Duration = Duration::from_secs(15);
 pub const WATCH_WAIT: Duration = Duration::from_millis(200);
 
 /// No request or reply is larger than this when encoded.
-pub const MOST_MESSAGE_BYTES: usize = 4 << 20;
+pub const MOST_MESSAGE_BYTES: usize = MemoryPlan::CLIENT_FRAMES.0 as usize;
 
 /// A position in the replicated log. It names the version of a table that was published there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ impl Member {
 /// A worker's one budget, divided up front. The parts add up to no more than the cap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryPlan {
-    /// Program text, stacks, consensus, the catalog, and the allocator's slack.
+    /// Program text, stacks, consensus, the catalog, control frames, and the allocator's slack.
     pub process: ByteCount,
     /// Buffers for serving runs to peers.
     pub serving: ByteCount,
@@ -46,6 +46,9 @@ impl MemoryPlan {
     /// Below this, the program itself leaves a task too little.
     pub const SMALLEST_CAP: ByteCount = ByteCount::mib(48);
 
+    /// The most that large requests from clients take together while they arrive, and so the largest plan.
+    pub const CLIENT_FRAMES: ByteCount = ByteCount::mib(4);
+
     /// A second task is started only when each can have this much.
     const ROOMY_TASK: u64 = 48 << 20;
     /// Past this, a task gains less from more memory than runs do from staying off the disk.
@@ -59,6 +62,17 @@ impl MemoryPlan {
             )));
         }
         Ok(())
+    }
+
+    /// What the catalog's tables may take: about 70,000 files at 64 MiB.
+    pub fn tables(cap: ByteCount) -> ByteCount {
+        ByteCount(cap.0 / 24)
+    }
+
+    /// The most that large messages from peers take together while they arrive. The largest is a
+    /// snapshot: the tables, the open jobs' plans, and under 1 MiB of all else.
+    pub fn peer_frames(cap: ByteCount) -> ByteCount {
+        Self::tables(cap) + Self::CLIENT_FRAMES + ByteCount::mib(1)
     }
 
     pub fn divide(cap: ByteCount, cores: u32) -> Self {

@@ -55,6 +55,16 @@ pub struct RedoneReport {
     pub lost_workers: Vec<String>,
 }
 
+impl RedoneReport {
+    pub fn add(&mut self, mut later: Self) {
+        self.input_bytes += later.input_bytes;
+        self.tasks += later.tasks;
+        self.backup_attempts += later.backup_attempts;
+        later.lost_workers.retain(|worker| !self.lost_workers.contains(worker));
+        self.lost_workers.append(&mut later.lost_workers);
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShuffleReport {
     /// Of the first exchange, as is `fan_in`.

@@ -11,7 +11,7 @@ use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
 use tidewater_engine::Engine;
-use tidewater_model::ByteCount;
+use tidewater_model::{ByteCount, MemoryPlan};
 use tidewater_net::{Arrival, Connection, Service};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
@@ -52,7 +52,7 @@ impl Callers {
         data_runtime: Handle,
     ) -> (Arc<Self>, mpsc::Receiver<Box<Call>>) {
         let (calls, queued) = mpsc::channel(MOST_QUEUED);
-        let peer_frame_bytes = MAX_MESSAGE.min(cap.as_usize() / 4);
+        let peer_frame_bytes = MAX_MESSAGE.min(MemoryPlan::peer_frames(cap).as_usize());
         let callers = Self {
             calls,
             engine,

@@ -168,6 +168,11 @@ impl Schedule {
         if matches!(self.outcome, Some(Ok(_))) { 1.0 } else { self.progress }
     }
 
+    pub fn redone(&self) -> RedoneReport {
+        let lost_workers = self.lost.iter().map(ToString::to_string).collect();
+        RedoneReport { lost_workers, ..self.totals.redone.clone() }
+    }
+
     /// All but `state`, `error`, `seconds` and the workers' `peak_rss_bytes`.
     pub fn report(&self) -> JobReport {
         let files = || self.results.values().flatten();
@@ -188,10 +193,7 @@ impl Schedule {
                 bytes: files().map(|file| file.size).sum(),
                 copies: files().map(|file| file.holders.len() as u32).min().unwrap_or(0),
             },
-            redone: RedoneReport {
-                lost_workers: self.lost.iter().map(ToString::to_string).collect(),
-                ..self.totals.redone.clone()
-            },
+            redone: self.redone(),
             shuffle: self.shuffle_report(),
             stages: self.stages.iter().map(|stage| self.stage_report(stage)).collect(),
             workers: workers.collect(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{ByteCount, Destination, FailureKind, FileId, JobId, Manifest, WorkerId};
+use tidewater_model::{ByteCount, Destination, FailureKind, FileId, JobId, Manifest, RedoneReport, WorkerId};
 
 use super::Move;
 use crate::protocol::Version;
@@ -39,6 +39,11 @@ pub(crate) enum Command {
     PlanMoves(Vec<Move>),
     /// Each file has reached the target of the move that was planned at that version.
     FinishMoves(Vec<(FileId, Version)>),
+    /// All that an open job has had to do again so far. It is only for the job's report.
+    Recap {
+        id: JobId,
+        redone: RedoneReport,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +71,6 @@ pub(crate) struct Ending {
 
 impl Command {
     pub(super) fn touches_files(&self) -> bool {
-        !matches!(self, Self::Accept(_) | Self::BeginUpload { .. })
+        !matches!(self, Self::Accept(_) | Self::BeginUpload { .. } | Self::Recap { .. })
     }
 }

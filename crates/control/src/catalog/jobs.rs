@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Failure, FailureKind, JobId, JobPlan};
+use tidewater_model::{Failure, FailureKind, JobId, JobPlan, RedoneReport};
 
 use super::{Ending, NewJob, refusal};
 use crate::protocol::{LEASE, MOST_MESSAGE_BYTES, Version};
@@ -42,6 +42,7 @@ pub(crate) struct Jobs {
 pub(crate) struct OpenJob {
     pub accepted: Version,
     pub job: NewJob,
+    pub redone: RedoneReport,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -138,13 +139,17 @@ impl Jobs {
                 "the queue is full, with {count} jobs: try again when some have ended"
             )));
         }
-        self.open.insert(job.id, OpenJob { accepted: at, job });
+        self.open.insert(job.id, OpenJob { accepted: at, job, redone: RedoneReport::default() });
         Ok(())
+    }
+
+    pub(super) fn recap(&mut self, id: JobId, redone: RedoneReport) {
+        self.open.entry(id).and_modify(|open| open.redone = redone);
     }
 
     /// Gives the job, if it was open.
     pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
-        let OpenJob { accepted, job } = self.open.remove(&id)?;
+        let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
         self.remember(id, job.named, accepted, outcome);
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_consensus::Roster;
 use tidewater_model::{Failure, FailureKind, Member, StoredFile, WorkerId};
 
+use super::refusal;
 use crate::protocol::Version;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -44,10 +45,19 @@ impl Members {
         self.iter().filter(|member| !self.is_draining(member.id))
     }
 
-    /// Checks that each file is on members in two failure domains, or in one where that is all there
-    /// is, or all that was asked for.
-    pub fn check_copies(&self, files: &[StoredFile], copies: u8) -> Result<(), Failure> {
-        let needed = domains(self.staying()).min(copies.into()).clamp(1, 2);
+    /// Refuses to save on several workers that all share a label. Only a lone worker may keep one copy.
+    pub fn check_labels(&self) -> Result<(), Failure> {
+        let Some(label) = only_label(self.staying()) else { return Ok(()) };
+        Err(refusal(format!(
+            "a saved table needs copies in two failure domains, and all the workers have the label \
+             \"{label}\": start each with a --label that names its machine or rack"
+        )))
+    }
+
+    /// Checks that each file is on members in two failure domains, unless there is only one worker.
+    pub fn check_copies(&self, files: &[StoredFile]) -> Result<(), Failure> {
+        self.check_labels()?;
+        let needed = domains(self.staying()).clamp(1, 2);
         let reached = |file: &StoredFile| domains(file.holders.iter().filter_map(|&id| self.get(id)));
         let Some(file) = files.iter().find(|file| reached(file) < needed) else { return Ok(()) };
         let message = format!(
@@ -70,6 +80,14 @@ impl Members {
         if self.staying().all(|member| member.id == id) {
             return Err(Failure::invalid(format!("{id} is the last worker: add another before draining it")));
         }
+        if self.check_labels().is_ok()
+            && let Some(label) = only_label(self.staying().filter(|member| member.id != id))
+        {
+            return Err(refusal(format!(
+                "without {id}, all the workers would have the label \"{label}\", and tables would be left with \
+                 one copy: first add a worker with another --label"
+            )));
+        }
         self.draining.entry(id).or_insert(at);
         Ok(())
     }
@@ -77,4 +95,10 @@ impl Members {
 
 fn domains<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
     members.map(|member| &member.label).collect::<BTreeSet<_>>().len()
+}
+
+/// The label of these members, if there are several and they have no other.
+fn only_label<'a>(mut members: impl Iterator<Item = &'a Member>) -> Option<&'a str> {
+    let (first, second) = (members.next()?, members.next()?);
+    (second.label == first.label && members.all(|member| member.label == first.label)).then_some(&first.label)
 }

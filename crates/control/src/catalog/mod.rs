@@ -2,8 +2,8 @@
 //!
 //! Every worker holds the whole catalog and changes it only by applying the log's [`Command`]s in
 //! order. What a command does depends on nothing but the catalog, so the leader's checks before it
-//! proposes are a courtesy; the checks that keep promises are the ones here. A job costs two entries,
-//! and its tasks none.
+//! proposes are a courtesy; the checks that keep promises are the ones here. A job that loses no
+//! worker costs two entries, and its tasks none.
 
 mod command;
 mod jobs;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Roster;
 use tidewater_model::{
-    ByteCount, Failure, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, WorkerId,
+    Failure, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, MemoryPlan, WorkerId,
 };
 
 pub(crate) use self::command::{Command, Ending, NewJob};
@@ -23,9 +23,6 @@ pub(crate) use self::jobs::{Jobs, OpenJob};
 pub(crate) use self::members::Members;
 pub(crate) use self::tables::{File, FileAt, MOST_COPIES, Move, Standing, Table, Tables};
 use crate::protocol::{Reply, Version};
-
-/// The tables may take this share of the smallest worker's cap: about 70,000 files at 64 MiB.
-const TABLES_SHARE_OF_CAP: u64 = 24;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
@@ -62,6 +59,10 @@ impl Catalog {
             Command::Accept(job) => self.accept(job, changes),
             Command::End { id, ending } => {
                 self.end(id, ending, changes);
+                Ok(())
+            }
+            Command::Recap { id, redone } => {
+                self.jobs.recap(id, redone);
                 Ok(())
             }
             Command::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),
@@ -123,7 +124,7 @@ impl Catalog {
     /// Refuses when the tables have used up their share of the smallest worker's memory.
     pub fn check_room(&self, more_files: usize) -> Result<(), Failure> {
         let cap = self.members.iter().map(|member| member.memory).min().unwrap_or_default();
-        let room = ByteCount(cap.0 / TABLES_SHARE_OF_CAP);
+        let room = MemoryPlan::tables(cap);
         if self.tables.footprint(more_files) > room {
             return Err(refusal(format!(
                 "the list of tables and their files would outgrow the {room} that a worker of {cap} keeps \
@@ -162,7 +163,7 @@ impl Catalog {
         }
         let Some(copies) = self.jobs.upload_copies(id) else { return Err(jobs::upload_ended(id)) };
         self.check_room(manifest.files.len())?;
-        self.members.check_copies(&manifest.files, copies)?;
+        self.members.check_copies(&manifest.files)?;
         self.jobs.end_upload(id, Ok(()));
         self.tables.publish(self.version, Some(name), Table::new(id, copies, manifest, &self.members));
         Ok(())

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewater_consensus::MAX_COMMAND;
 use tidewater_model::{
     AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobReport, JobState, LEADER_RESTS_FROM,
-    Sealed, TaskError, WorkerId,
+    RedoneReport, Sealed, TaskError, WorkerId,
 };
 use tidewater_schedule::{Finished, Order as Wish, Schedule};
 
@@ -30,6 +30,8 @@ const MOST_RUNNING: usize = 32;
 const LONGEST_QUEUED: Duration = Duration::from_secs(3600);
 /// For this long after a job's end, workers may still be removing its runs, or not yet have said so.
 const CLEARING: Duration = Duration::from_secs(15);
+/// An entry is an fsync on every worker, so a job's losses are put in the log no more often than this.
+const BETWEEN_RECAPS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Jobs {
@@ -50,9 +52,18 @@ struct Running {
     attempts: usize,
     /// Between the success of a job that saves a table, and the proposal of its end.
     roll_call: Option<RollCall>,
+    /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
+    inherited: RedoneReport,
+    next_recap: Duration,
 }
 
 impl Running {
+    fn redone(&self) -> RedoneReport {
+        let mut redone = self.inherited.clone();
+        redone.add(self.schedule.redone());
+        redone
+    }
+
     /// Until the end is proposed, a fault can still send a job back to work.
     fn tell(&mut self, change: impl FnOnce(&mut Schedule)) {
         self.schedule.reconsider(change);
@@ -100,6 +111,25 @@ impl Jobs {
             job.tell(|schedule| schedule.worker_lost(worker, cx.awake));
             // Its answer no longer counts, since the schedule has struck it from the result's holders.
             job.roll_call = None;
+        }
+    }
+
+    /// A worker that the last leader thought alive has been declared dead without ever reporting.
+    pub fn worker_missed(&mut self, worker: WorkerId) {
+        for job in self.running.values_mut() {
+            job.inherited.add(RedoneReport { lost_workers: vec![worker.to_string()], ..Default::default() });
+        }
+    }
+
+    /// Puts what lost workers have cost each job in the log, for the report of a later leader.
+    fn recap(&mut self, cx: &mut Context) {
+        for (&id, job) in &mut self.running {
+            let redone = job.redone();
+            let is_news = cx.catalog.jobs.open(id).is_some_and(|open| open.redone != redone);
+            if is_news && !redone.lost_workers.is_empty() && cx.awake >= job.next_recap {
+                job.next_recap = cx.awake + BETWEEN_RECAPS;
+                cx.propose(&Command::Recap { id, redone });
+            }
         }
     }
 
@@ -179,7 +209,8 @@ impl Jobs {
 
     /// The report of a job that is open.
     pub fn report(&self, cx: &Context, links: &Links, id: JobId) -> JobReport {
-        let mut report = self.running.get(&id).map(|job| job.schedule.report()).unwrap_or_default();
+        let so_far = |job: &Running| JobReport { redone: job.redone(), ..job.schedule.report() };
+        let mut report = self.running.get(&id).map(so_far).unwrap_or_default();
         (report.state, report.progress) = self.progress(id);
         (report.id, report.seconds) = (id.to_string(), cx.age(id).as_secs_f64());
         for worker in &mut report.workers {
@@ -200,7 +231,9 @@ impl Jobs {
         if self.ending.contains(&id) {
             return true;
         }
-        let outcome = outcome.and_then(fits_in_log);
+        // The members may have changed since the job was accepted.
+        let labels = if saves(cx, id) { cx.catalog.members.check_labels() } else { Ok(()) };
+        let outcome = outcome.and_then(|finished| labels.and_then(|()| fits_in_log(finished)));
         if let Err(failure) = &outcome {
             tracing::warn!(job = %id, %failure, "job failed");
         }
@@ -210,6 +243,7 @@ impl Jobs {
 
     pub fn tick(&mut self, cx: &mut Context, links: &Links) {
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.awake));
+        self.recap(cx);
         let overdue =
             cx.catalog.jobs.all_open().filter_map(|open| Some((open.job.id, self.overdue(cx, open)?)));
         for (id, failure) in overdue.collect::<Vec<_>>() {
@@ -230,10 +264,9 @@ impl Jobs {
             self.fill(cx, links, worker);
             self.grant_wishes(links);
         }
-        let saves = |id| cx.catalog.jobs.open(id).is_some_and(|open| open.job.destination.table.is_some());
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
         let done: Vec<_> =
-            undecided.filter_map(|(&id, job)| Some((id, job.outcome(links, saves(id))?))).collect();
+            undecided.filter_map(|(&id, job)| Some((id, job.outcome(links, saves(cx, id))?))).collect();
         for (id, outcome) in done {
             self.end(cx, links, id, outcome);
         }
@@ -276,7 +309,15 @@ impl Jobs {
                     self.offers.insert(worker);
                 }
             }
-            Running { schedule, accepted: open.accepted, disk: open.job.disk, attempts: 0, roll_call: None }
+            Running {
+                schedule,
+                accepted: open.accepted,
+                disk: open.job.disk,
+                attempts: 0,
+                roll_call: None,
+                inherited: open.redone.clone(),
+                next_recap: cx.awake,
+            }
         })
     }
 
@@ -328,6 +369,10 @@ impl Jobs {
         let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
         (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
     }
+}
+
+fn saves(cx: &Context, id: JobId) -> bool {
+    cx.catalog.jobs.open(id).is_some_and(|open| open.job.destination.table.is_some())
 }
 
 fn takes_no_tasks(cx: &Context, worker: WorkerId) -> bool {

@@ -16,6 +16,7 @@ mod requests;
 mod roll_call;
 mod waiting;
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,8 @@ const BETWEEN_CHORES: Duration = Duration::from_millis(500);
 
 pub(crate) struct Leader {
     gathering_until: Option<Duration>,
+    /// Members that the last leader thought alive, and that have neither reported nor been declared dead.
+    expected: BTreeSet<WorkerId>,
     links: Links,
     jobs: Jobs,
     leases: Leases,
@@ -60,10 +63,18 @@ struct Question {
 }
 
 impl Leader {
-    pub fn new(cx: &Context) -> Self {
+    /// `down` are the workers that the last leader had declared dead.
+    pub fn new(cx: &Context, down: &BTreeSet<WorkerId>) -> Self {
         let gathered_at = cx.awake + GATHER + GATHER_PER_MEMBER * cx.catalog.members.count() as u32;
         Self {
             gathering_until: Some(gathered_at),
+            expected: cx
+                .catalog
+                .members
+                .iter()
+                .map(|member| member.id)
+                .filter(|id| !down.contains(id))
+                .collect(),
             links: Links::new(cx, gathered_at),
             jobs: Jobs::default(),
             leases: Leases::new(cx),
@@ -83,6 +94,7 @@ impl Leader {
             Heard::Restarted(link) => self.lose(cx, worker, &link),
             Heard::News { is_first, news } => {
                 if is_first {
+                    self.expected.remove(&worker);
                     self.jobs.worker_up(cx, worker);
                     self.repair.look_again();
                 }
@@ -135,6 +147,9 @@ impl Leader {
         for (worker, link) in self.links.tick(cx, elapsed) {
             self.lose(cx, worker, &link);
         }
+        for worker in self.expected.extract_if(.., |&worker| self.links.down_since(worker).is_some()) {
+            self.jobs.worker_missed(worker);
+        }
         if self.confirming.is_none() && !self.questions.is_empty() {
             self.confirming = cx.confirm().map(|round| (round, mem::take(&mut self.questions)));
         }
@@ -155,7 +170,9 @@ impl Leader {
     /// Hands out tasks, ends the jobs that are done, and sends what is to be sent.
     pub fn flush(&mut self, cx: &mut Context) {
         if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
-            self.jobs.look_at_queue();
+            // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
+            self.jobs.tick(cx, &self.links);
+            self.jobs.advance(cx, &mut self.links);
             self.serve_deferred(cx);
         }
         if self.gathering_until.is_none() {

@@ -72,7 +72,10 @@ impl Leader {
         }
         // An earlier try may yet be accepted, and then this one must not say that nothing ran.
         if !self.waiting.is_submitting(id) {
-            plan.destination.table.as_deref().map_or(Ok(()), check_name)?;
+            if let Some(table) = &plan.destination.table {
+                check_name(table)?;
+                cx.catalog.members.check_labels()?;
+            }
             check_copies(plan.destination.copies)?;
             self.jobs.check_disk(cx, &self.links, plan.disk)?;
             cx.catalog.check_room(0)?;
@@ -138,6 +141,7 @@ impl Leader {
     fn upload(&mut self, cx: &mut Context, upload: &Upload) -> Result<Step, Failure> {
         let &Upload { id, as_of, copies, size, first_file, files } = upload;
         check_copies(copies)?;
+        cx.catalog.members.check_labels()?;
         let placement = placement(&mut self.placement, cx);
         if cx.catalog.jobs.upload_copies(id).is_none() {
             let made = usize::from(copies).min(placement.domains()) as u64;

@@ -27,7 +27,7 @@ pub(crate) struct Worker {
     next_report: Duration,
     votes: bool,
     /// As the latest leader has it.
-    down: BTreeSet<WorkerId>,
+    pub down: BTreeSet<WorkerId>,
     attempts: Attempts,
     pub keeper: Keeper,
     pub vitals: Vitals,

@@ -46,6 +46,28 @@ fn a_new_leader_keeps_the_sealed_work_and_does_not_wait_for_the_dead() {
 }
 
 #[test]
+fn a_new_leader_reports_earlier_losses_and_the_progress_so_far() {
+    let mut world = World::new(7);
+    let long_dead = world.follower();
+    world.crash(long_dead);
+    world.pass(5 * SECOND);
+    let job = world.submit(plan(1000, 100, None));
+    world.pass(2 * SECOND);
+    let victims = [(long_dead + 1) % 7, world.leader().unwrap()];
+    world.crash(victims[0]);
+    world.pass(8 * SECOND);
+    let before = world.report(Request::Job(job));
+    assert!(before.redone.input_bytes > ByteCount(0));
+
+    world.crash(victims[1]);
+    let Reply::Jobs(listed) = world.ask(Request::Jobs) else { panic!() };
+    assert!(listed[0].state == JobState::Running && listed[0].progress > before.progress / 2.0, "{listed:?}");
+    let after = world.finish(job).redone;
+    assert_eq!(after.lost_workers, victims.map(|at| world.id(at).to_string()));
+    assert!(after.input_bytes >= before.redone.input_bytes);
+}
+
+#[test]
 fn lost_late_and_repeated_messages_run_nothing_twice_under_one_name() {
     let mut world = World::new(5);
     world.mishap_every = Some(7);

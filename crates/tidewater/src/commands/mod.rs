@@ -53,10 +53,10 @@ fn connect(target: &Target) -> Result<Client> {
     Place::of(&target.cluster)?.connect(target.patience)
 }
 
-/// A cluster with one label can make only one copy, and that must not pass for safe.
+/// A cluster of one worker can make only one copy, and that must not pass for safe.
 fn warn_of_a_lone_copy(copies: usize) {
     if copies == 1 {
-        note("warning: there is only one copy, because all the workers have the same label");
+        note("warning: there is only one copy, because the cluster has only one worker");
     }
 }
 
