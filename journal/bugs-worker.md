@@ -4,3 +4,17 @@
 |---|---|---|---|
 | 150 callers on each service that announced a 1 MiB frame and stalled after 900 KiB | A worker capped at 64 MiB reached 160 MiB | Each shuffle request was limited, but not their sum. Every server now takes a large frame's room from a shared allowance before it reads it | `garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap` |
 | Filling all five workers' disks in the middle of a rollup | The job was still running after 70 s | Four workers were benched. The last cannot be, and it spread its failures over dozens of tasks, each with its own retries. Retrying the most-failed task first ended it after 28 s | `a_job_fails_soon_when_every_disk_is_full` |
+| `up_again_restarts_only_what_is_not_running`, once, on a loaded machine | A worker that was started just after a kill ended with "another worker is using the data folder" | A dying process lets go of its locks and its port one by one, and `cluster up` watches only the first. A starting worker now waits up to 3 s for the others | `a_worker_waits_a_moment_for_its_last_process_to_let_go` |
+| Review | `cluster up` brought a drained or removed worker back | Nothing told its slot from that of one that had crashed. Its folder now has a mark, and only a larger `--workers` fills the slot again | `workers_are_drained_and_removed` |
+| Review | Frames from peers could take a quarter of the cap | The limit was a guess. It is now the size of the largest snapshot, 7.7 MiB at a cap of 64 MiB, and `MemoryPlan` states it beside the clients' 4 MiB | None of its own |
+
+**Still open: a large plan.** Those frames are limited, but nothing is set aside for them or for what they become. A job over
+21,000 files with paths of about 170 bytes raised the peak of a follower from 43 to 55 MiB, and of the leader to 60 MiB,
+while a rollup was mapping. Beside a task that uses all of its memory, that would pass a cap of 64 MiB.
+
+**Not a leak.** After 12 saves in a row, 366 files were seen on disk. A replaced version is kept for 2 s. Eight saves on 15
+workers left 90 files, and 5 s later exactly the last table's 45. `the_files_of_replaced_tables_are_collected` guards it.
+
+**A test, reviewed.** `a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one` waited for the old id to go, and took
+any failure of `cluster remove` for "not yet". It now requires that the id is gone as soon as the removal is confirmed and
+never returns, that the only refusal is "is not down", and that the same process makes the cluster four again.

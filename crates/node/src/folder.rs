@@ -5,6 +5,7 @@
 //! log/     who the worker is, and its part of the replicated log
 //! files/   its copies of table files
 //! runs/    runs and spills, which do not outlive the process
+//! left     present once the worker has left its cluster, until it is started again
 //! ```
 
 use std::fs::{self, File, TryLockError};
@@ -12,6 +13,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::NodeError;
+
+/// The file which says that the worker of this folder was drained or removed, and is not to be restarted
+/// unless someone asks for it.
+pub fn departure_mark(data: &Path) -> PathBuf {
+    data.join("left")
+}
 
 pub(crate) struct DataFolder {
     root: PathBuf,
@@ -29,6 +36,7 @@ impl DataFolder {
         }
         let folder = Self { root: root.into(), _lock: lock };
         make_durably(&folder.files()).map_err(unusable)?;
+        let _ = fs::remove_file(departure_mark(root));
         Ok(folder)
     }
 
@@ -51,6 +59,10 @@ impl DataFolder {
     /// A courtesy on the way out. The next start removes whatever this misses.
     pub fn discard_runs(&self) {
         let _ = fs::remove_dir_all(self.runs());
+    }
+
+    pub fn mark_departure(&self) -> Result<(), NodeError> {
+        File::create(departure_mark(&self.root)).map(drop).map_err(|source| self.unusable(source))
     }
 
     /// Makes the next start that of a new worker. Its copies stay until the cluster says otherwise.

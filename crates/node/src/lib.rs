@@ -29,7 +29,7 @@ use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_control::{Control, Event};
 use tidewater_engine::{Engine, EngineConfig};
@@ -45,6 +45,7 @@ use crate::callers::Callers;
 pub use crate::config::{Config, NodeError};
 use crate::driver::{Driver, Ending};
 use crate::folder::DataFolder;
+pub use crate::folder::departure_mark;
 use crate::hands::{Events, Hands, tell};
 use crate::log_file::LogFile;
 pub use crate::stderr::QueuedStderr;
@@ -54,6 +55,8 @@ const SLOTS_PER_DATA_THREAD: u32 = 4;
 const DISK_THREADS_PER_SLOT: usize = 8;
 /// The control thread's pool only looks up host names.
 const LOOKUP_THREADS: usize = 4;
+/// A worker that was killed a moment ago lets go of its folder and its port one by one.
+const LETTING_GO: Duration = Duration::from_secs(3);
 
 /// Runs a worker until it is stopped by a signal or drained. Call it before any thread is started,
 /// and end the process when it returns.
@@ -65,9 +68,9 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     process::raise_open_file_limit();
     abort_on_panic();
 
-    let folder = DataFolder::take(&config.data)?;
+    let folder = once_free(|| DataFolder::take(&config.data))?;
     let unbound = |source| NodeError::Listen { address: config.listen, source };
-    let listener = Listener::bind(config.listen).map_err(unbound)?;
+    let listener = once_free(|| Listener::bind(config.listen).map_err(unbound))?;
     let me = config.member(listener.address()?)?;
     tracing::info!(address = me.address, label = me.label, memory = %me.memory, slots = me.slots(), "starting");
 
@@ -80,6 +83,22 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     let outcome = ending.and_then(|ending| conclude(ending, &config, &folder));
     QueuedStderr.flush()?;
     outcome
+}
+
+fn once_free<T>(take: impl Fn() -> Result<T, NodeError>) -> Result<T, NodeError> {
+    let is_held = |error: &NodeError| match error {
+        NodeError::Listen { source, .. } => source.kind() == io::ErrorKind::AddrInUse,
+        other => matches!(other, NodeError::FolderInUse(_)),
+    };
+    let deadline = Instant::now() + LETTING_GO;
+    loop {
+        match take() {
+            Err(error) if is_held(&error) && Instant::now() < deadline => {
+                std::thread::sleep(LETTING_GO / 300)
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 /// A panic means a broken invariant, whichever thread it is on and whichever way this was built.
@@ -172,7 +191,8 @@ fn conclude(ending: Ending, config: &Config, folder: &DataFolder) -> Result<(), 
         Ending::Drained => {
             tracing::info!("this worker has been drained, and has left the cluster");
             folder.discard_runs();
-            folder.forget_identity()
+            folder.forget_identity()?;
+            folder.mark_departure()
         }
         // With no peers it would found a second cluster.
         Ending::Removed if config.peers.is_empty() => Err(NodeError::Removed),

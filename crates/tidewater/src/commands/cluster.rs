@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use serde::Serialize;
 use tidewater_client::{Cluster, WorkerState};
-use tidewater_model::ByteCount;
+use tidewater_model::{ByteCount, WorkerId};
 
 use super::{Place, connect};
 use crate::args::{ClusterCommand, Size, Target};
@@ -28,10 +28,7 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
             connect(&target)?.drain(worker).await?;
             note(format!("Draining {worker}. It leaves `cluster status` once its copies have moved."));
         }
-        ClusterCommand::Remove { worker, target } => {
-            connect(&target)?.remove(worker).await?;
-            note(format!("Removed {worker}."));
-        }
+        ClusterCommand::Remove { worker, target } => remove(worker, &target).await?,
     }
     Ok(())
 }
@@ -42,7 +39,7 @@ async fn up(folder: &Path, size: Size) -> Result<()> {
     note(format!(
         "The cluster in {} is up: {} of {}, of which {} started now, in {}.\n{SHARED_MACHINE}",
         folder.display(),
-        count(started.cluster.slots().len() as u64, "worker"),
+        count(started.cluster.filled_slots().len() as u64, "worker"),
         started.cluster.memory(),
         indicatif::HumanCount(started.children.len() as u64),
         duration(began.elapsed().as_secs_f64())
@@ -50,6 +47,18 @@ async fn up(folder: &Path, size: Size) -> Result<()> {
     if !started.frozen.is_empty() {
         note(format!("Frozen by a signal, and left as they are: {}.", started.frozen.join(", ")));
     }
+    Ok(())
+}
+
+async fn remove(worker: WorkerId, target: &Target) -> Result<()> {
+    let place = Place::of(&target.cluster)?;
+    let client = place.connect(target.patience)?;
+    let leaving = client.cluster().await?.workers.into_iter().find(|known| known.member.id == worker);
+    client.remove(worker).await?;
+    if let (Place::Local(local), Some(left)) = (place, leaving) {
+        local.vacate(&left.member.address)?;
+    }
+    note(format!("Removed {worker}."));
     Ok(())
 }
 

@@ -1,6 +1,8 @@
 //! Following one job to its end, and handing over what it made: the part that `run`, `job wait` and
 //! `demo` share.
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -63,7 +65,7 @@ impl Follower {
                 }
             };
             let heard = heard.ok_or_else(|| Error::Unknown("the cluster has forgotten the job".into()))?;
-            // A new leader starts from nothing, until the workers have told it what they hold.
+            // A new leader does not count the work that was lost with the last.
             self.report = JobReport { progress: heard.progress.max(self.report.progress), ..heard };
             progress.show(&self.report);
         }
@@ -136,7 +138,29 @@ impl Follower {
     }
 
     fn write_report(&self) -> Result<()> {
-        let write = |path: &Path| std::fs::write(path, serde_json::to_string_pretty(&self.report)? + "\n");
+        let write = |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.report)? + "\n"));
         Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(unusable(path)))?)
+    }
+}
+
+/// Truncating a file first would wait for the file system's journal, just when workers on the same disk
+/// are deleting the job's runs, and so come between the commit and the exit.
+fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(text.as_bytes())?;
+    if file.metadata()?.len() > text.len() as u64 { file.set_len(text.len() as u64) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_left_of_a_longer_report() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["a long report", "short", "a longer report still"] {
+            overwrite(file.path(), text).unwrap();
+            assert_eq!(std::fs::read_to_string(file.path()).unwrap(), text);
+        }
     }
 }

@@ -9,7 +9,8 @@
 //!
 //! A *slot* is such a numbered place. It keeps its address for good, while the worker in it gets a new
 //! id whenever its data is lost. Each cluster has a loopback IP address of its own, so no other
-//! program takes a stopped worker's port, and no other cluster answers there.
+//! program takes a stopped worker's port, and no other cluster answers there. A slot whose worker was
+//! drained or removed stays empty until the cluster is asked to grow.
 
 mod process;
 mod start;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{ByteCount, Failure, FailureKind, Member, WorkerId};
+use tidewater_node::departure_mark;
 
 pub use process::{die_with, hold};
 pub use start::Started;
@@ -66,6 +68,10 @@ impl Slot {
     pub fn pid(&self) -> Option<Pid> {
         process::holder(&self.lock)
     }
+
+    fn is_empty(&self) -> bool {
+        departure_mark(&self.data).exists()
+    }
 }
 
 impl LocalCluster {
@@ -97,9 +103,10 @@ impl LocalCluster {
                 Self { folder: path::absolute(folder)?, roster }
             }
         };
-        let roster = &mut cluster.roster;
-        let present = roster.addresses.len();
-        let wanted = size.workers.map_or(present.max(roster.founders), |workers| workers as usize);
+        let (empty, filled): (Vec<_>, Vec<_>) = cluster.slots().into_iter().partition(Slot::is_empty);
+        let (roster, present) = (&mut cluster.roster, filled.len());
+        let usual = if present == 0 { roster.founders } else { present };
+        let wanted = size.workers.map_or(usual, |workers| workers as usize);
         if wanted < present {
             return Err(Failure::invalid(format!(
                 "the cluster in {} has {present} workers, and --workers cannot shrink it: see `cluster drain`",
@@ -108,7 +115,10 @@ impl LocalCluster {
             .into());
         }
         roster.memory = size.memory.unwrap_or(roster.memory);
-        roster.grow_to(wanted)?;
+        roster.grow_to(wanted.max(roster.addresses.len()))?;
+        for slot in empty.iter().take(wanted - present) {
+            fs::remove_file(departure_mark(&slot.data)).map_err(unusable(&slot.data))?;
+        }
         cluster.save().map_err(unusable(folder))?;
         Ok(cluster)
     }
@@ -134,6 +144,21 @@ impl LocalCluster {
             lock: self.folder.join(format!("locks/{number}")),
         };
         (1..).zip(&self.roster.addresses).map(slot).collect()
+    }
+
+    /// Those that are meant to have a worker.
+    pub fn filled_slots(&self) -> Vec<Slot> {
+        self.slots().into_iter().filter(|slot| !slot.is_empty()).collect()
+    }
+
+    /// Empties the slot of a worker that has been removed. One that is only frozen joins again if it wakes.
+    pub fn vacate(&self, address: &str) -> Result<()> {
+        for slot in self.slots().iter().filter(|slot| slot.address == address) {
+            let marked =
+                fs::create_dir_all(&slot.data).and_then(|()| File::create(departure_mark(&slot.data)));
+            marked.map_err(unusable(&slot.data))?;
+        }
+        Ok(())
     }
 
     pub fn addresses(&self) -> Vec<String> {

@@ -61,11 +61,11 @@ impl Started {
     }
 
     async fn bring_up(&mut self) -> Result<()> {
-        let slots = self.cluster.slots();
         let client = Client::new(self.cluster.addresses(), LOOK);
-        let limit = STARTING * (1 + slots.len() as u32 / 250);
+        let limit = STARTING * (1 + self.cluster.roster.addresses.len() as u32 / 250);
         let began = Instant::now();
         loop {
+            let slots = self.cluster.filled_slots();
             // Looked at in every round, because a worker that was just killed may still have been dying.
             let all_running = self.tend(&slots)?;
             let up: HashSet<_> = match client.cluster().await {
@@ -82,7 +82,7 @@ impl Started {
                 return Ok(());
             }
             if began.elapsed() > limit {
-                let log = awaited.unwrap_or(&slots[0]).log.display();
+                let log = awaited.or(slots.first()).map_or(&self.cluster.folder, |slot| &slot.log).display();
                 let message = format!(
                     "only {} of {} workers were up after {limit:?}: see {log}",
                     up.len(),

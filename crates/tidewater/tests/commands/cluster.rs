@@ -86,4 +86,12 @@ fn workers_are_drained_and_removed() {
     eventually("the worker to leave", || (cluster.workers().len() == 3).then_some(()));
     cluster.run(&["cluster", "drain", "w99"]).ended_with(2, "no worker w99");
     check_trips(&cluster);
+
+    // Those that have left stay away, until more workers are asked for.
+    cluster.run(&["cluster", "down"]).succeeded();
+    cluster.run(&["cluster", "up"]).ended_with(0, "3 workers");
+    assert_eq!(cluster.workers().len(), 3);
+    cluster.run(&["cluster", "up", "--workers", "6"]).ended_with(0, "of which 3 started now");
+    assert_eq!(cluster.workers().iter().filter(|worker| worker.state == "up").count(), 6);
+    check_trips(&cluster);
 }

@@ -87,7 +87,8 @@ fn explain_needs_no_workers_and_analyze_adds_the_figures() {
         tidewater(&["run", &sql, "--table", &trips(&folder), "--workers", workers]).succeeded().stdout
     };
     let plan = explain("EXPLAIN", "800");
-    assert!(plan.contains("800") && !plan.contains("succeeded"), "{plan}");
+    // The leader of so many takes no tasks.
+    assert!(plan.contains("799 tasks at once") && !plan.contains("succeeded"), "{plan}");
     let analyzed = explain("EXPLAIN ANALYZE", "2");
     assert!(
         analyzed.contains("succeeded") && analyzed.contains("spilled") && !analyzed.contains("Oslo"),

@@ -4,8 +4,8 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::common::{Cluster, Signal, duckdb};
-use crate::names_in;
+use crate::common::{Cluster, Signal, duckdb, eventually};
+use crate::{TOTALS, names_in, trips};
 
 const ROWS: &str = "SELECT i AS n, 'name ' || i % 97 AS name, DATE '2027-01-01' + (i % 9)::INT AS day, i % 40 AS part \
     FROM range(50000) AS t(i)";
@@ -80,4 +80,17 @@ fn put_and_get_go_round_a_worker_that_has_only_just_frozen() {
     check_round_trip(&cluster, "before");
     put.wait().succeeded();
     check_round_trip(&cluster, "after");
+}
+
+#[test]
+fn the_files_of_replaced_tables_are_collected() {
+    let cluster = Cluster::start(4);
+    let table = trips(cluster.path(""));
+    for _ in 0..12 {
+        cluster.run(&["run", TOTALS, "--table", &table, "--save", "totals"]).succeeded();
+    }
+    let saved = cluster.ask(&["table", "list"])[0]["files"].as_u64().unwrap() as usize;
+    let folders: Vec<_> = cluster.workers().iter().map(|worker| worker.data_dir.join("files")).collect();
+    let on_disk = || folders.iter().map(|folder| names_in(folder).len()).sum::<usize>();
+    eventually("only the last version's copies to be left", || (on_disk() == 3 * saved).then_some(()));
 }

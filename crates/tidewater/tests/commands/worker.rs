@@ -5,7 +5,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use crate::cluster::{check_trips, save_trips};
-use crate::common::{Cluster, Signal, eventually, is_alive, tidewater};
+use crate::common::{Cluster, Running, Signal, command, eventually, tidewater};
+use crate::{TOTALS, TOTALS_CSV, trips};
 
 #[test]
 fn a_folder_or_a_port_that_is_in_use_is_refused() {
@@ -16,6 +17,51 @@ fn a_folder_or_a_port_that_is_in_use_is_refused() {
     };
     node(first.data_dir.to_str().unwrap(), "127.0.0.1:0").ended_with(1, "another worker is using");
     node(&cluster.path("second"), &first.address).ended_with(1, "could not listen");
+}
+
+#[test]
+fn a_worker_waits_a_moment_for_its_last_process_to_let_go() {
+    let cluster = Cluster::start(1);
+    let worker = cluster.leader();
+    worker.kill();
+    let lock = fs::File::open(worker.data_dir.join("lock")).unwrap();
+    lock.lock().unwrap();
+    let up = cluster.spawn(&["cluster", "up"]);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    lock.unlock().unwrap();
+    up.wait().succeeded();
+}
+
+#[test]
+fn workers_that_share_a_label_refuse_to_save() {
+    let cluster = Cluster::start(1);
+    let (table, first) = (trips(cluster.path("")), cluster.leader());
+    let save = || cluster.run(&["run", TOTALS, "--table", &table, "--save", "totals"]);
+    let put = || cluster.run(&["table", "put", "t", &cluster.path("trips.csv")]);
+    let join = |name: &str, label: &str, count: usize| {
+        let (data, peers) = (cluster.path(name), &first.address);
+        let node =
+            ["node", "--data", &data, "--listen", "127.0.0.1:0", "--memory", "64MiB", "--peers", peers];
+        let node = Running::start(command(&node).args(["--label", label]));
+        let workers = || cluster.ask(&["cluster", "status"])["workers"].as_array().unwrap().clone();
+        eventually("a worker to join", || {
+            (workers().iter().filter(|worker| worker["state"] == "up").count() == count).then_some(())
+        });
+        (node, workers()[count - 1]["id"].as_str().unwrap().to_owned())
+    };
+    for outcome in [save(), put()] {
+        outcome.ended_with(0, "only one copy, because the cluster has only one worker");
+    }
+
+    let _twin = join("twin", "local-1", 2);
+    for outcome in [save(), put()] {
+        outcome.ended_with(3, "--label");
+    }
+    assert_eq!(cluster.run(&["run", TOTALS, "--format", "csv"]).succeeded().stdout, TOTALS_CSV);
+
+    let (_other, id) = join("other", "elsewhere", 3);
+    save().ended_with(0, "in 2 copies");
+    cluster.run(&["cluster", "drain", &id]).ended_with(3, "--label");
 }
 
 /// A connection that has said a proper hello, as a client of the same version would.
@@ -66,15 +112,24 @@ fn a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one() {
     let frozen = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
     frozen.signal(Signal::STOP);
     eventually("the removal", || {
-        (cluster.run(&["cluster", "remove", &frozen.id]).code == Some(0)).then_some(())
+        let outcome = cluster.run(&["cluster", "remove", &frozen.id]);
+        (outcome.code == Some(0)).then_some(()).or_else(|| {
+            outcome.ended_with(2, "is not down");
+            None
+        })
     });
-    eventually("its id to go", || {
-        cluster.workers().iter().all(|worker| worker.id != frozen.id).then_some(())
-    });
+    let others = || {
+        let workers = cluster.workers();
+        assert!(workers.iter().all(|worker| worker.id != frozen.id), "{workers:#?}");
+        workers
+    };
+    others();
     frozen.signal(Signal::CONT);
-    let back = eventually("its return", || {
-        cluster.workers().into_iter().find(|worker| worker.address == frozen.address && worker.state == "up")
+    let workers = eventually("its return", || {
+        Some(others()).filter(|workers| workers.iter().all(|worker| worker.state == "up"))
     });
-    assert!(back.id != frozen.id && is_alive(frozen.pid.unwrap()));
+    let back = workers.iter().find(|worker| worker.address == frozen.address).unwrap();
+    assert_eq!((workers.len(), back.pid), (4, frozen.pid));
+    eventually("three copies", || (cluster.ask(&["table", "list"])[0]["copies"] == 3).then_some(()));
     check_trips(&cluster);
 }
