@@ -5,6 +5,7 @@
 | 150 callers on each service that announced a 1 MiB frame and stalled after 900 KiB | A worker capped at 64 MiB reached 160 MiB | Each shuffle request was limited, but not their sum. Every server now takes a large frame's room from a shared allowance before it reads it | `garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap` |
 | Filling all five workers' disks in the middle of a rollup | The job was still running after 70 s | Four workers were benched. The last cannot be, and it spread its failures over dozens of tasks, each with its own retries. Retrying the most-failed task first ended it after 28 s | `a_job_fails_soon_when_every_disk_is_full` |
 | `up_again_restarts_only_what_is_not_running`, once, on a loaded machine | A worker that was started just after a kill ended with "another worker is using the data folder" | A dying process lets go of its locks and its port one by one, and `cluster up` watches only the first. A starting worker now waits up to 3 s for the others | `a_worker_waits_a_moment_for_its_last_process_to_let_go` |
+| `down_stops_even_the_frozen_and_keeps_the_data`, in 4 of 90 runs | `cluster down` counted a worker that the test had killed | The test's fault: it took a process for dead when its first thread was a zombie, and now waits for all of them. `cluster down` had the like fault, in waiting only for the lock, and now waits for the process | The same |
 | Review | `cluster up` brought a drained or removed worker back | Nothing told its slot from that of one that had crashed. Its folder now has a mark, and only a larger `--workers` fills the slot again | `workers_are_drained_and_removed` |
 | Review | Frames from peers could take a quarter of the cap | The limit was a guess. It is now the size of the largest snapshot, 7.7 MiB at a cap of 64 MiB, and `MemoryPlan` states it beside the clients' 4 MiB | None of its own |
 

@@ -177,13 +177,7 @@ impl LocalCluster {
     /// and a frozen one would not hear anything gentler.
     pub fn down(&self) -> Result<usize> {
         let _turn = take_turn(&self.folder)?;
-        let running: Vec<_> = self.slots().into_iter().filter(|slot| slot.pid().is_some()).collect();
-        // All are signalled before any is waited for, so that none spends effort on the others' deaths.
-        for slot in &running {
-            process::kill_holder(&slot.lock, Duration::ZERO)?;
-        }
-        running.iter().try_for_each(kill)?;
-        Ok(running.len())
+        kill(&self.slots())
     }
 }
 
@@ -242,10 +236,18 @@ fn take_turn(folder: &Path) -> Result<File> {
     Ok(turn)
 }
 
-fn kill(slot: &Slot) -> Result<()> {
-    if process::kill_holder(&slot.lock, DYING)? {
-        return Ok(());
+/// Says how many were running. All are signalled before any is waited for, so that none spends effort on
+/// the others' deaths.
+fn kill(slots: &[Slot]) -> Result<usize> {
+    let mut dying = Vec::new();
+    for slot in slots {
+        dying.extend(process::kill_holder(&slot.lock)?.map(|pid| (pid, &slot.address)));
     }
-    let message = format!("the worker at {} was killed, but is still there after {DYING:?}", slot.address);
-    Err(Failure::new(FailureKind::Faults, message).into())
+    for &(pid, address) in &dying {
+        if !process::await_end(pid, DYING)? {
+            let message = format!("the worker at {address} was killed, but is still there after {DYING:?}");
+            return Err(Failure::new(FailureKind::Faults, message).into());
+        }
+    }
+    Ok(dying.len())
 }

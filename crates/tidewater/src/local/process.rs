@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::time::Duration;
 
@@ -29,23 +30,32 @@ pub fn is_frozen(pid: Pid) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("State:\tT"))
 }
 
-/// Kills the lock's holder, frozen or not, and says whether it was gone within `patience`.
-pub fn kill_holder(lock: &Path, patience: Duration) -> io::Result<bool> {
-    let Some(pid) = holder(lock) else { return Ok(true) };
-    let handle = match process::pidfd_open(pid, PidfdFlags::empty()) {
-        Err(rustix::io::Errno::SRCH) => return Ok(true),
-        opened => opened?,
-    };
+/// Kills the lock's holder, frozen or not, and gives its pid.
+pub fn kill_holder(lock: &Path) -> io::Result<Option<Pid>> {
+    let Some(pid) = holder(lock) else { return Ok(None) };
     // The handle names one process for good. If that pid holds the lock still, it is the right one.
-    if holder(lock) != Some(pid) {
-        return Ok(true);
+    if let Some(handle) = handle_of(pid)?.filter(|_| holder(lock) == Some(pid)) {
+        match process::pidfd_send_signal(&handle, Signal::KILL) {
+            Err(rustix::io::Errno::SRCH) => {}
+            sent => sent?,
+        }
     }
-    match process::pidfd_send_signal(&handle, Signal::KILL) {
-        Err(rustix::io::Errno::SRCH) => return Ok(true),
-        sent => sent?,
-    }
+    Ok(Some(pid))
+}
+
+/// Says whether the process was gone within `patience`. It loses its lock before its port and folder.
+pub fn await_end(pid: Pid, patience: Duration) -> io::Result<bool> {
+    let Some(handle) = handle_of(pid)? else { return Ok(true) };
     let patience = Timespec::try_from(patience).map_err(io::Error::other)?;
     Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&handle, PollFlags::IN)], Some(&patience)))? > 0)
+}
+
+fn handle_of(pid: Pid) -> io::Result<Option<OwnedFd>> {
+    match process::pidfd_open(pid, PidfdFlags::empty()) {
+        // Older kernels say that a process which is just being reaped is invalid.
+        Err(rustix::io::Errno::SRCH | rustix::io::Errno::INVAL) => Ok(None),
+        opened => Ok(Some(opened?)),
+    }
 }
 
 /// Has the kernel kill this process when `parent` ends, however it ends.

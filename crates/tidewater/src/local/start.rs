@@ -107,7 +107,7 @@ impl Started {
                     continue;
                 }
                 // Frozen and without its disk: a dead machine, whose address is needed.
-                Some(_) => kill(slot)?,
+                Some(_) => _ = kill(std::slice::from_ref(slot))?,
                 None => {}
             }
             all_running = false;

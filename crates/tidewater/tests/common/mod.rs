@@ -77,9 +77,10 @@ pub fn signal(pid: u32, signal: Signal) {
     rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
-/// Whether the process has neither gone nor become a zombie.
+/// Whether any thread of the process is left. The first shows as a zombie while the others still hold its files.
 pub fn is_alive(pid: u32) -> bool {
-    std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| !status.contains("State:\tZ"))
+    let has_ended = |status: &str| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| !has_ended(&status))
 }
 
 /// A process whose output is being collected. It is killed if this is dropped.
