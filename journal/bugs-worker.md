@@ -11,7 +11,8 @@
 
 **Still open: a large plan.** Those frames are limited, but nothing is set aside for them or for what they become. A job over
 21,000 files with paths of about 170 bytes raised the peak of a follower from 43 to 55 MiB, and of the leader to 60 MiB,
-while a rollup was mapping. Beside a task that uses all of its memory, that would pass a cap of 64 MiB.
+while a rollup was mapping. The planner now takes a job's list out of that job's own tasks. The tasks of other jobs do not
+give way, so one of those that uses all of its memory could still pass a cap of 64 MiB.
 
 **Not a leak.** After 12 saves in a row, 366 files were seen on disk. A replaced version is kept for 2 s. Eight saves on 15
 workers left 90 files, and 5 s later exactly the last table's 45. `the_files_of_replaced_tables_are_collected` guards it.
