@@ -45,6 +45,14 @@ def peak_mib(pid):
     return None
 
 
+def started_at(pid):
+    """When a process started, in ticks since boot, or None once it has ended."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return int(fields[19]) if fields[0] != "Z" else None
+    return None
+
+
 def cpu_seconds(pid):
     """User and system time of a process, and of the children that it has waited for."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
