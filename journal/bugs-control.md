@@ -21,7 +21,7 @@ any two losses, not seven, and nothing that happens before the commit can change
 
 That moment was longer than it had to be. From its last line of output to its exit, the client took 4 to 25 ms (eight
 runs, 15 workers, a busy machine). `strace` showed 10 to 23 ms in truncating the `--report` file, at the time when every
-worker is deleting its runs. The report is now overwritten in place. What is left is one log entry after the roll call,
+worker is deleting its runs. The report is now overwritten in place, and eight more runs took 2 to 5 ms. What is left is one log entry after the roll call,
 and the end of the process.
 
 ## Admission

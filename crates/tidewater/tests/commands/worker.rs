@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use crate::cluster::{check_trips, save_trips};
-use crate::common::{Cluster, Running, Signal, command, eventually, tidewater};
+use crate::common::{Cluster, Running, Signal, Worker, command, eventually, tidewater};
 use crate::{TOTALS, TOTALS_CSV, trips};
 
 #[test]
@@ -125,9 +125,9 @@ fn a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one() {
     };
     others();
     frozen.signal(Signal::CONT);
-    let workers = eventually("its return", || {
-        Some(others()).filter(|workers| workers.iter().all(|worker| worker.state == "up"))
-    });
+    // While the process starts afresh, it is not listed at all.
+    let is_whole = |workers: &Vec<Worker>| workers.iter().filter(|worker| worker.state == "up").count() == 4;
+    let workers = eventually("its return", || Some(others()).filter(is_whole));
     let back = workers.iter().find(|worker| worker.address == frozen.address).unwrap();
     assert_eq!((workers.len(), back.pid), (4, frozen.pid));
     eventually("three copies", || (cluster.ask(&["table", "list"])[0]["copies"] == 3).then_some(()));
