@@ -75,6 +75,7 @@ impl Sum {
                 lanes.extend([fill_nulls(ordinal::words(field, array)?, nulls.as_ref(), 0), Lane::ZERO]);
             }
             (Self::Long { .. }, DataType::UInt64) => lanes.extend(long_limbs(&widen::<u64, _>(array, nulls))),
+            (Self::Long { .. }, _) if nulls.is_none() => lanes.extend(long_limbs(&ordinal::native(array))),
             (Self::Long { .. }, _) => lanes.extend(long_limbs(&widen::<i128, _>(array, nulls))),
             (Self::Float, DataType::Float32) => lanes.extend(float_limbs(&widen::<f32, _>(array, nulls))),
             (Self::Float, _) => lanes.extend(float_limbs(&widen::<f64, _>(array, nulls))),
@@ -131,6 +132,9 @@ fn unless_zero(words: Vec<i64>) -> Lane {
 
 /// The limbs are signed, so a small value of either sign has only its first.
 fn long_limbs(values: &[i128]) -> [Lane; 3] {
+    if values.iter().fold(true, |all, &value| all & (value == i128::from(value as i64))) {
+        return [values.iter().map(|&value| value as i64).collect(), Lane::ZERO, Lane::ZERO];
+    }
     let above = |value: i128| (value >> 64) + i128::from((value as i64) < 0);
     let limb =
         |limb: &dyn Fn(i128) -> i128| unless_zero(values.iter().map(|&value| limb(value) as i64).collect());

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use arrow::array::{Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use parquet::arrow::ArrowWriter;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
 use parquet::errors::ParquetError;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::ColumnPath;
 use tidewater_model::{Failure, TaskError};
 
 use crate::schema::{conform, stored_type};
@@ -34,9 +35,19 @@ impl<W: Write + Send> ResultWriter<W> {
             .set_statistics_enabled(EnabledStatistics::Chunk)
             .set_offset_index_disabled(true);
         for field in stored.fields() {
-            if matches!(field.data_type(), DataType::Utf8 | DataType::Binary) {
-                properties = properties.set_column_dictionary_enabled(field.name().as_str().into(), true);
-            }
+            let column = || ColumnPath::from(field.name().as_str());
+            properties = match field.data_type() {
+                DataType::Utf8 | DataType::Binary => properties.set_column_dictionary_enabled(column(), true),
+                // Packing these is both quicker and smaller than compressing them.
+                DataType::Int32
+                | DataType::Int64
+                | DataType::Date32
+                | DataType::Timestamp(..)
+                | DataType::Decimal128(..=18, _) => properties
+                    .set_column_encoding(column(), Encoding::DELTA_BINARY_PACKED)
+                    .set_column_compression(column(), Compression::UNCOMPRESSED),
+                _ => properties,
+            };
         }
         let writer = ArrowWriter::try_new(out, stored.clone(), Some(properties.build())).map_err(failed)?;
         Ok(Self { writer, stored, memory })

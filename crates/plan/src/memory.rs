@@ -51,7 +51,7 @@ impl Shares {
         let (usable, part) = Self::usable(program);
         let is_narrow = program.query.columns().fields().len() <= NARROW_COLUMNS;
         let input = part(if is_narrow { 22 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
-        let combiner = part(if program.sends_only_rows() { 3 } else { 45 }).min(AMPLE_COMBINER);
+        let combiner = part(if program.map_combines { 45 } else { 4 }).min(AMPLE_COMBINER);
         Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
     }
 

@@ -37,6 +37,9 @@ pub struct Program {
     /// The DISTINCT column whose rows carry the measures through the first exchange. With none, they
     /// are combined at the map.
     pub carrier: Option<usize>,
+    /// Whether the map is expected to combine enough to deserve a large table. If not, a small one
+    /// catches hot keys, and the run buffer gets the rest.
+    pub(crate) map_combines: bool,
     /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
     pub exchanges: Vec<(Purpose, u32)>,
     pub task_memory: ByteCount,
@@ -79,6 +82,7 @@ impl Program {
             query,
             routes: Vec::new(),
             carrier: None,
+            map_combines: true,
             exchanges: Vec::new(),
             task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),

@@ -18,8 +18,9 @@ const MOST_PEERS: u32 = 256;
 /// what a dead one did is redone by many.
 const SPLITS_PER_SLOT: u64 = 24;
 const RANGES_PER_SLOT: f64 = 20.0;
-/// Each range of the result is a file to fsync and to name in the log, so there are fewer of those.
+/// Each range of the result is a file to fsync and to name in the log, so a large cluster has few a slot.
 const RESULT_RANGES_PER_SLOT: f64 = 3.0;
+const FEW_RESULT_RANGES: f64 = 128.0;
 /// Less than this is not worth a task.
 const SMALLEST_TASK_BYTES: u64 = 8 << 20;
 /// A merge task reads about this much.
@@ -194,7 +195,10 @@ fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64) -> u32 {
         return tasks as u32;
     }
     // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
-    let most = if flow.purpose == Purpose::Group { RESULT_RANGES_PER_SLOT } else { RANGES_PER_SLOT };
+    let most = match flow.purpose {
+        Purpose::Group => (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT),
+        _ => RANGES_PER_SLOT,
+    };
     let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).round().min(most);
     (per_slot * slots) as u32
 }

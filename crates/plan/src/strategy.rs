@@ -10,6 +10,8 @@ use crate::{Program, Purpose, Route, Shares};
 const PARTIAL_GROWTH: f64 = 1.7;
 /// Pairs cost a table lookup for every set at the map, so they must at least halve the bytes.
 const PAIRS_MUST_SAVE: f64 = 2.0;
+/// A large combiner halves the run buffer, so it must leave less than this share of the bytes.
+const COMBINER_MUST_LEAVE: f64 = 0.9;
 
 /// One stream's part in an exchange.
 #[derive(Clone, Debug)]
@@ -78,7 +80,7 @@ impl Strategy {
             record_bytes: spread.packed_bytes * growth + 1.0,
             spread: Some(*spread),
         };
-        // No carrier is chosen yet, so this is the large combiner that pairs and partials would get.
+        // Until the end of this, the program has the large combiner that pairs and partials would get.
         let combiner = Shares::map(program).combiner as f64;
         let after_map = |parts: &[Part]| bytes(parts, splits.into(), combiner);
         let partials: Vec<_> = sample.groups.iter().map(|groups| combined(groups, PARTIAL_GROWTH)).collect();
@@ -117,6 +119,10 @@ impl Strategy {
                 first.extend(partials.iter().cloned());
             }
         }
+        let sent = if first.is_empty() { &partials } else { &first };
+        let combinable: Vec<_> = sent.iter().filter(|part| part.spread.is_some()).cloned().collect();
+        let uncombined: f64 = combinable.iter().map(|part| part.records * part.record_bytes).sum();
+        program.map_combines = after_map(&combinable) < uncombined * COMBINER_MUST_LEAVE;
         Self { flows: flows(program, sample, first, partials), reasons }
     }
 }
