@@ -120,8 +120,11 @@ impl OpenFile {
         let block_size =
             (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, LARGEST_BLOCK).min(longest);
         let (answer, answers) = sync_channel(1);
+        let ((first, one), (second, other)) =
+            (budget.buffer(HEADROOM + block_size)?, budget.buffer(HEADROOM + block_size)?);
         let mut lane = Lane {
-            _reserved: budget.reserve(2 * (HEADROOM + block_size), "a read buffer for yet another column")?,
+            _reserved: [one, other],
+            second: Some(second),
             file: self.clone(),
             unrequested,
             block_size,
@@ -133,7 +136,7 @@ impl OpenFile {
             end: 0,
             checksum: None,
         };
-        lane.request(None);
+        lane.request(first);
         Ok(lane)
     }
 }
@@ -151,7 +154,9 @@ pub(crate) struct Lane {
     end: u64,
     /// While set, it takes in all that is consumed.
     pub checksum: Option<crc32fast::Hasher>,
-    _reserved: Reservation,
+    /// The second buffer, until the first is in use.
+    second: Option<Pages>,
+    _reserved: [Option<Reservation>; 2],
 }
 
 impl Lane {
@@ -177,7 +182,7 @@ impl Lane {
         Ok(())
     }
 
-    fn request(&mut self, spare: Option<Pages>) {
+    fn request(&mut self, mut buffer: Pages) {
         let Some(range) = self.unrequested.front_mut() else { return };
         // Even requests, because a short last one would be consumed before the next could arrive.
         let room = DirectFile::room_for(range);
@@ -187,7 +192,7 @@ impl Lane {
         if range.is_empty() {
             self.unrequested.pop_front();
         }
-        let mut buffer = spare.unwrap_or_else(|| Pages::new(HEADROOM + self.block_size));
+
         self.is_waiting = true;
         let OpenFile { size, file, reader, tail } = &self.file;
         // A send that fails shows as an answer that never comes.
@@ -221,6 +226,7 @@ impl Lane {
             old.buffer
         });
         self.block = Some(next);
+        let spare = spare.or_else(|| self.second.take()).expect("two buffers");
         self.request(spare);
         Ok(())
     }

@@ -15,5 +15,5 @@ mod ring;
 pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
 pub use file::{ALIGN, DirectFile, align_down, align_up, free_disk_bytes};
-pub use pages::{Pages, prefetch};
+pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
 pub use ring::{Read, read_together};

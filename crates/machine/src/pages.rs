@@ -3,10 +3,11 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
 use std::ptr::{self, NonNull};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::{ALIGN, align_up};
 
-const HUGE_PAGE: usize = 2 << 20;
+pub const HUGE_PAGE: usize = 2 << 20;
 
 /// A zeroed buffer, aligned for direct I/O.
 ///
@@ -16,6 +17,8 @@ const HUGE_PAGE: usize = 2 << 20;
 pub struct Pages {
     start: NonNull<u8>,
     len: usize,
+    /// The slab that it was cut from, if it is not a mapping of its own.
+    slab: Option<Slab>,
 }
 
 // SAFETY: the mapping is owned by this value alone, like a `Box<[u8]>`.
@@ -31,22 +34,34 @@ impl Pages {
         // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
         let start =
             unsafe { libc::mmap(ptr::null_mut(), len, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
-        Self { start: mapped(start, len), len }
+        Self { start: mapped(start, len), len, slab: None }
     }
 
-    /// Like [`Pages::new`], for a buffer that is reserved in full and used at random. Huge pages make
-    /// it far cheaper to fault in and to address, but it becomes resident 2 MiB at a time.
+    /// Like [`Pages::new`], but on huge pages as far as they fit, so it becomes resident 2 MiB at a time.
+    ///
+    /// They are far cheaper to fault in and to address at random. And a disk moves one stretch of
+    /// physical memory up to twice as fast as hundreds of scattered pages.
     pub fn huge(bytes: usize) -> Self {
-        let pages = Self::new(bytes);
-        if pages.len >= HUGE_PAGE {
-            // SAFETY: advice on our own mapping, which changes no contents. A refusal is harmless.
-            unsafe { libc::madvise(pages.start.as_ptr().cast(), pages.len, libc::MADV_HUGEPAGE) };
+        if bytes < HUGE_PAGE {
+            return Self::new(bytes);
+        }
+        let mut pages = Self::new(bytes + HUGE_PAGE);
+        let (before, len) = (pages.start.align_offset(HUGE_PAGE), pages.len - HUGE_PAGE);
+        // SAFETY: the ends are cut off our own new mapping, and `pages` is left owning the middle.
+        // The advice changes no contents, and a refusal is harmless.
+        unsafe {
+            let start = pages.start.add(before);
+            libc::munmap(pages.start.as_ptr().cast(), before);
+            libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
+            libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
+            (pages.start, pages.len) = (start, len);
         }
         pages
     }
 
     /// Keeps the contents without copying them. New bytes are zero.
     pub fn resize(&mut self, bytes: usize) {
+        assert!(self.slab.is_none());
         let len = align_up(bytes.max(1) as u64) as usize;
         // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
         let start = unsafe { libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE) };
@@ -66,6 +81,44 @@ impl Pages {
     pub fn words_mut(&mut self) -> &mut [i64] {
         // SAFETY: as in `words`, and `&mut self` makes the view unique.
         unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr().cast(), self.len / 8) }
+    }
+}
+
+/// Huge pages, from which buffers for the disk are cut. Clones share them.
+#[derive(Clone, Debug)]
+pub struct Slab(Arc<(Pages, Mutex<Cuts>)>);
+
+#[derive(Debug, Default)]
+struct Cuts {
+    used: usize,
+    lent: usize,
+}
+
+impl Slab {
+    pub fn new(bytes: usize) -> Self {
+        Self(Arc::new((Pages::huge(bytes), Mutex::default())))
+    }
+
+    /// A buffer that holds anything, if there is room. Room comes back when all buffers have.
+    pub fn cut(&self, bytes: usize) -> Option<Pages> {
+        let (whole, mut cuts, len) = (&self.0.0, self.cuts(), align_up(bytes.max(1) as u64) as usize);
+        let at = Some(cuts.used).filter(|at| at + len <= whole.len)?;
+        *cuts = Cuts { used: at + len, lent: cuts.lent + 1 };
+        // SAFETY: within the mapping, which the buffer keeps alive, and apart from every other buffer
+        // that is lent. The slab itself never reads or writes it.
+        Some(Pages { start: unsafe { whole.start.add(at) }, len, slab: Some(self.clone()) })
+    }
+
+    fn take_back(&self) {
+        let mut cuts = self.cuts();
+        cuts.lent -= 1;
+        if cuts.lent == 0 {
+            cuts.used = 0;
+        }
+    }
+
+    fn cuts(&self) -> MutexGuard<'_, Cuts> {
+        self.0.1.lock().expect("a panic ends the process")
     }
 }
 
@@ -113,6 +166,9 @@ impl AsRef<[u8]> for Pages {
 
 impl Drop for Pages {
     fn drop(&mut self) {
+        if let Some(slab) = &self.slab {
+            return slab.take_back();
+        }
         // SAFETY: this is the mapping that `new` made, and no borrow of it is left.
         unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };
     }

@@ -77,7 +77,7 @@ impl MemoryPlan {
 
     pub fn divide(cap: ByteCount, cores: u32) -> Self {
         let cap = cap.max(Self::SMALLEST_CAP).0;
-        let process = (14 << 20) + cap / 16;
+        let process = (13 << 20) + cap / 16;
         let serving = (cap / 32).min(128 << 20);
         let store = (cap / 64).min(64 << 20);
         let shared = cap - process - serving - store;

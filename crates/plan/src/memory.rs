@@ -3,7 +3,7 @@
 use crate::{Program, Purpose};
 
 /// Batches in flight, and the staging of a spill.
-const WORKING_BYTES: usize = 3 << 20;
+const WORKING_BYTES: usize = 4 << 20;
 /// Reading further ahead than this gains nothing.
 const AMPLE_READ_AHEAD: usize = 24 << 20;
 /// A scan of this few columns leaves more for the buffer, whose size sets that of every later read.
@@ -50,7 +50,7 @@ impl Shares {
     pub fn map(program: &Program) -> Self {
         let (usable, part) = Self::usable(program);
         let is_narrow = program.query.columns().fields().len() <= NARROW_COLUMNS;
-        let input = part(if is_narrow { 22 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
+        let input = part(if is_narrow { 28 } else { 36 }).min(4 * AMPLE_READ_AHEAD);
         let combiner = part(if program.map_combines { 45 } else { 4 }).min(AMPLE_COMBINER);
         Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
     }

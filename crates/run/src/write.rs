@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidewater_aggregate::{BATCH_ROWS, Batch, StreamId};
-use tidewater_machine::{Allowance, Pages, align_down, align_up};
+use tidewater_machine::{Allowance, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_model::{ByteCount, Failure, TaskError};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
@@ -14,7 +14,8 @@ use crate::run::{Data, Index, Run, RunFile, Spill};
 
 /// A block is closed at this size, so that a reader needs little room for one.
 const BLOCK_BYTES: usize = 32 << 10;
-const WRITE_BYTES: usize = 1 << 20;
+/// With the block that passes it, a write stays within one huge page.
+const WRITE_BYTES: usize = HUGE_PAGE - 4 * BLOCK_BYTES;
 
 /// The memory that a worker's runs share. What does not fit goes to the disk.
 #[derive(Clone, Debug)]
@@ -112,7 +113,12 @@ impl RunWriter {
         let kept = self.memory.data.try_reserve(align_up(most_bytes as u64) as usize);
         let file = if kept.is_some() { None } else { Some((self.file()?, self.file_bytes)) };
         // Only the pages that are touched count, and when writing that is about `WRITE_BYTES`.
-        let bytes = Pages::new(most_bytes + index_bytes + CHECKSUM_BYTES);
+        let room = most_bytes + index_bytes + CHECKSUM_BYTES;
+        let bytes = if file.is_some() && room > HUGE_PAGE / 2 {
+            Pages::huge(room.max(HUGE_PAGE))
+        } else {
+            Pages::new(room)
+        };
         let mut staging = Staging { bytes, filled: 0, written: 0, file };
 
         let mut ends = Vec::with_capacity(self.run.buckets.span.len());

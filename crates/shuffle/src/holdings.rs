@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_machine::Pages;
+use tidewater_machine::{Pages, Slab};
 use tidewater_model::{AttemptId, Coverage, JobId, StageId};
 use tidewater_run::{Run, Stretch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -26,6 +26,7 @@ pub struct Holdings {
     /// However many readers ask at once, they take turns with these buffers.
     turns: Arc<Semaphore>,
     spare: Mutex<Vec<Pages>>,
+    slab: Slab,
     /// For the bytes of requests that are still arriving.
     pub(crate) request_room: Semaphore,
 }
@@ -80,6 +81,7 @@ impl Holdings {
             runs: Mutex::default(),
             turns,
             spare: Mutex::default(),
+            slab: Slab::new(memory),
             request_room: Semaphore::new(MESSAGE_BYTES),
         })
     }
@@ -166,7 +168,12 @@ impl Holdings {
     /// Reads the next bytes of a transfer, once a buffer is free.
     pub(crate) async fn read(self: &Arc<Self>, unread: &mut Unread) -> Result<Chunk, Lost> {
         let turn = self.turns.clone().acquire_owned().await.expect("never closed");
-        let buffer = self.spare.lock().pop().unwrap_or_else(|| Pages::new(CHUNK_BYTES));
+        let buffer = self
+            .spare
+            .lock()
+            .pop()
+            .or_else(|| self.slab.cut(CHUNK_BYTES))
+            .unwrap_or_else(|| Pages::new(CHUNK_BYTES));
         let mut chunk =
             Chunk { holdings: self.clone(), buffer: Some(buffer), filled: Vec::new(), _turn: turn };
         let mut rest = std::mem::take(unread);
