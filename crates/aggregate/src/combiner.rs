@@ -140,14 +140,10 @@ impl Combiner {
         let table = state.table.as_mut().expect("a table in use");
         let taken = std::mem::take(&mut state.taken);
         let removed = 1.0 - table.groups() as f64 / taken.max(1) as f64;
-        if removed < self.hot_share && !tidewater_machine::trying("no-bypass") {
+        if removed < self.hot_share {
             state.bypass_rows = BYPASS_ROWS;
         }
-        if !tidewater_machine::trying("no-bypass")
-            && removed < WORTHWHILE
-            && state.small_rows == 0
-            && self.hot_share > 0.0
-        {
+        if removed < WORTHWHILE && state.small_rows == 0 && self.hot_share > 0.0 {
             state.small_rows = taken * PATIENCE;
             return self.release(stream, emit);
         }

@@ -57,9 +57,6 @@ impl DirectFile {
     }
 
     fn open_with(options: &OpenOptions, path: &Path) -> io::Result<Self> {
-        if crate::trying("buffered") {
-            return options.open(path).map(Self);
-        }
         match options.clone().custom_flags(libc::O_DIRECT).open(path) {
             Err(error) if error.raw_os_error() == Some(libc::EINVAL) => options.open(path),
             opened => opened,

@@ -17,10 +17,3 @@ pub use cancel::Cancel;
 pub use file::{ALIGN, DirectFile, align_down, align_up, free_disk_bytes};
 pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
 pub use ring::{Read, read_together};
-
-/// Whether `TIDEWATER_TRY` names this alternative design. For measuring only.
-pub fn trying(alternative: &str) -> bool {
-    static TRY: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TIDEWATER_TRY").unwrap_or_default());
-    *TRY == alternative
-}

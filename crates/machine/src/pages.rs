@@ -42,7 +42,7 @@ impl Pages {
     /// They are far cheaper to fault in and to address at random. And a disk moves one stretch of
     /// physical memory up to twice as fast as hundreds of scattered pages.
     pub fn huge(bytes: usize) -> Self {
-        if bytes < HUGE_PAGE || crate::trying("small-pages") {
+        if bytes < HUGE_PAGE {
             return Self::new(bytes);
         }
         let mut pages = Self::new(bytes + HUGE_PAGE);

@@ -31,9 +31,7 @@ pub struct Read<'a> {
 pub fn read_together(reads: &mut [Read]) -> Vec<io::Result<Range<usize>>> {
     let mut filled = vec![0; reads.len()];
     RING.with_borrow_mut(|ring| {
-        let Some(ring) = ring.as_mut().filter(|_| reads.len() > 1 && !crate::trying("one-by-one")) else {
-            return;
-        };
+        let Some(ring) = ring.as_mut().filter(|_| reads.len() > 1) else { return };
         reads
             .chunks_mut(DEPTH)
             .zip(filled.chunks_mut(DEPTH))

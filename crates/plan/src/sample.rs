@@ -111,9 +111,7 @@ impl Sample {
         // A value that the query cannot take is for the job to report.
         let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
         let evaluated: Vec<Rows> = evaluated.filter(|rows| rows.count > 0).collect();
-        if !tidewater_machine::trying("no-dictionary") {
-            learn_dictionaries(program, &evaluated);
-        }
+        learn_dictionaries(program, &evaluated);
 
         let grouping = program.grouping();
         let mut encoder = Encoder::new(&grouping, usize::MAX);
@@ -167,7 +165,6 @@ impl DistinctColumn {
             .1
         };
         let least = HOT_SIGHTINGS.max((hot_share * values.records) as usize);
-        let least = if tidewater_machine::trying("no-hot-values") { usize::MAX } else { least };
         let hot = || hashes.chunk_by(u64::eq).filter(|sightings| sightings.len() >= least);
         Self {
             values,

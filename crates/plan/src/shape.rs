@@ -106,9 +106,6 @@ fn choose(flow: &Flow, cluster: Cluster, pieces: u32, grid: Option<u32>, overrid
     };
     match (overrides.levels, overrides.fan_in) {
         _ if flow.purpose == Purpose::Order => with(1, None),
-        _ if tidewater_machine::trying("merge-while-mapping") && flow.purpose == Purpose::Distinct => {
-            with(2, None)
-        }
         (Some(levels), fan_in) => with(levels, fan_in),
         (None, Some(fan_in)) => {
             let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
@@ -161,8 +158,7 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
     let ranges = wanted_ranges.next_multiple_of(parts);
     let (fills, ways) = (flow.fills() / FILL / f64::from(ranges), f64::from(ranges / parts));
     let spill = buffer.min(bytes / runs);
-    let is_one_pass = !tidewater_machine::trying("two-passes")
-        && (fills <= 1.0 || ways * fills.ceil() <= spill / SMALLEST_BLOCK);
+    let is_one_pass = fills <= 1.0 || ways * fills.ceil() <= spill / SMALLEST_BLOCK;
     let buckets_per_range = if is_one_pass { fills } else { fills / FILLS_PER_PASS }.ceil().max(1.0);
     let sources = (workers / row).min(runs);
     cost(

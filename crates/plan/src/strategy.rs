@@ -93,10 +93,7 @@ impl Strategy {
             let mut rows =
                 Part { records: sample.rows, record_bytes: column.values.packed_bytes + 0.5, spread: None };
             let (as_rows, as_pairs) = (rows.bytes(1.0, 0.0), after_map(&pairs));
-            if tidewater_machine::trying("pairs")
-                || as_pairs * PAIRS_MUST_SAVE < as_rows
-                || column.hot_share > 0.5
-            {
+            if as_pairs * PAIRS_MUST_SAVE < as_rows || column.hot_share > 0.5 {
                 reasons.push(by_pair_reason(name, column, as_pairs, as_rows));
                 program.routes.push(Route::ByPair);
                 first.extend(pairs);
@@ -105,10 +102,7 @@ impl Strategy {
             reasons.push(by_value_reason(name, column, as_pairs, as_rows));
             program.routes.push(Route::ByValue { hot: column.hot.clone() });
             let (carried, at_map) = (sample.rows * column.measure_bytes, after_map(&partials));
-            if !tidewater_machine::trying("plan-a")
-                && program.carrier.is_none()
-                && carried <= at_map * PAIRS_MUST_SAVE
-            {
+            if program.carrier.is_none() && carried <= at_map * PAIRS_MUST_SAVE {
                 let (carried, at_map) = (size(carried), size(at_map));
                 reasons.push(format!("The other aggregates' inputs travel with {name}: {carried}, where combining them at the map would leave {at_map} to send twice."));
                 program.carrier = Some(at);

@@ -140,13 +140,6 @@ impl Span {
         if width + self.step.trailing_zeros() >= 64 {
             return Field::Bits { base: 0, step: 1, width: 64 };
         }
-        let width = if tidewater_machine::trying("whole-words") && width <= 32 {
-            32
-        } else if tidewater_machine::trying("whole-words") {
-            63 - self.step.trailing_zeros()
-        } else {
-            width
-        };
         let spare = (1 << width) - 1 - steps;
         let below = match self.least as u64 / self.step {
             to_zero if self.least >= 0 && to_zero <= spare => to_zero,
