@@ -92,7 +92,7 @@ def parse():
     add("--workload-rows", type=int, help="rows of the ten other workloads (a quarter of --rows)")
     add("--seed", type=int, default=1)
     add("--repeats", type=int, default=3)
-    add("--folder", type=absolute, default=ROOT / "target", help="for input and clusters: 100 bytes a row")
+    add("--folder", type=absolute, default=ROOT / "target", help="for input and clusters: about 120 bytes a row")
     add("--minutes", type=float, default=math.inf, help="start no run after this long")
     add("--resume", action="store_true", help="make only the runs that the results lack")
     parser.add_argument_group("report").add_argument("--chart", type=absolute, help="write an SVG chart here")

@@ -18,11 +18,18 @@ import machine
 import queries
 from results import RunFailed
 
-SPARK_HEAP_MIB = min(48 << 10, machine.MEMORY_MIB // 2)
+# For its heap, and as much again outside it.
+SPARK_MEMORY_MIB = min(32 << 10, machine.MEMORY_MIB // 4)
 # journal/benchmark.md has what else was tried.
 SPARK_SETTINGS = {
-    "spark.driver.memory": f"{SPARK_HEAP_MIB}m",
-    "spark.driver.extraJavaOptions": f"-XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms{SPARK_HEAP_MIB}m",
+    "spark.driver.memory": f"{SPARK_MEMORY_MIB}m",
+    "spark.driver.extraJavaOptions": f"-XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms{SPARK_MEMORY_MIB}m",
+    "spark.memory.offHeap.enabled": "true",
+    "spark.memory.offHeap.size": f"{SPARK_MEMORY_MIB}m",
+    "spark.sql.shuffle.partitions": "32",
+    "spark.shuffle.compress": "false",
+    "spark.shuffle.checksum.enabled": "false",
+    "spark.shuffle.file.buffer": "1m",
     "spark.sql.session.timeZone": "UTC",
     "spark.ui.enabled": "false",
     "spark.ui.showConsoleProgress": "false",
@@ -84,21 +91,21 @@ def duckdb_query(parts, table, data, output, scratch, cores, memory_mib=None):
     return measure(os.getpid(), work)
 
 
-def spark_query(parts, table, data, output, scratch, cores):
+def spark_rollup(data, output, scratch, cores):
     from pyspark.sql import SparkSession  # Not at the top, where it would count as DuckDB's memory.
 
     settings = SPARK_SETTINGS | {"spark.local.dir": f"{scratch}/spill"}
     spark = SparkSession.builder.master(f"local[{cores}]").config(map=settings).getOrCreate()
 
     def work():
-        spark.read.parquet(data).createTempView(table)
-        spark.sql(" UNION ALL ".join(parts)).write.parquet(output)
+        spark.read.parquet(data).createTempView("scans")
+        spark.sql(queries.SPARK_ROLLUP).write.parquet(output)
         machine.sync(output)
 
     return measure(spark.sparkContext._gateway.proc.pid, work)
 
 
-PEERS = {"floor": floor, "duckdb": duckdb_query, "spark": spark_query}
+PEERS = {"floor": floor, "duckdb": duckdb_query, "spark": spark_rollup}
 
 if __name__ == "__main__":
     print(json.dumps(PEERS[sys.argv[1]](**json.loads(sys.argv[2]))))

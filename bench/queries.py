@@ -19,7 +19,7 @@ FLOOR = """SELECT sum(shipment_id % 7), sum(epoch_us(scanned_at) % 7), sum(strle
 class Query:
     sql: str
     table: str = "scans"
-    # One query for each grouping set. The peers are faster that way, and need less memory.
+    # One query for each grouping set. DuckDB is faster that way, and needs less memory.
     sets: tuple[str, ...] = ()
 
     @property
@@ -38,6 +38,11 @@ def rollup(counted="shipment_id"):
 
 
 ROLLUP = rollup()
+
+# Once rows are partitioned by shipment, Spark finds distinct ones without shuffling a copy for each grouping set.
+SPARK_ROLLUP = ROLLUP.sql.replace("GROUPING(", "grouping_id(").replace(
+    "FROM scans", "FROM (SELECT /*+ REPARTITION(shipment_id) */ * FROM scans)"
+)
 
 SEVERAL_DISTINCT = Query(f"""SELECT depot, {MEASURES},
     count(DISTINCT shipment_id) AS shipments, count(DISTINCT customer_id) AS customers,

@@ -83,7 +83,7 @@ class Sitting:
             case cases.DUCKDB_EQUAL:
                 return peers.run("duckdb", memory_mib=case.workers * case.memory_mib, **job)
             case cases.SPARK:
-                return peers.run("spark", **job)
+                return peers.run("spark", output=output, **place)
         loss = case.lose_at and self.plan_loss(case, engine, repeat)
         with Cluster(self.options.binary[engine], scratch, case.workers, case.memory_mib) as cluster:
             return cluster.run(case.query, self.data, output, loss)

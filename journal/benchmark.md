@@ -1,0 +1,53 @@
+# A benchmark that is fair to the peers
+
+`cargo xtask bench` has to produce figures that someone who prefers DuckDB or Spark would accept.
+
+## The same job
+
+Every engine gets the same cores, starts with the input out of the page cache, and is timed until its result is
+fsynced as Parquet. Starting the engine is not timed. Two differences remain, both against Tidewater: it saves three
+copies where the peers write one, and only its workers are in cgroups that count page cache.
+
+"Equal memory" for DuckDB is `memory_limit = 512MiB` with spilling allowed, and all 8 threads. That limits its buffers,
+not its process, which reached 681 MiB on 32 million rows. At that size it finished all ten workloads.
+
+A figure is Tidewater's worst run over the peer's median. Worst over worst would let a peer's slow run improve it.
+
+The rollup has 384 million rows and the ten other workloads a quarter of that, to keep a sitting short. That is only
+about five times the workers' memory, and `--workload-rows` raises it.
+
+## Tuning Spark
+
+Spark 4.3.0, `local[8]`, a 24 GB heap, 32 million rows, one run of each. The machine was busy with other work, so the
+CPU seconds chose, and differences under a tenth mean little. "GC" is the parallel collector with a fixed heap and
+huge pages.
+
+| Form of the query | Settings | Seconds | CPU seconds |
+|---|---|---|---|
+| As written | GC | 112.7 | 670 |
+| Three queries in a union | default | 41.5 | 285 |
+| The same, twice | GC | 41.0, 38.2 | 284, 262 |
+| Three queries over a cached copy, partitioned by shipment | GC | 63.1 | 287 |
+| Three queries, each partitioned by shipment first | default | 31.2 | 207 |
+| The same, twice | GC | 33.0, 32.6 | 225, 217 |
+| The same | GC, 32 partitions | 34.9 | 193 |
+| The same | and no shuffle compression or checksums, 1 MiB buffers | 29.4 | 178 |
+| The same | GC, 32 partitions, 16 GB off the heap | 28.5 | 192 |
+| The same | GC, 32 partitions, no two-level hash map | 39.6 | 204 |
+| As written, partitioned by shipment first | GC | 30.7 | 199 |
+| **The same, from a cold cache, with the settings of `bench/peers.py`** | | 39.4 | 181 |
+
+The guess was that three queries would be Spark's best form, as they are DuckDB's, and that the collector would matter.
+The collector made no measurable difference; it is kept for the larger heap of the full size. What mattered was a hint
+that gives Spark Tidewater's own plan, one shuffle by shipment: it made the query as written over three times cheaper.
+The settings were chosen at a twelfth of the full size, and may not be the best there.
+
+## Checking
+
+Results are compared with DuckDB's as multisets, so the order of TPC-H Q1's four rows is not checked here. Its averages
+are compared to 12 digits, since the two engines round differently. Everything else must be equal, and a float in place
+of an exact number is wrong. By hand, the check refused a duplicated row, an extra row, a sum off by a cent, a float for
+a decimal and an average off in its tenth digit.
+
+A bad night that ends before its worker is lost proves nothing. It is recorded as such, and made again with the loss
+timed from that faster run. No other run is ever repeated or dropped.
