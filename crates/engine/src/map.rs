@@ -16,7 +16,8 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
     let split =
         attempt.task.covers.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
     let shares = Shares::map(program);
-    let mut mapper = Mapper::new(attempt, shares)?;
+    let evaluator = RowEvaluator::new(&program.query)?;
+    let mut mapper = Mapper::new(attempt, shares);
     if split == 0 {
         for (set, group) in (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?))) {
             mapper.outlet.add(Stream::Partials { set }, &group)?;
@@ -27,7 +28,7 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
         tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, store);
     for (number, batch) in scan.spilling_to(&attempt.engine.folder).enumerate() {
         attempt.check()?;
-        mapper.map(&batch?)?;
+        mapper.map(&evaluator, &batch?)?;
         // Building expressions takes far more code than running them. It goes before the buffers fill.
         if number == 0 && program.query.computes() {
             process::release_program_text();
@@ -39,7 +40,6 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
 
 struct Mapper<'a> {
     job: &'a Job,
-    evaluator: RowEvaluator,
     encoder: Encoder<'a>,
     /// For each DISTINCT column, the hashes of its hot values.
     hot: Vec<HashSet<u64>>,
@@ -50,33 +50,34 @@ struct Mapper<'a> {
 }
 
 impl<'a> Mapper<'a> {
-    fn new(attempt: &'a Attempt, shares: Shares) -> Result<Self, Failure> {
+    fn new(attempt: &'a Attempt, shares: Shares) -> Self {
         let job @ Job { program, .. } = attempt.job;
         let hot = |route: &Route| match route {
             Route::ByValue { hot } => hot.iter().copied().collect(),
             Route::ByPair => HashSet::new(),
         };
         let columns = program.query.keys().len() + program.query.aggregates().len();
-        Ok(Self {
+        Self {
             job,
-            evaluator: RowEvaluator::new(&program.query)?,
+
             encoder: Encoder::new(&job.grouping, Shares::record(program)),
             hot: program.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
             outlet: Outlet::new(attempt, 0, 0, None, shares),
             stats: TaskStats::default(),
-        })
+        }
     }
 
-    fn map(&mut self, input: &RecordBatch) -> Result<(), TaskError> {
+    fn map(&mut self, evaluator: &RowEvaluator, input: &RecordBatch) -> Result<(), TaskError> {
         self.stats.input_rows += input.num_rows() as u64;
         for start in (0..input.num_rows()).step_by(self.step_rows) {
-            let rows =
-                self.evaluator.evaluate(&input.slice(start, self.step_rows.min(input.num_rows() - start)))?;
-            if rows.count > 0 {
-                self.stats.kept_rows += rows.count as u64;
-                let encoded = self.encoder.encode(rows.count, &rows.keys, &rows.arguments)?;
-                self.route(&encoded)?;
+            for rows in evaluator.slices(&input.slice(start, self.step_rows.min(input.num_rows() - start))) {
+                let rows = rows?;
+                if rows.count > 0 {
+                    self.stats.kept_rows += rows.count as u64;
+                    let encoded = self.encoder.encode(rows.count, &rows.keys, &rows.arguments)?;
+                    self.route(&encoded)?;
+                }
             }
         }
         Ok(())

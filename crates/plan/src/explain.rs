@@ -38,7 +38,7 @@ pub fn explain(
             amount(sample.input_rows)
         ),
         format!(
-            "Cluster: {}, running {} at once",
+            "Cluster: {} to take tasks, running {} at once",
             counted(cluster.workers, "worker"),
             counted(cluster.slots, "task")
         ),

@@ -112,17 +112,6 @@ impl GroupEvaluator {
         self.step.slices(count, self.columns(set, count, keys, aggregates)).map(|slice| self.finish(slice?))
     }
 
-    /// All the [`GroupEvaluator::slices`] in one. It fails if they are too large together.
-    pub fn evaluate(
-        &self,
-        set: usize,
-        count: usize,
-        keys: Vec<ArrayRef>,
-        aggregates: Vec<ArrayRef>,
-    ) -> Result<Finished, Failure> {
-        self.finish(self.step.whole(count, self.columns(set, count, keys, aggregates))?)
-    }
-
     fn columns(
         &self,
         set: usize,

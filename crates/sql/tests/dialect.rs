@@ -327,8 +327,12 @@ fn groups_are_filtered_finished_and_given_sort_keys() {
     let depots = Arc::new(StringArray::from(vec!["a", "b", "c", "d"]));
     let counts = Arc::new(Int64Array::from(vec![2, 1, 3, 4]));
     let greatest = Arc::new(Float64Array::from(vec![None, None, Some(1.0), Some(-f64::NAN)]));
-    let finished =
-        GroupEvaluator::new(&query).unwrap().evaluate(1, 4, vec![depots], vec![counts, greatest]).unwrap();
+    let finished = GroupEvaluator::new(&query)
+        .unwrap()
+        .slices(1, 4, vec![depots], vec![counts, greatest])
+        .next()
+        .unwrap()
+        .unwrap();
     let columns: Vec<_> = finished.rows.columns().iter().map(|column| show(column)).collect();
     assert_eq!(columns, ["NULL NULL NULL", "a c d", "2 2 2", "2 3 4"]);
     let keys = finished.sort_keys.unwrap();

@@ -50,8 +50,10 @@ fn finish_groups(
             };
             stats.grouped_rows += job.grouping.rows_in(set, &groups);
             let (keys, aggregates) = job.grouping.finish(set, &groups)?;
-            let finished = evaluator.evaluate(set, groups.rows, keys, aggregates)?;
-            if finished.rows.num_rows() == 0 { Ok(()) } else { emit(finished) }
+            evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| match finished? {
+                finished if finished.rows.num_rows() == 0 => Ok(()),
+                finished => emit(finished),
+            })
         })?;
     }
     Ok(())
