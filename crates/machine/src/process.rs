@@ -28,6 +28,19 @@ pub fn yield_to_control() {
     unsafe { libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as libc::id_t, 10) };
 }
 
+/// Raises the calling thread's priority, where the process may. Threads that it starts do not inherit this.
+///
+/// A leader needs a good part of a core, which a fair share is not when many workers have one machine.
+pub fn take_precedence() {
+    // SAFETY: plain system calls on the calling thread. A refusal is harmless.
+    unsafe {
+        let policy = libc::sched_getscheduler(0) | libc::SCHED_RESET_ON_FORK;
+        if libc::sched_setscheduler(0, policy, &std::mem::zeroed()) == 0 {
+            libc::setpriority(libc::PRIO_PROCESS, libc::gettid() as libc::id_t, -20);
+        }
+    }
+}
+
 /// The most memory that this process has had resident, in bytes.
 pub fn peak_rss_bytes() -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();

@@ -77,6 +77,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     let data = data_runtime(me.slots())?;
     let control =
         runtime::Builder::new_current_thread().enable_all().max_blocking_threads(LOOKUP_THREADS).build()?;
+    process::take_precedence();
     let ending = control.block_on(live(&config, me, &folder, listener, data.handle()));
     // Threads may be in a call to a hung disk, or may still use a runtime: neither is shut down.
     std::mem::forget((data, control));
