@@ -156,8 +156,11 @@ impl Client {
 
     /// Returns once the job is accepted, now or earlier. From then on it does not need its client.
     pub async fn submit(&self, name: JobName, prepared: Prepared) -> Result<()> {
-        let Prepared { planned, as_of, input, .. } = prepared;
+        let Prepared { mut planned, as_of, input, .. } = prepared;
         let reads = input.as_ref().map(|snapshot| snapshot.version);
+        if reads.is_some() {
+            planned.plan.input.files = Vec::new();
+        }
         let submission = Submission { id: name.id, named: name.repeatable, as_of, reads, plan: planned.plan };
         self.change(Request::Submit(submission), wrong_reply).await?;
         if let Some(snapshot) = input {

@@ -105,6 +105,7 @@ pub struct Submission {
     /// cluster has forgotten any job accepted since, it refuses, because that job may be this one.
     pub as_of: Version,
     /// The version of the table that the plan reads, which must still be open. The job pins it.
+    /// To read all of it, list no files in the plan: every worker knows them, and the log is spared.
     pub reads: Option<Version>,
     pub plan: JobPlan,
 }

@@ -125,6 +125,9 @@ impl Client {
             world.trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));
             let is_lost = world.has_bug(Bug::RequestIdLost) && world.ledger.jobs.contains_key(&id);
             let (id, reads) = (JobId(id.0 ^ u64::from(is_lost)), input.as_ref().map(|it| it.version));
+            if reads.is_some() {
+                plan.input.files.clear();
+            }
             (change, Submission { id, named: true, as_of, reads, plan })
         };
         let is_large = submission.plan.disk > workload::SMALL_JOB_DISK;

@@ -2,9 +2,12 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{ByteCount, Destination, FailureKind, FileId, JobId, Manifest, RedoneReport, WorkerId};
+use tidewater_model::{
+    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, RedoneReport,
+    WorkerId,
+};
 
-use super::Move;
+use super::{File, Move, Table};
 use crate::protocol::Version;
 
 /// Clients repeat themselves, so each of these must be harmless the second time.
@@ -60,12 +63,29 @@ pub(crate) struct NewJob {
     pub plan: Bytes,
 }
 
+impl NewJob {
+    /// Fills in a plan that lists no files. Splits depend on who holds the files, and holders change, so
+    /// every worker must do this at the same place in the log.
+    pub(super) fn list_files(&mut self, table: &Table) {
+        let mut plan: JobPlan = crate::decode_from_log(&self.plan);
+        if plan.input.files.is_empty() {
+            let input = |file: &File| InputFile {
+                location: Location::Stored { id: file.id, holders: file.holders().collect() },
+                size: file.size,
+                cuts: Vec::new(),
+            };
+            plan.input.files = table.files.iter().map(input).collect();
+            self.plan = crate::encode(&plan);
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ending {
     pub result: Result<Manifest, FailureKind>,
     pub progress: f64,
     pub seconds: f64,
-    /// Encoded: about 300 bytes, and 10 to 20 for each worker that took part.
+    /// Encoded: about 300 bytes, and in a small cluster 10 to 20 for each worker.
     pub report: Bytes,
 }
 

@@ -134,12 +134,14 @@ impl Catalog {
         Ok(())
     }
 
-    fn accept(&mut self, job: NewJob, changes: &mut Vec<Change>) -> Result<(), Failure> {
+    fn accept(&mut self, mut job: NewJob, changes: &mut Vec<Change>) -> Result<(), Failure> {
         if self.jobs.knows(job.id) {
             return Ok(());
         }
-        if job.reads.is_some_and(|version| self.tables.get(version).is_none()) {
-            return Err(refusal("the table was dropped or replaced while the job was planned: run it again"));
+        if let Some(version) = job.reads {
+            let gone =
+                || refusal("the table was dropped or replaced while the job was planned: run it again");
+            job.list_files(self.tables.get(version).ok_or_else(gone)?);
         }
         let id = job.id;
         self.jobs.accept(job, self.version)?;

@@ -18,7 +18,7 @@ use tidewater_model::{
 use tidewater_schedule::{Finished, Order as Wish, Schedule};
 
 use super::links::{Link, Links};
-use super::reports;
+use super::reports::{self, WorkerLists};
 use super::roll_call::RollCall;
 use crate::catalog::{Command, OpenJob, refusal};
 use crate::context::Context;
@@ -41,6 +41,7 @@ pub(super) struct Jobs {
     /// Workers that may have room for a task, and a task to fill it.
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
+    pub worker_lists: WorkerLists,
     /// When a job ended, and the disk that will be free once its runs have been removed.
     clearing: Option<(Duration, ByteCount)>,
 }
@@ -237,7 +238,9 @@ impl Jobs {
         if let Err(failure) = &outcome {
             tracing::warn!(job = %id, %failure, "job failed");
         }
-        let ending = reports::ending(self.report(cx, links, id), outcome);
+        let mut report = self.report(cx, links, id);
+        self.worker_lists.set_aside(id, &mut report);
+        let ending = reports::ending(report, outcome);
         cx.propose(&Command::End { id, ending }).is_some() && self.ending.insert(id)
     }
 

@@ -1,5 +1,9 @@
 //! What the leader can say about jobs, tables and workers.
 
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
 use tidewater_model::{Failure, JobId, JobReport, JobState};
 use tidewater_schedule::Finished;
 
@@ -11,14 +15,40 @@ use crate::protocol::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStat
 
 /// A failure may quote a value from the input, and goes to every worker.
 const MOST_FAILURE_BYTES: usize = 4096;
-/// In a larger cluster, a report leaves out the workers that moved no data, to keep a small job's entry small.
-const MOST_IDLE_WORKERS_LISTED: usize = 64;
+/// A list of N workers in the log costs the leader's link N² rows, so a longer one is not replicated.
+const MOST_WORKERS_LOGGED: usize = 64;
+const MOST_LIST_BYTES: usize = 256 << 10;
+
+/// The figures for each worker of the latest jobs, where they were too many for the log. They go
+/// with this leader's term, and the rest of each report stays.
+#[derive(Default)]
+pub(super) struct WorkerLists(VecDeque<(JobId, Bytes)>);
+
+impl WorkerLists {
+    /// Takes a long list out of a report. Workers that moved no data are left out of it.
+    pub fn set_aside(&mut self, id: JobId, report: &mut JobReport) {
+        if report.workers.len() > MOST_WORKERS_LOGGED {
+            report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
+        }
+        if report.workers.len() > MOST_WORKERS_LOGGED {
+            self.0.push_back((id, crate::encode(&mem::take(&mut report.workers))));
+            while self.0.len() > 1
+                && self.0.iter().map(|(_, list)| list.len()).sum::<usize>() > MOST_LIST_BYTES
+            {
+                self.0.pop_front();
+            }
+        }
+    }
+
+    pub fn put_back(&self, id: JobId, report: &mut JobReport) {
+        if let Some((_, list)) = self.0.iter().rfind(|(of, _)| *of == id) {
+            report.workers = crate::decode_from_log(list);
+        }
+    }
+}
 
 /// Completes a job's report, and packs it for the log with the result.
 pub(super) fn ending(mut report: JobReport, outcome: Result<Finished, Failure>) -> Ending {
-    if report.workers.len() > MOST_IDLE_WORKERS_LISTED {
-        report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
-    }
     let result = match outcome {
         Ok(Finished { manifest, receipt }) => {
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));

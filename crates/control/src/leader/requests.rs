@@ -95,7 +95,8 @@ impl Leader {
     }
 
     fn ask_about(&mut self, cx: &mut Context, id: JobId, request: &Request) -> Step {
-        if let Some(report) = reports::ended_job(&cx.catalog, id) {
+        if let Some(mut report) = reports::ended_job(&cx.catalog, id) {
+            self.jobs.worker_lists.put_back(id, &mut report);
             return Step::Reply(Reply::Job(Box::new(report)));
         }
         if cx.catalog.jobs.open(id).is_none() {

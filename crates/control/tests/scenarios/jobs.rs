@@ -214,3 +214,31 @@ fn an_unnamed_result_stays_until_it_is_released_or_expires() {
         Reply::NotFound
     );
 }
+
+#[test]
+fn a_job_names_its_table_and_every_worker_finds_the_files() {
+    let mut world = World::new(3);
+    world.put("scans", 2000);
+    let (version, _) = world.open("scans").unwrap();
+    let mut submission = world.submission(plan(1, 1, None));
+    (submission.reads, submission.plan.input.files) = (Some(version), Vec::new());
+    world.pass(SECOND);
+    let before = world.bytes_sent;
+    assert_eq!(world.ask(Request::Submit(submission.clone())), Reply::Done);
+    assert!(world.bytes_sent - before < 2000, "{} bytes", world.bytes_sent - before);
+    world.crash(world.leader().unwrap());
+    assert_eq!(world.finish(submission.id).input.bytes, ByteCount(2000 * 100));
+}
+
+#[test]
+fn a_long_list_of_workers_is_reported_but_not_replicated() {
+    let mut world = World::new(70);
+    let mut wide = plan(70, 10, None);
+    wide.exchanges[0].ranges = 70;
+    let job = world.submit(wide);
+    let report = world.finish(job);
+    assert_eq!(report.workers.len(), 69, "all but the leader, which rests");
+    world.crash(world.leader().unwrap());
+    let later = world.report(Request::Job(job));
+    assert_eq!((later.workers.len(), later.coverage, later.shuffle), (0, report.coverage, report.shuffle));
+}

@@ -58,6 +58,7 @@ pub struct World {
     pub mishap_every: Option<u64>,
     /// How much longer each fetch takes than on an idle disk.
     pub fetch_delay: Duration,
+    pub bytes_sent: usize,
     founders: usize,
     serial: u64,
     messages: u64,
@@ -234,6 +235,7 @@ impl World {
             }
         }
         let mut stats = TaskStats { kept_rows: u64::from(stage == Stage::Map), ..TaskStats::default() };
+        stats.received_bytes = ByteCount::mib(task.sources.len() as u64);
         let mut files = Vec::new();
         if is_last {
             stats.grouped_rows = if task.ranges.start == 0 { task.covers.count().into() } else { 0 };
@@ -286,6 +288,7 @@ impl World {
 
     fn send(&mut self, to: usize, message: &Message) {
         self.messages += 1;
+        self.bytes_sent += message.encode().iter().map(|part| part.len()).sum::<usize>();
         let delays: &[u32] = match self.mishap_every.map(|every| self.messages % every) {
             _ if self.machines.get(to).is_none_or(|machine| machine.is_deaf) => &[],
             Some(0) => &[],
