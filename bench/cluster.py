@@ -1,6 +1,5 @@
 """Times Tidewater from outside: a fresh local cluster for each run, from submit to saved result."""
 
-import contextlib
 import json
 import os
 import random
@@ -47,8 +46,7 @@ class Cluster:
             os.kill(self.lost["pid"], signal.SIGKILL)
         subprocess.run(self.command("cluster", "down"), timeout=120, capture_output=True, check=False)
         for group in filter(None, self.cgroups):
-            with contextlib.suppress(OSError):
-                group.rmdir()
+            machine.remove_cgroup(group)
 
     def command(self, *words):
         return list(map(str, [self.binary, *words, "--cluster", self.folder / "cluster"]))

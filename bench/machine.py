@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from pathlib import Path
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -69,7 +70,16 @@ def confine(pid, memory_mib):
         (group / limit).write_text(str(memory_mib << 20))
         (group / "cgroup.procs").write_text(str(pid))
     except OSError:
-        with contextlib.suppress(OSError):
-            group.rmdir()
+        remove_cgroup(group)
         return None
     return group
+
+
+def remove_cgroup(group):
+    """A killed process takes a moment to leave its cgroup."""
+    deadline = time.monotonic() + 5
+    while group.exists() and time.monotonic() < deadline:
+        try:
+            group.rmdir()
+        except OSError:
+            time.sleep(0.05)
