@@ -7,3 +7,4 @@ The tests are in `crates/tidewater/tests/promises`, unless another place is give
 | A soak that paused all five workers | A client with 20 s of patience was still waiting after 28 s. A reader in the same place ended with exit code 1, "no copy could be read", where 4 is promised | Transfers had only their own 15 s deadlines, and the client's patience began after those. A transfer now gives up when the renewal of its lease finds no majority, and holds its own fault back until a renewal has told which it was | `a_reader_that_loses_the_majority_half_way_says_so` |
 | Flipped bits in every copy on one worker | Two copies that nobody read were still corrupt after 120 s | The scrub was held back twice: to 4 MiB/s, and by a rest of ten passes. A worker with 150 GB would have been read once in 4.5 days. It now rests for as long as a pass takes, which makes that 20 hours | `bits_flip_in_runs_and_tables` |
 | A soak on a saturated disk | Damage was found within 27 s, but replacing 18 small copies took 130 s | While jobs run, repair rested nine times as long as its last fetch had taken. A small fetch on a busy disk is nearly all waiting, so repair was slowest on the machines under most strain. The rest is now also bounded by the file's size | `small_files_are_not_repaired_at_a_crawl_on_a_busy_disk`, in `crates/control` |
+| A soak that drained the leader while two workers were dead | 7.7 s after they fell silent, and 4.7 s after they were declared dead, both were shown as joining | A new leader began with nobody dead, told every worker so, and declared the same deaths again a second later. It now holds to the last leader's word until the worker speaks | `a_new_leader_does_not_raise_the_dead`, in `crates/control` |

@@ -29,6 +29,8 @@ pub(super) struct Links {
     sessions: BTreeMap<WorkerId, Link>,
     /// With when to declare each dead.
     unheard: BTreeMap<WorkerId, Duration>,
+    /// Those of them that the last leader had declared dead. They stay so to others until they speak.
+    presumed_dead: BTreeSet<WorkerId>,
     /// With when each was declared dead.
     down: BTreeMap<WorkerId, Duration>,
     /// Workers that are down and have spoken. They return at the next tick, together.
@@ -98,9 +100,15 @@ impl Link {
 }
 
 impl Links {
-    pub fn new(cx: &Context, gathered_at: Duration) -> Self {
+    pub fn new(cx: &Context, gathered_at: Duration, down: &BTreeSet<WorkerId>) -> Self {
         let unheard = cx.catalog.members.iter().map(|member| (member.id, gathered_at + DEAD_AFTER_GATHERING));
-        Self { unheard: unheard.collect(), ..Self::default() }
+        let presumed_dead = down.iter().copied().filter(|&id| cx.catalog.members.get(id).is_some()).collect();
+        Self { unheard: unheard.collect(), presumed_dead, ..Self::default() }
+    }
+
+    /// Whether workers and clients are told that it is dead.
+    pub fn is_said_dead(&self, worker: WorkerId) -> bool {
+        self.down.contains_key(&worker) || self.presumed_dead.contains(&worker)
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Link> {
@@ -178,6 +186,9 @@ impl Links {
     pub fn hear(&mut self, cx: &Context, worker: WorkerId, report: Report) -> Heard {
         let Some(link) = self.sessions.get_mut(&worker) else {
             if self.unheard.remove(&worker).is_some() {
+                if self.presumed_dead.contains(&worker) {
+                    self.declare(cx, [(worker, true)].into());
+                }
                 self.open(cx, worker, report.boot, None);
             } else if self.down.contains_key(&worker) {
                 self.returning.insert(worker, report.boot);
@@ -215,6 +226,7 @@ impl Links {
         let members = &cx.catalog.members;
         self.unheard.retain(|&worker, _| members.get(worker).is_some());
         self.down.retain(|&worker, _| members.get(worker).is_some());
+        self.presumed_dead.retain(|&worker| members.get(worker).is_some());
         self.returning.retain(|&worker, _| members.get(worker).is_some());
         for id in members.iter().map(|member| member.id) {
             if !self.sessions.contains_key(&id) && !self.down.contains_key(&id) {
@@ -263,6 +275,7 @@ impl Links {
             return;
         }
         for &(worker, alive) in changes.iter() {
+            self.presumed_dead.remove(&worker);
             if alive {
                 tracing::info!(%worker, "heard from again");
                 self.down.remove(&worker);
@@ -295,7 +308,10 @@ impl Links {
             lacks: Vec::new(),
         };
         self.sessions.insert(worker, link);
-        self.order(worker, Order::Open { down: self.down.keys().copied().collect() });
+        self.order(
+            worker,
+            Order::Open { down: self.down.keys().chain(&self.presumed_dead).copied().collect() },
+        );
     }
 
     fn close(&mut self, worker: WorkerId) -> Option<Link> {

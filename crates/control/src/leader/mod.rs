@@ -75,7 +75,7 @@ impl Leader {
                 .map(|member| member.id)
                 .filter(|id| !down.contains(id))
                 .collect(),
-            links: Links::new(cx, gathered_at),
+            links: Links::new(cx, gathered_at, down),
             jobs: Jobs::default(),
             leases: Leases::new(cx),
             repair: Repair::new(),

@@ -123,7 +123,7 @@ pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
     let members = &cx.catalog.members;
     let workers = members.iter().map(|member| {
         let link = links.get(member.id);
-        let state = if links.down_since(member.id).is_some() {
+        let state = if links.is_said_dead(member.id) {
             WorkerState::Down
         } else if link.is_some_and(|link| link.is_ready() && link.votes) {
             WorkerState::Up

@@ -52,6 +52,20 @@ fn losing_the_leader_too_does_not_double_the_wait() {
 }
 
 #[test]
+fn a_new_leader_does_not_raise_the_dead() {
+    let mut world = World::new(7);
+    let at = world.follower();
+    let id = world.id(at);
+    world.crash(at);
+    world.pass(5 * SECOND);
+    world.crash(world.leader().unwrap());
+    world.until(5 * SECOND, |world| world.leader().is_some());
+    assert_eq!(world.state_of(id), Some(WorkerState::Down));
+    world.pass(5 * SECOND);
+    assert_eq!(world.deaths.iter().filter(|(_, dead)| *dead == id).count(), 6, "each was told once");
+}
+
+#[test]
 fn a_cluster_that_has_just_said_it_is_up_survives_its_founder() {
     let mut world = World::new(3);
     world.crash(0);
