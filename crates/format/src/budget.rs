@@ -12,7 +12,6 @@ use crate::trouble::{Result, Trouble};
 pub(crate) const BATCH_ROWS: usize = 4096;
 /// With less, a decompressor's window would not fit.
 const SMALLEST: usize = 6 << 20;
-const LEAST_FOR_A_SLAB: usize = 9 << 20;
 const LARGEST_SLAB: usize = 16 << 20;
 
 /// One scan's memory. Clones share it.
@@ -22,47 +21,52 @@ pub(crate) struct Budget {
     pub read_ahead: usize,
     /// What a batch should stay within. It is set aside from the start.
     pub batch: usize,
-    /// For the lanes' buffers. It too is set aside from the start.
-    slab: Slab,
     total: usize,
     all: Allowance,
     /// The part of `all` that may go to things that could be on disk instead.
     optional: Allowance,
     pub spill_folder: Arc<Path>,
+    slab: Option<(Slab, Arc<Reservation>)>,
 }
 
 impl Budget {
     pub fn new(memory: usize) -> Self {
         let total = memory.max(SMALLEST);
-        let slab = if total < LEAST_FOR_A_SLAB {
-            0
-        } else {
-            (total / 20 * 9 / HUGE_PAGE * HUGE_PAGE).min(LARGEST_SLAB)
-        };
-        Self::with_slab(total, slab)
-    }
-
-    fn with_slab(total: usize, slab: usize) -> Self {
         let batch = (total / 10).min(2 << 20);
         Self {
-            read_ahead: if slab > 0 { slab - slab / 16 } else { total / 5 },
+            read_ahead: total / 5,
             batch,
-            slab: Slab::new(slab),
-            total: total - slab,
-            all: Allowance::new(total - batch - slab),
-            optional: Allowance::new((total - slab) / 2),
+            total,
+            all: Allowance::new(total - batch),
+            optional: Allowance::new(total / 2),
             spill_folder: std::env::temp_dir().into(),
+            slab: None,
         }
     }
 
     /// For the client, which looks at a little of many files.
     pub fn for_a_glance() -> Self {
-        Self { read_ahead: 1 << 20, optional: Allowance::new(3 << 20), ..Self::with_slab(32 << 20, 0) }
+        Self { read_ahead: 1 << 20, optional: Allowance::new(3 << 20), ..Self::new(32 << 20) }
+    }
+
+    /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
+    /// huge pages. The disk then moves it a third faster.
+    pub fn reading_faster(&self, slice_bytes: u64) -> Self {
+        let bytes = (self.total / 20 * 9 / HUGE_PAGE * HUGE_PAGE).min(LARGEST_SLAB);
+        let is_worthwhile = bytes > 0 && slice_bytes > bytes as u64;
+        let Some(reserved) = self.all.try_reserve(bytes).filter(|_| is_worthwhile) else {
+            return self.clone();
+        };
+        Self {
+            read_ahead: bytes - bytes / 16,
+            slab: Some((Slab::new(bytes), reserved.into())),
+            ..self.clone()
+        }
     }
 
     /// A buffer for reading the input into.
     pub fn buffer(&self, bytes: usize) -> Result<(Pages, Option<Reservation>)> {
-        match self.slab.cut(bytes) {
+        match self.slab.as_ref().and_then(|(slab, _)| slab.cut(bytes)) {
             Some(pages) => Ok((pages, None)),
             None => {
                 Ok((Pages::new(bytes), Some(self.reserve(bytes, "a read buffer for yet another column")?)))

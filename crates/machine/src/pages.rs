@@ -3,7 +3,9 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
 use std::ptr::{self, NonNull};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::{ALIGN, align_up};
 
@@ -86,39 +88,21 @@ impl Pages {
 
 /// Huge pages, from which buffers for the disk are cut. Clones share them.
 #[derive(Clone, Debug)]
-pub struct Slab(Arc<(Pages, Mutex<Cuts>)>);
-
-#[derive(Debug, Default)]
-struct Cuts {
-    used: usize,
-    lent: usize,
-}
+pub struct Slab(Arc<(Pages, AtomicUsize)>);
 
 impl Slab {
     pub fn new(bytes: usize) -> Self {
-        Self(Arc::new((Pages::huge(bytes), Mutex::default())))
+        Self(Arc::new((Pages::huge(bytes), AtomicUsize::new(0))))
     }
 
-    /// A buffer that holds anything, if there is room. Room comes back when all buffers have.
+    /// A buffer, if there is room. Its room is not used again.
     pub fn cut(&self, bytes: usize) -> Option<Pages> {
-        let (whole, mut cuts, len) = (&self.0.0, self.cuts(), align_up(bytes.max(1) as u64) as usize);
-        let at = Some(cuts.used).filter(|at| at + len <= whole.len)?;
-        *cuts = Cuts { used: at + len, lent: cuts.lent + 1 };
-        // SAFETY: within the mapping, which the buffer keeps alive, and apart from every other buffer
-        // that is lent. The slab itself never reads or writes it.
+        let ((whole, used), len) = (&*self.0, align_up(bytes.max(1) as u64) as usize);
+        let at =
+            used.fetch_update(Relaxed, Relaxed, |at| Some(at + len).filter(|&end| end <= whole.len)).ok()?;
+        // SAFETY: within the mapping, which the buffer keeps alive, and apart from every other buffer.
+        // The slab itself never reads or writes it.
         Some(Pages { start: unsafe { whole.start.add(at) }, len, slab: Some(self.clone()) })
-    }
-
-    fn take_back(&self) {
-        let mut cuts = self.cuts();
-        cuts.lent -= 1;
-        if cuts.lent == 0 {
-            cuts.used = 0;
-        }
-    }
-
-    fn cuts(&self) -> MutexGuard<'_, Cuts> {
-        self.0.1.lock().expect("a panic ends the process")
     }
 }
 
@@ -166,8 +150,8 @@ impl AsRef<[u8]> for Pages {
 
 impl Drop for Pages {
     fn drop(&mut self) {
-        if let Some(slab) = &self.slab {
-            return slab.take_back();
+        if self.slab.is_some() {
+            return;
         }
         // SAFETY: this is the mapping that `new` made, and no borrow of it is left.
         unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };

@@ -54,7 +54,7 @@ impl Column {
             leaf,
             logical: logical.clone(),
             chunks: chunks.into_iter(),
-            chunk: Chunk { bytes: 0..0, codec: Codec::None, inflated_size: 0, rows: 0 },
+            chunk: Chunk { bytes: 0..0, codec: Codec::None, inflated_size: 0, dictionary_size: 0, rows: 0 },
             page,
             checksum: None,
             presence: None,

@@ -51,6 +51,8 @@ pub(super) struct Chunk {
     pub bytes: Range<u64>,
     pub codec: Codec,
     pub inflated_size: usize,
+    /// As it is stored, where the footer tells.
+    pub dictionary_size: u64,
     pub rows: u64,
 }
 
@@ -176,7 +178,8 @@ impl Layout {
             if is_kept {
                 let (codec, inflated_size) =
                     (Codec::numbered(required(chunk[CODEC])?)?, required(chunk[INFLATED_SIZE])? as usize);
-                kept.push(Chunk { bytes, codec, inflated_size, rows });
+                let dictionary_size = required(chunk[DATA_OFFSET])? - bytes.start;
+                kept.push(Chunk { bytes, codec, inflated_size, dictionary_size, rows });
             }
         }
         Ok(())

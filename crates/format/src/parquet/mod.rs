@@ -25,6 +25,7 @@ use arrow::datatypes::{DataType, Field, SchemaRef};
 use self::column::Column;
 use self::footer::{FileColumn, Leaf};
 pub(crate) use self::footer::{Footer, MAGIC};
+use self::inflate::Codec;
 use crate::budget::{BATCH_ROWS, Budget};
 use crate::lane::OpenFile;
 use crate::scan::{Columns, Density, SliceReader};
@@ -53,6 +54,7 @@ impl ParquetSlice {
             chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>()
         };
         let total = layout.chunks.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
+        let budget = &if is_light(&layout.chunks) { budget.reading_faster(total) } else { budget.clone() };
         let varying =
             wanted.fields().iter().filter(|field| field.data_type().primitive_width().is_none()).count();
         let share = budget.batch / 2 / varying.max(1);
@@ -81,6 +83,14 @@ impl ParquetSlice {
             },
         })
     }
+}
+
+/// Whether these columns stream through small windows and small dictionaries.
+fn is_light(columns: &[Vec<footer::Chunk>]) -> bool {
+    const SMALL_DICTIONARIES: u64 = 1 << 20;
+    let largest = |chunks: &Vec<footer::Chunk>| chunks.iter().map(|chunk| chunk.dictionary_size).max();
+    columns.iter().flatten().all(|chunk| matches!(chunk.codec, Codec::None | Codec::Snappy))
+        && columns.iter().filter_map(largest).sum::<u64>() <= SMALL_DICTIONARIES
 }
 
 impl SliceReader for ParquetSlice {

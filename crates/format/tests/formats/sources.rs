@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, NullArray, RecordBatch, StringArray};
 use arrow::datatypes::Int64Type;
-use tidewater_format::{Paths, ResultWriter, cut, pin, sample, scan};
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+use tidewater_format::{Paths, cut, pin, sample, scan};
 use tidewater_model::{ByteCount, Splits};
 
 use crate::{MEMORY, check_refused, read};
@@ -14,9 +16,12 @@ use crate::{MEMORY, check_refused, read};
 fn write(path: &Path, columns: &[(&str, ArrayRef)]) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     let rows = RecordBatch::try_from_iter(columns.to_vec()).unwrap();
-    let mut writer = ResultWriter::new(File::create(path).unwrap(), rows.schema(), 256 << 10).unwrap();
+    let plain =
+        WriterProperties::builder().set_dictionary_enabled(false).set_max_row_group_row_count(Some(25_000));
+    let mut writer =
+        ArrowWriter::try_new(File::create(path).unwrap(), rows.schema(), Some(plain.build())).unwrap();
     writer.write(&rows).unwrap();
-    writer.finish().unwrap();
+    writer.close().unwrap();
 }
 
 fn numbers(range: std::ops::Range<i64>) -> ArrayRef {
