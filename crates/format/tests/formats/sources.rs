@@ -15,7 +15,8 @@ use crate::{MEMORY, check_refused, read};
 
 fn write(path: &Path, columns: &[(&str, ArrayRef)]) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
-    let rows = RecordBatch::try_from_iter(columns.to_vec()).unwrap();
+    let nullable = columns.iter().map(|(name, column)| (name, column.clone(), true));
+    let rows = RecordBatch::try_from_iter_with_nullable(nullable).unwrap();
     let plain =
         WriterProperties::builder().set_dictionary_enabled(false).set_max_row_group_row_count(Some(25_000));
     let mut writer =

@@ -1,0 +1,32 @@
+# Planning from a sample
+
+**The problem.** Where a record goes must be fixed before the job starts, or a redone task would not give what its
+first attempt gave. Yet the right routes, ranges and levels depend on data that nobody has read.
+
+The other way is to measure during the job and amend the plan through the log. That adds a state to every recovery
+path, so it was not built. Instead every choice is between ways that are all correct and all bounded, and the tasks
+adapt in what is theirs alone: how much to combine, how finely to sort a range, when to spill.
+
+The planner reads 131,072 rows from several places. From them it takes the dictionaries, the hot values, the packed size
+of each kind of record, and for each stream how fast new keys appear. The share of keys seen once is the slope of that
+curve on logarithmic axes, and the slope is taken to hold.
+
+**It errs high,** as it was meant to: on 16 million rows it expects 1.1 million routes and 1.4 million customers, where
+the whole result has 403,273 rows. The cost is more ranges than needed, and a disk estimate of 26.5 GiB for a job on
+1,000 workers that writes about 20.
+
+**A wrong guess: that a key seen twice is evidence of few keys.** A test input made of the same files many times over
+was planned as two ranges, because no key was seen only once. Sorted input would do the same, since there a key's rows
+come together: millions of groups would go to one task. "Once" now means in one place, however often (`a5d4a66`).
+Identical copies of files can still fool it.
+
+**What a sample cannot see.** A *group* that turns hot late does no harm, since rows are routed by value and partials
+are combined. A distinct *value* that turns hot late, outside the sample, goes to one reduce task. That task stays in
+its memory and gives the right answer, but it is slow, and it is the known gap in this design.
+
+## Levels
+
+`shape.rs` costs one, two and three levels by bytes, reads, requests and a fixed time for each level. A direct exchange
+stops at 256 peers. Its constants are estimates for ordinary hardware and **have not been fitted to separate machines.**
+The fan-in, the ranges for each slot and the rule that later exchanges keep to the first one's grid come from the timing
+model in [scheduling-the-night.md](scheduling-the-night.md).
