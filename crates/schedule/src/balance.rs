@@ -86,7 +86,7 @@ impl Schedule {
                 best = Some(best.map_or(offer, |best| best.min(offer)));
             }
         }
-        let after_loss = !self.lost.is_empty();
+        let after_loss = self.has_had_a_loss();
         let Some((_, at)) = best.filter(|&(pairs, _)| is_deserted || self.budget.affords(pairs, after_loss))
         else {
             return false;

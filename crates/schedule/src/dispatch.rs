@@ -155,7 +155,7 @@ impl Schedule {
         let onward: u32 = readers.workers().map(|reader| planned.cost(reader, &itself)).sum();
         let pairs = onward + planned.cost(thief, &row);
         let is_worth_it = pairs <= FEW_PAIRS || crew.members[victim as usize].queue.len() >= FAR_BEHIND;
-        (is_worth_it && self.budget.affords(pairs, !self.lost.is_empty())).then_some(victim)
+        (is_worth_it && self.budget.affords(pairs, self.has_had_a_loss())).then_some(victim)
     }
 
     pub(crate) fn begin(&mut self, task: TaskId, who: Who, queued: bool, now: Duration) -> Task {

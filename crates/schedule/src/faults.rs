@@ -300,10 +300,26 @@ impl Schedule {
         }
     }
 
-    /// Gives up a worker's attempts and runs. It reads every slot, which is cheaper than an index.
+    /// Gives up a worker's attempts and runs for good.
     pub(crate) fn write_off(&mut self, who: Who, now: Duration) {
         let id = self.workers[who].id;
-        let is_alive = self.workers[who].standing != Standing::Down;
+        let mut runs = self.do_without(who, now);
+        runs.extend(self.workers[who].suspicion.end().into_iter().flatten());
+        self.suspects.retain(|&suspect| suspect != id);
+        if self.workers[who].standing != Standing::Down {
+            self.orders.extend(runs.into_iter().map(|(_, run)| Order::Drop(id, run)));
+        }
+        self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != who));
+        self.excuse(who);
+        if self.started && !self.lost.contains(&id) {
+            self.lost.push(id);
+        }
+    }
+
+    /// Has all that depends on a worker done again, and gives the runs that it held. It reads every
+    /// slot, which is cheaper than an index.
+    pub(crate) fn do_without(&mut self, who: Who, now: Duration) -> Vec<(TaskId, AttemptId)> {
+        let (id, mut runs) = (self.workers[who].id, Vec::new());
         let involved = self.attempts.iter().filter(|(key, it)| key.1 == who || it.copies.contains(&id));
         let involved: Vec<_> = involved.map(|(&key, _)| key).collect();
         for &(task, runner) in &involved {
@@ -313,17 +329,12 @@ impl Schedule {
             let slots = (0..).zip(&self.stages[stage].slots);
             let held = slots.filter(|(_, slot)| slot.holder == who && slot.state == State::Done);
             for task in held.map(|(index, _)| TaskId { stage, index }).collect::<Vec<_>>() {
-                let run = self.accepted(task).filter(|_| is_alive);
-                self.orders.extend(run.map(|(_, run)| Order::Drop(id, run)));
+                runs.extend(self.accepted(task).map(|(_, run)| (task, run)));
                 self.lose(task, now);
             }
         }
         involved.into_iter().for_each(|(task, _)| self.restart_if_stopped(task, now));
-        self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != who));
-        self.excuse(who);
-        if self.started && !self.lost.contains(&id) {
-            self.lost.push(id);
-        }
+        runs
     }
 
     /// Strikes out the failures that a broken link to this worker explains.

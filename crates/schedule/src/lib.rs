@@ -12,8 +12,8 @@
 //!   has its copies.
 //!
 //! In reading order: `stage`, `crew` and `workers` are the state; `grid` lays it out; `lineage` and
-//! `adopt` decide what is to be done; `dispatch`, `balance` and `pairs` decide where; `attempts` and
-//! `faults` see it through; `result` and `report` end it.
+//! `adopt` decide what is to be done; `dispatch`, `balance` and `pairs` decide where; `attempts`,
+//! `faults` and `suspicion` see it through; `result` and `report` end it.
 
 mod adopt;
 mod attempts;
@@ -29,6 +29,7 @@ mod placement;
 mod report;
 mod result;
 mod stage;
+mod suspicion;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -98,6 +99,7 @@ pub struct Schedule {
     silent_links: Vec<(Duration, Who, Option<Who>)>,
     /// Workers whose runs have been given up.
     lost: Vec<WorkerId>,
+    suspects: Vec<WorkerId>,
     /// Something has failed or straggled, or a worker has come or gone.
     disturbed: bool,
     stranded_since: Option<Duration>,
@@ -151,6 +153,7 @@ impl Schedule {
             retries: BTreeSet::new(),
             silent_links: Vec::new(),
             lost: Vec::new(),
+            suspects: Vec::new(),
             disturbed: false,
             stranded_since: None,
             results: BTreeMap::new(),
@@ -244,7 +247,10 @@ impl Schedule {
 
     /// Whether a worker runs an attempt, or holds a run or a copy that the job may need.
     pub fn uses(&self, worker: WorkerId) -> bool {
-        let is_busy = |who| self.workers[who].runs > 0 || !self.workers[who].attempts.is_empty();
+        let is_busy = |who| {
+            let worker: &workers::Worker = &self.workers[who];
+            worker.runs > 0 || !worker.attempts.is_empty() || worker.suspicion.stands()
+        };
         let has_copy = || {
             self.attempts.values().any(|attempt| attempt.copies.contains(&worker))
                 || self.results.values().flatten().any(|file| file.holders.contains(&worker))

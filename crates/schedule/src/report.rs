@@ -169,7 +169,8 @@ impl Schedule {
     }
 
     pub fn redone(&self) -> RedoneReport {
-        let lost_workers = self.lost.iter().map(ToString::to_string).collect();
+        let suspects = self.suspects.iter().filter(|suspect| !self.lost.contains(suspect));
+        let lost_workers = self.lost.iter().chain(suspects).map(ToString::to_string).collect();
         RedoneReport { lost_workers, ..self.totals.redone.clone() }
     }
 

@@ -9,6 +9,7 @@ use tidewater_model::{AttemptId, ByteCount, WorkerId};
 use crate::crew::Place;
 use crate::faults::Record;
 use crate::stage::TaskId;
+use crate::suspicion::Suspicion;
 
 /// A worker's position in [`Workers`], small enough to keep for every task.
 pub type Who = u16;
@@ -38,6 +39,7 @@ pub struct Worker {
     /// Until then it is not used, although it is alive, because it kept failing.
     pub benched_until: Option<Duration>,
     pub record: Record,
+    pub suspicion: Suspicion,
     /// In the order of their stages.
     pub places: Vec<Place>,
     /// The stage and the crew, not its own, that it has been asked to help.
@@ -56,12 +58,12 @@ pub struct Worker {
 
 impl Worker {
     pub fn is_usable(&self) -> bool {
-        self.standing == Standing::Up && self.benched_until.is_none()
+        self.standing == Standing::Up && !self.is_out()
     }
 
     /// Whether its runs have been given up.
     pub fn is_out(&self) -> bool {
-        self.standing == Standing::Down || self.benched_until.is_some()
+        self.standing == Standing::Down || self.benched_until.is_some() || self.suspicion.stands()
     }
 
     /// Whether it should have asked for a task by now. It may hang, or be busy with another job.
@@ -105,6 +107,7 @@ impl Workers {
             standing: Standing::Down,
             benched_until: None,
             record: Record::default(),
+            suspicion: Suspicion::Never,
             places: Vec::new(),
             guest_of: None,
             errands: VecDeque::new(),

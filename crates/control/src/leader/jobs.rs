@@ -134,6 +134,16 @@ impl Jobs {
         }
     }
 
+    pub fn follow_suspects(&mut self, cx: &Context, links: &mut Links) {
+        let cleared = links.review_suspects(cx);
+        for job in self.running.values_mut() {
+            for &worker in &cleared {
+                job.tell(|schedule| schedule.worker_cleared(worker, cx.awake));
+            }
+            links.suspects().for_each(|worker| job.schedule.worker_suspected(worker, cx.awake));
+        }
+    }
+
     pub fn file_moved(&mut self, cx: &Context, file: FileId, holders: &[WorkerId]) {
         self.running.values_mut().for_each(|job| job.schedule.file_moved(file, holders, cx.awake));
     }

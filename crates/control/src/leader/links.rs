@@ -20,6 +20,13 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 /// The election has already taken most of [`DEAD_AFTER`], so a new leader allows only this much
 /// beyond its gathering. If that proves hasty, the worker's sealed work is still taken when it reports.
 const DEAD_AFTER_GATHERING: Duration = Duration::from_millis(700);
+/// After this much silence, jobs begin to do without a worker. That is cheap to undo, unlike a death.
+const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+/// When more than one in this many are late at once, the leader or the network is the likelier cause.
+const MOST_LATE_SHARE: usize = 16;
+const LATE_AFTER: Duration = Duration::from_millis(700);
+/// After a mistake, nobody is suspected for this long.
+const SUSPICION_RESTS: Duration = Duration::from_secs(10);
 /// When a stage begins, every worker is sent a task at once, and each may name thousands of runs. No more
 /// are handed out while this much waits to be acknowledged.
 const MOST_UNACKNOWLEDGED_BYTES: usize = 3 << 20;
@@ -35,6 +42,8 @@ pub(super) struct Links {
     down: BTreeMap<WorkerId, Duration>,
     /// Workers that are down and have spoken. They return at the next tick, together.
     returning: BTreeMap<WorkerId, u64>,
+    suspects: BTreeSet<WorkerId>,
+    suspicion_rests_until: Duration,
     /// Those with something to send.
     due: BTreeSet<WorkerId>,
     sessions_opened: u64,
@@ -259,6 +268,29 @@ impl Links {
         ended
     }
 
+    /// Updates the suspects, and gives those that have been heard from after all.
+    pub fn review_suspects(&mut self, cx: &Context) -> Vec<WorkerId> {
+        let silent_for = |time| {
+            let is_silent = move |link: &Link| link.is_ready() && cx.awake - link.heard_at >= time;
+            self.sessions.iter().filter(move |(_, link)| is_silent(link)).map(|(&worker, _)| worker)
+        };
+        let silent: BTreeSet<_> = silent_for(SUSPECT_AFTER).collect();
+        let cleared: Vec<_> = self.suspects.extract_if(.., |worker| !silent.contains(worker)).collect();
+        for worker in &cleared {
+            tracing::info!(%worker, "was wrongly suspected");
+            self.suspicion_rests_until = cx.awake + SUSPICION_RESTS;
+        }
+        let are_few = silent_for(LATE_AFTER).count() <= self.sessions.len().div_ceil(MOST_LATE_SHARE);
+        if are_few && cx.awake >= self.suspicion_rests_until {
+            self.suspects = silent;
+        }
+        cleared
+    }
+
+    pub fn suspects(&self) -> impl Iterator<Item = WorkerId> {
+        self.suspects.iter().copied()
+    }
+
     pub fn flush(&mut self, cx: &mut Context) {
         while let Some(worker) = self.due.pop_first() {
             let Some(link) = self.sessions.get_mut(&worker) else { continue };
@@ -318,6 +350,7 @@ impl Links {
         let link = self.sessions.remove(&worker)?;
         self.ready -= usize::from(link.is_ready());
         self.weight -= link.weight;
+        self.suspects.remove(&worker);
         Some(link)
     }
 }

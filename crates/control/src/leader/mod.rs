@@ -157,6 +157,7 @@ impl Leader {
         if self.gathering_until.is_some() {
             return;
         }
+        self.jobs.follow_suspects(cx, &mut self.links);
         self.jobs.tick(cx, &self.links);
         if cx.awake >= self.next_chores {
             self.next_chores = cx.awake + BETWEEN_CHORES;

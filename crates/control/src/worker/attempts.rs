@@ -61,6 +61,10 @@ impl Attempts {
         news.push(News::Ready { stopping: self.running.keys().copied().collect() });
     }
 
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
     pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version) {
         self.waiting.push_back((task, accepted));
     }

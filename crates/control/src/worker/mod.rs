@@ -19,6 +19,8 @@ use crate::message::{Body, News, Order, Orders, Report, SessionId};
 
 /// A worker with no news reports this often, so six reports in a row must be lost for it to die.
 const HEARTBEAT: Duration = Duration::from_millis(500);
+/// One that has work of a job is missed sooner, and two lost reports must not make it a suspect.
+const HEARTBEAT_IN_JOB: Duration = Duration::from_millis(300);
 
 pub(crate) struct Worker {
     boot: u64,
@@ -137,7 +139,7 @@ impl Worker {
         let Some(leader) = cx.leader.filter(|_| is_fit) else { return };
         let in_session = self.is_in_session(cx);
         while cx.now >= self.next_report || (in_session && self.channel.has_unsent()) {
-            self.next_report = cx.now + HEARTBEAT;
+            self.next_report = cx.now + if self.attempts.has_jobs() { HEARTBEAT_IN_JOB } else { HEARTBEAT };
             let batch = if in_session { self.channel.next_batch() } else { Batch::default() };
             let report = Report {
                 session: self.session,

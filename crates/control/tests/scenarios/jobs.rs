@@ -242,3 +242,29 @@ fn a_long_list_of_workers_is_reported_but_not_replicated() {
     let later = world.report(Request::Job(job));
     assert_eq!((later.workers.len(), later.coverage, later.shuffle), (0, report.coverage, report.shuffle));
 }
+
+#[test]
+fn a_silent_workers_work_is_redone_before_it_is_declared_dead() {
+    let mut world = World::new(5);
+    let job = world.submit(plan(20, 100, Some("totals")));
+    world.pass(250 * MS);
+    let at = world.follower();
+    world.crash(at);
+    let report = world.finish(job);
+    assert_eq!(report.redone.lost_workers, [world.id(at).to_string()]);
+    assert_eq!((report.output.copies, world.deaths.len()), (3, 0));
+}
+
+#[test]
+fn a_suspect_that_wakes_keeps_its_runs() {
+    let mut world = World::new(5);
+    let job = world.submit(plan(300, 100, None));
+    world.pass(4 * SECOND);
+    let at = world.follower();
+    world.machines[at].is_paused = true;
+    world.pass(1200 * MS);
+    assert_eq!(world.report(Request::Job(job)).redone.lost_workers.len(), 1);
+    world.machines[at].is_paused = false;
+    let redone = world.finish(job).redone;
+    assert!(redone.lost_workers.is_empty() && redone.tasks < 20, "it held about 40 runs: {redone:?}");
+}

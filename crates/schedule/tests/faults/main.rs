@@ -120,6 +120,23 @@ fn a_minority_of_faults_costs_time_but_never_the_answer() {
 }
 
 #[test]
+fn suspicions_right_or_wrong_never_change_the_answer() {
+    for seed in seeds(700) {
+        println!("seed {seed}");
+        let (mut world, mut random) = (random_world(seed, seed % 2 == 0), StdRng::seed_from_u64(seed));
+        let workers = random_cluster(&mut random).len();
+        for _ in 0..workers.min(20) {
+            let suspicion = Fault::Suspicion(random.random_range(0..workers), random.random_range(1..2_000));
+            world.plan_fault(random.random_range(0..6_000), suspicion);
+        }
+        if let Err(failure) = world.run() {
+            let is_excused = world.has_lost_input() && failure.message.contains("table file");
+            assert!(is_excused, "seed {seed}: {failure}");
+        }
+    }
+}
+
+#[test]
 fn a_clean_run_does_nothing_twice() {
     for seed in seeds(500) {
         let mut world = random_world(seed, false);

@@ -38,6 +38,8 @@ pub enum Fault {
     Heal,
     Corruption(usize),
     NewLeader,
+    /// It is suspected, and cleared after this many milliseconds if it is alive then.
+    Suspicion(usize, u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,6 +57,7 @@ enum Event {
     End(usize, AttemptId),
     Report(usize, AttemptId, Result<Sealed, TaskError>),
     Declare(usize),
+    Clear(usize),
     Return(usize),
 }
 
@@ -179,7 +182,10 @@ impl World {
                 self.schedule.worker_lost(WorkerId(worker as u64), now);
                 self.repair();
             }
-            Event::Declare(_) => {}
+            Event::Clear(worker) if self.machines[worker].is_alive => {
+                self.schedule.worker_cleared(WorkerId(worker as u64), now)
+            }
+            Event::Declare(_) | Event::Clear(_) => {}
             Event::Return(worker) => {
                 self.machines[worker] = Machine::new(self.machines[worker].member.clone());
                 self.schedule.worker_lost(WorkerId(worker as u64), now);
@@ -218,6 +224,10 @@ impl World {
                 self.machines[worker].runs.retain(|_, _| self.random.random_bool(0.7))
             }
             Fault::NewLeader => self.elect(),
+            Fault::Suspicion(worker, lasts_ms) => {
+                self.schedule.worker_suspected(WorkerId(worker as u64), self.now());
+                self.after(lasts_ms, Event::Clear(worker));
+            }
         }
     }
 
