@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
     ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, RedoneReport,
-    WorkerId,
+    StoredFile, WorkerId,
 };
 
 use super::{File, Move, Table};
@@ -15,6 +15,11 @@ use crate::protocol::Version;
 pub(crate) enum Command {
     Drain(WorkerId),
     Accept(NewJob),
+    /// Part of the list of a job's result files, ahead of its end.
+    List {
+        id: JobId,
+        files: Instalment,
+    },
     End {
         id: JobId,
         ending: Ending,
@@ -82,15 +87,30 @@ impl NewJob {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ending {
-    pub result: Result<Manifest, FailureKind>,
+    /// The result's schema, and the last of its files.
+    pub result: Result<(Bytes, Instalment), FailureKind>,
     pub progress: f64,
     pub seconds: f64,
     /// Encoded: about 300 bytes, and in a small cluster 10 to 20 for each worker.
     pub report: Bytes,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Instalment {
+    /// How many of the files listed so far still stand.
+    pub kept: u32,
+    pub more: Vec<StoredFile>,
+}
+
+impl Instalment {
+    pub(super) fn add_to(self, listed: &mut Vec<StoredFile>) {
+        listed.truncate(self.kept as usize);
+        listed.extend(self.more);
+    }
+}
+
 impl Command {
     pub(super) fn touches_files(&self) -> bool {
-        !matches!(self, Self::Accept(_) | Self::BeginUpload { .. } | Self::Recap { .. })
+        !matches!(self, Self::Accept(_) | Self::BeginUpload { .. } | Self::Recap { .. } | Self::List { .. })
     }
 }

@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Failure, FailureKind, JobId, JobPlan, RedoneReport};
+use tidewater_model::{Failure, FailureKind, JobId, JobPlan, RedoneReport, StoredFile};
 
-use super::{Ending, NewJob, refusal};
+use super::{Ending, Instalment, NewJob, refusal};
 use crate::protocol::{LEASE, MOST_MESSAGE_BYTES, Version};
 
 const NAMED_REMEMBERED: usize = 8192;
@@ -43,6 +43,8 @@ pub(crate) struct OpenJob {
     pub accepted: Version,
     pub job: NewJob,
     pub redone: RedoneReport,
+    /// The first of its result's files, if they are too many for one entry.
+    pub listed: Vec<StoredFile>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -139,17 +141,24 @@ impl Jobs {
                 "the queue is full, with {count} jobs: try again when some have ended"
             )));
         }
-        self.open.insert(job.id, OpenJob { accepted: at, job, redone: RedoneReport::default() });
+        self.open.insert(
+            job.id,
+            OpenJob { accepted: at, job, redone: RedoneReport::default(), listed: Vec::new() },
+        );
         Ok(())
+    }
+
+    pub(super) fn list(&mut self, id: JobId, files: Instalment) {
+        self.open.entry(id).and_modify(|open| files.add_to(&mut open.listed));
     }
 
     pub(super) fn recap(&mut self, id: JobId, redone: RedoneReport) {
         self.open.entry(id).and_modify(|open| open.redone = redone);
     }
 
-    /// Gives the job, if it was open.
-    pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
-        let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
+    /// Gives the job and the files listed for it, if it was open.
+    pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<(NewJob, Vec<StoredFile>)> {
+        let OpenJob { accepted, job, listed, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
         self.remember(id, job.named, accepted, outcome);
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
@@ -158,7 +167,7 @@ impl Jobs {
         while self.reports.len() > MOST_REPORTS || (bytes > MOST_REPORT_BYTES && self.reports.len() > 1) {
             bytes -= self.reports.pop_front().map_or(0, |oldest| oldest.report.len());
         }
-        Some(job)
+        Some((job, listed))
     }
 
     pub(super) fn begin_upload(

@@ -18,7 +18,7 @@ use tidewater_model::{
     Failure, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, MemoryPlan, WorkerId,
 };
 
-pub(crate) use self::command::{Command, Ending, NewJob};
+pub(crate) use self::command::{Command, Ending, Instalment, NewJob};
 pub(crate) use self::jobs::{Jobs, OpenJob};
 pub(crate) use self::members::Members;
 pub(crate) use self::tables::{File, FileAt, MOST_COPIES, Move, Standing, Table, Tables};
@@ -59,6 +59,10 @@ impl Catalog {
             Command::Accept(job) => self.accept(job, changes),
             Command::End { id, ending } => {
                 self.end(id, ending, changes);
+                Ok(())
+            }
+            Command::List { id, files } => {
+                self.jobs.list(id, files);
                 Ok(())
             }
             Command::Recap { id, redone } => {
@@ -151,8 +155,10 @@ impl Catalog {
 
     /// The first ending of a job is its only one, so nothing is published twice, or after a cancel.
     fn end(&mut self, id: JobId, ending: Ending, changes: &mut Vec<Change>) {
-        let Some(job) = self.jobs.end(id, &ending) else { return };
-        if let Ok(manifest) = ending.result {
+        let Some((job, mut files)) = self.jobs.end(id, &ending) else { return };
+        if let Ok((schema, last)) = ending.result {
+            last.add_to(&mut files);
+            let manifest = Manifest { schema, files };
             let table = Table::new(id, job.destination.copies, manifest, &self.members);
             self.tables.publish(self.version, job.destination.table, table);
         }

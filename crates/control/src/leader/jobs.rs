@@ -17,6 +17,7 @@ use tidewater_model::{
 };
 use tidewater_schedule::{Finished, Order as Wish, Schedule};
 
+use super::instalments::Instalments;
 use super::links::{Link, Links};
 use super::reports::{self, WorkerLists};
 use super::roll_call::RollCall;
@@ -51,6 +52,7 @@ struct Running {
     accepted: Version,
     disk: ByteCount,
     attempts: usize,
+    instalments: Instalments,
     /// Between the success of a job that saves a table, and the proposal of its end.
     roll_call: Option<RollCall>,
     /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
@@ -71,9 +73,19 @@ impl Running {
         self.roll_call = self.roll_call.take().filter(|_| self.schedule.outcome().is_some());
     }
 
-    fn outcome(&mut self, links: &mut Links, saves: bool) -> Option<Result<Finished, Failure>> {
+    fn outcome(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        id: JobId,
+    ) -> Option<Result<Finished, Failure>> {
         let outcome = self.schedule.outcome()?;
-        if let (Ok(finished), true) = (outcome, saves) {
+        if let (Ok(finished), None) = (outcome, &self.roll_call)
+            && !self.instalments.are_through(cx, id, &finished.manifest.files)
+        {
+            return None;
+        }
+        if let (Ok(finished), true) = (outcome, saves(cx, id)) {
             let roll_call =
                 self.roll_call.get_or_insert_with(|| RollCall::begin(links, &finished.manifest.files));
             return roll_call.is_answered(links).then(|| outcome.clone());
@@ -250,7 +262,7 @@ impl Jobs {
         }
         let mut report = self.report(cx, links, id);
         self.worker_lists.set_aside(id, &mut report);
-        let ending = reports::ending(report, outcome);
+        let ending = reports::ending(cx, id, report, outcome);
         cx.propose(&Command::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
@@ -279,7 +291,7 @@ impl Jobs {
         }
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
         let done: Vec<_> =
-            undecided.filter_map(|(&id, job)| Some((id, job.outcome(links, saves(cx, id))?))).collect();
+            undecided.filter_map(|(&id, job)| Some((id, job.outcome(cx, links, id)?))).collect();
         for (id, outcome) in done {
             self.end(cx, links, id, outcome);
         }
@@ -327,6 +339,7 @@ impl Jobs {
                 accepted: open.accepted,
                 disk: open.job.disk,
                 attempts: 0,
+                instalments: Instalments::default(),
                 roll_call: None,
                 inherited: open.redone.clone(),
                 next_recap: cx.awake,

@@ -7,6 +7,7 @@
 //! An event costs the leader work for the workers that it concerns, never for all of them. Only a tick,
 //! the start of a job and a change of members look at every worker.
 
+mod instalments;
 mod jobs;
 mod leases;
 mod links;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tidewater_model::{Failure, JobId, JobReport, JobState};
 use tidewater_schedule::Finished;
 
+use super::instalments;
 use super::jobs::Jobs;
 use super::links::Links;
 use crate::catalog::{Catalog, Ending, File};
@@ -48,11 +49,16 @@ impl WorkerLists {
 }
 
 /// Completes a job's report, and packs it for the log with the result.
-pub(super) fn ending(mut report: JobReport, outcome: Result<Finished, Failure>) -> Ending {
+pub(super) fn ending(
+    cx: &Context,
+    id: JobId,
+    mut report: JobReport,
+    outcome: Result<Finished, Failure>,
+) -> Ending {
     let result = match outcome {
         Ok(Finished { manifest, receipt }) => {
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
-            Ok(manifest)
+            Ok((manifest.schema, instalments::last(cx, id, manifest.files)))
         }
         Err(Failure { kind, mut message }) => {
             message.truncate(message.floor_char_boundary(MOST_FAILURE_BYTES));

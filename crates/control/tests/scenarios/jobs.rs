@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use tidewater_control::protocol::{Readable, Reply, Request};
 use tidewater_control::{Event, Vitals};
 use tidewater_model::{ByteCount, FailureKind, JobId, JobState, StageId};
@@ -267,4 +269,22 @@ fn a_suspect_that_wakes_keeps_its_runs() {
     world.machines[at].is_paused = false;
     let redone = world.finish(job).redone;
     assert!(redone.lost_workers.is_empty() && redone.tasks < 20, "it held about 40 runs: {redone:?}");
+}
+
+#[test]
+fn a_long_list_of_files_is_published_whole_whoever_dies_while_it_is_sent() {
+    const FILES: usize = 9000;
+    for (delay, lose_the_leader) in (0..12).flat_map(|ms| [(ms * MS, false), (ms * MS, true)]) {
+        let mut world = World::new(5);
+        let mut wide = plan(1, 1, Some("totals"));
+        wide.exchanges[0].ranges = FILES as u32;
+        let job = world.submit(wide);
+        world.until(60 * SECOND, |world| world.started.len() > FILES);
+        world.pass(delay);
+        world.crash(if lose_the_leader { world.leader().unwrap() } else { world.follower() });
+        assert_eq!(world.finish(job).output.rows, FILES as u64);
+        let files = world.open("totals").unwrap().1.files;
+        assert_eq!(files.iter().map(|file| file.id).collect::<BTreeSet<_>>().len(), FILES);
+        assert!(files.len() == FILES && files.iter().all(|file| world.copies(file.id) >= 2));
+    }
 }
