@@ -52,7 +52,7 @@ impl MemoryPlan {
     /// A second task is started only when each can have this much.
     const ROOMY_TASK: u64 = 48 << 20;
     /// Past this, a task gains less from more memory than runs do from staying off the disk.
-    const AMPLE_TASK: u64 = 256 << 20;
+    const AMPLE_TASK: u64 = 128 << 20;
 
     pub fn check_cap(cap: ByteCount) -> Result<(), Failure> {
         if cap < Self::SMALLEST_CAP {

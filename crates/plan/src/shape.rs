@@ -114,8 +114,10 @@ fn choose(flow: &Flow, cluster: Cluster, pieces: u32, grid: Option<u32>, overrid
         (None, None) => {
             let peers = |levels| cluster.least_fan_in(levels).min(pieces);
             let is_allowed = |&levels: &u32| grid.map_or(peers(levels) <= MOST_PEERS, |grid| levels == grid);
-            let candidates: Vec<_> =
-                (1..=PLANNED_LEVELS).filter(is_allowed).map(|levels| with(levels, None)).collect();
+            let candidates: Vec<_> = (1..=PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1))
+                .filter(is_allowed)
+                .map(|levels| with(levels, None))
+                .collect();
             let considered =
                 candidates.iter().map(|shaped| (shaped.exchange.levels(), shaped.seconds)).collect();
             let best = candidates.into_iter().min_by(|a, b| a.seconds.total_cmp(&b.seconds));
@@ -137,7 +139,7 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
         level_bytes.push(bytes);
         seconds += LEVEL_S
             + (bytes * BYTE_S + tasks * sources * SOURCE_S) / tasks.min(slots)
-            + blocks * READ_S / workers;
+            + blocks * READ_S / slots;
     };
     for _ in 1..levels {
         let ways = fan_in.min(wanted_ranges.min(cluster.workers).div_ceil(parts));
@@ -145,8 +147,9 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
         parts *= ways;
         row = (row * f64::from(fan_in)).min(workers);
         let rows = workers / row;
-        let waves =
-            (bytes / (rows * f64::from(parts) * MERGE_BYTES)).clamp(1.0, SPLITS_PER_SLOT as f64).round();
+        let waves = (bytes / (rows * f64::from(parts) * MERGE_BYTES))
+            .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers)
+            .round();
         let batch_pieces = (f64::from(pieces) / (rows * waves)).ceil() as u32;
         merges.push(Level { parts, fan_in, batch_pieces });
         runs = rows * waves * f64::from(parts);
