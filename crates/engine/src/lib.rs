@@ -24,7 +24,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_machine::{Cancel, process};
-use tidewater_model::{AttemptId, Coverage, JobId, JobPlan, MemoryPlan, Sealed, Stage, Task, TaskError};
+use tidewater_model::{
+    AttemptId, ByteCount, Coverage, JobId, JobPlan, MemoryPlan, Sealed, Stage, Task, TaskError,
+};
 use tidewater_net::{Connection, Dialer};
 use tidewater_plan::Work;
 use tidewater_run::RunMemory;
@@ -33,6 +35,8 @@ use tidewater_shuffle::{HeldRun, Holdings, Shuffle};
 use tidewater_store::Store;
 
 use crate::attempt::{Attempt, Job, Made};
+
+const ROOMY_TASK: ByteCount = ByteCount::mib(100);
 
 pub struct EngineConfig {
     /// Where runs go. Whatever is there is removed, since runs do not outlive their process.
@@ -79,7 +83,10 @@ impl Engine {
             Prepared::Query(job) => Attempt::new(self, job, task, cancel).run(stage),
             Prepared::Scans(night) => scans::run(night, task, &self.store, cancel),
         };
-        process::release_free_memory();
+        // The next task may want in one piece what this one left in the allocator. With room, it can spare that.
+        if self.memory.task < ROOMY_TASK {
+            process::release_free_memory();
+        }
         let Made { covers, run, files, mut stats } = made?;
         if let Some(run) = run {
             stats.run_bytes.0 = run.bytes();

@@ -11,7 +11,7 @@ use tidewater_machine::process::{peak_rss_bytes, tame_allocator};
 use tidewater_model::{ByteCount, Splits};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    tame_allocator(1);
+    tame_allocator(1, 0);
     let path = std::env::args().nth(1).ok_or("give a Parquet or CSV file, a folder or a glob")?;
     let memory: ByteCount = std::env::args().nth(2).as_deref().unwrap_or("11MiB").parse()?;
 

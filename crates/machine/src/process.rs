@@ -3,13 +3,16 @@
 /// Sets the allocator up for a worker. Call it before any thread is started.
 ///
 /// Left alone, glibc keeps freed memory in an arena per thread, and raises its thresholds as it goes.
-pub fn tame_allocator(slots: u32) {
+/// It may keep an eighth of a task's memory in each. Giving pages back interrupts every core that the
+/// process runs on, so a large worker should do it seldom.
+pub fn tame_allocator(slots: u32, task_bytes: usize) {
+    let kept = (task_bytes / 8).clamp(4 << 20, 64 << 20) as i32;
     #[cfg(target_env = "gnu")]
     // SAFETY: `mallopt` only sets parameters.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, slots as i32);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, kept / 2);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, kept);
     }
 }
 

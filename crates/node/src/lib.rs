@@ -64,7 +64,8 @@ const LETTING_GO: Duration = Duration::from_secs(3);
 /// A worker that finds its id removed starts the program afresh, to join under a new one.
 pub fn run(config: Config) -> Result<(), NodeError> {
     MemoryPlan::check_cap(config.memory)?;
-    process::tame_allocator(MemoryPlan::divide(config.memory, config.cores).slots);
+    let memory = MemoryPlan::divide(config.memory, config.cores);
+    process::tame_allocator(memory.slots, memory.task.as_usize());
     process::raise_open_file_limit();
     abort_on_panic();
 

@@ -114,11 +114,8 @@ impl RunWriter {
         let file = if kept.is_some() { None } else { Some((self.file()?, self.file_bytes)) };
         // Only the pages that are touched count, and when writing that is about `WRITE_BYTES`.
         let room = most_bytes + index_bytes + CHECKSUM_BYTES;
-        let bytes = if file.is_some() && room > HUGE_PAGE / 2 {
-            Pages::huge(room.max(HUGE_PAGE))
-        } else {
-            Pages::new(room)
-        };
+        let fills_a_page = file.is_some() && room > HUGE_PAGE / 2;
+        let bytes = Pages::huge(if fills_a_page { room.max(HUGE_PAGE) } else { room });
         let mut staging = Staging { bytes, filled: 0, written: 0, file };
 
         let mut ends = Vec::with_capacity(self.run.buckets.span.len());

@@ -174,6 +174,8 @@ impl Table {
         self.rows.resize(capacity * self.blank.len() * 8);
         self.index = Pages::new(0);
         self.index = Pages::huge(capacity * SLOTS_PER_GROUP * SLOT_BYTES);
+        // A fresh page that is read before it is written faults twice, and interrupts every other core.
+        self.index.fill(0);
         self.rebuild_index();
     }
 
