@@ -13,7 +13,7 @@ use crate::ordinal::{self, Class};
 use crate::state::States;
 use crate::sum::Sum;
 use crate::table::Shape;
-use crate::{Batch, Lane};
+use crate::{BATCH_BYTES, Batch, Lane};
 
 /// A kind of record. `column` counts among the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -252,6 +252,11 @@ impl<'a> Encoder<'a> {
             + grouping.states.ops.iter().filter(|op| op.holds_strings()).count();
         let recodings = codecs.map(|_| Recoding::default()).collect();
         Self { grouping, recodings, longest_value: record_bytes / strings.max(1) }
+    }
+
+    /// How many of these rows to encode at a time. A sum of doubles of every size takes 45 lanes.
+    pub fn step_rows(&self, arguments: &[ArrayRef]) -> usize {
+        (4 * BATCH_BYTES / (8 * self.grouping.states.sum_lanes(arguments).max(1))).max(16)
     }
 
     pub fn encode(

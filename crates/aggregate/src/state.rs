@@ -127,6 +127,12 @@ impl States {
         })
     }
 
+    /// At most how many lanes the sums of these input rows take.
+    pub fn sum_lanes(&self, arguments: &[ArrayRef]) -> usize {
+        let sums = self.parts.iter().filter(|(_, part, _)| matches!(part, Part::Sum | Part::DistinctSum));
+        sums.map(|&(at, ..)| Sum::of(self.arguments[at].data_type()).lanes_for(&arguments[at])).sum()
+    }
+
     /// Appends the measures of input rows, each row a group of its own.
     pub fn encode(&self, arguments: &[ArrayRef], lanes: &mut Vec<Lane>) -> Result<(), Failure> {
         lanes.push(Lane::Constant(1));

@@ -67,6 +67,23 @@ impl Sum {
         if self == Self::Float { 1 << (64 - FLOAT_RADIX) } else { 1 }
     }
 
+    /// At most how many lanes other than zero [`Sum::encode`] makes of these values.
+    pub fn lanes_for(self, array: &dyn Array) -> usize {
+        let touched = |value: f64| match (value.to_bits() >> 52) as usize & 0x7ff {
+            _ if value == 0.0 => 0,
+            exponent => 0b111u64 << (exponent.saturating_sub(1) / FLOAT_RADIX),
+        };
+        match array.data_type() {
+            DataType::Float64 => {
+                let values = ordinal::native::<f64>(array);
+                values.iter().fold(0, |limbs, &value| limbs | touched(value)).count_ones() as usize
+            }
+            // The 277 bits that they span.
+            DataType::Float32 => 8,
+            _ => self.lanes(),
+        }
+    }
+
     /// Appends each row's value as a sum of its own.
     pub fn encode(self, field: &Field, array: &dyn Array, lanes: &mut Vec<Lane>) -> Result<(), Failure> {
         let nulls = ordinal::nulls(array);

@@ -6,7 +6,7 @@ use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lan
 use tidewater_machine::process;
 use tidewater_model::{Failure, TaskError, TaskStats};
 use tidewater_plan::{Program, Route, Shares};
-use tidewater_sql::RowEvaluator;
+use tidewater_sql::{RowEvaluator, Rows};
 
 use crate::attempt::{Attempt, Job, Made};
 use crate::outlet::Outlet;
@@ -72,13 +72,21 @@ impl<'a> Mapper<'a> {
         self.stats.input_rows += input.num_rows() as u64;
         for start in (0..input.num_rows()).step_by(self.step_rows) {
             for rows in evaluator.slices(&input.slice(start, self.step_rows.min(input.num_rows() - start))) {
-                let rows = rows?;
-                if rows.count > 0 {
-                    self.stats.kept_rows += rows.count as u64;
-                    let encoded = self.encoder.encode(rows.count, &rows.keys, &rows.arguments)?;
-                    self.route(&encoded)?;
-                }
+                self.encode(&rows?)?;
             }
+        }
+        Ok(())
+    }
+
+    fn encode(&mut self, rows: &Rows) -> Result<(), TaskError> {
+        self.stats.kept_rows += rows.count as u64;
+        let step = self.encoder.step_rows(&rows.arguments);
+        for start in (0..rows.count).step_by(step) {
+            let count = step.min(rows.count - start);
+            let [keys, arguments] = [&rows.keys, &rows.arguments]
+                .map(|arrays| arrays.iter().map(|array| array.slice(start, count)).collect::<Vec<_>>());
+            let encoded = self.encoder.encode(count, &keys, &arguments)?;
+            self.route(&encoded)?;
         }
         Ok(())
     }

@@ -133,6 +133,11 @@ impl Table {
         let group_bytes = (self.blank.len() + new_lanes) * 8 + SLOTS_PER_GROUP * SLOT_BYTES;
         let (least_groups, least_heap) = (groups.max(self.capacity), heap.max(self.heap.bytes.len()));
         let spare = limit.min(MOST_BYTES).saturating_sub(least_groups * group_bytes + least_heap);
+        // Its capacity was granted to narrower groups. Filled with these, it would be far over the limit.
+        if self.groups == 0 && self.capacity > 0 && new_lanes > 0 && spare == 0 {
+            (self.rows, self.index, self.capacity) = (Pages::new(0), Pages::new(0), 0);
+            return self.make_room(batch, limit);
+        }
         // Growing by a sliver would rebuild the index for almost nothing.
         let is_full = groups > self.capacity && spare < self.capacity * group_bytes / 16;
         if self.groups > 0 && (spare == 0 || is_full || groups > MOST_GROUPS) {

@@ -2,6 +2,8 @@
 
 /// The most bits that a key's lanes may take together.
 const MOST_BITS: u32 = 15;
+/// The array is paid for by the records that have come, or a table of a few groups would take 128 KiB.
+const PLACES_PER_RECORD: usize = 4;
 
 /// Remembers the groups that the index has found, in an array by key.
 #[derive(Default)]
@@ -10,6 +12,7 @@ pub struct Shortcut {
     widths: Vec<u32>,
     /// Each key's group and one, or zero if it is not known.
     groups: Vec<u32>,
+    records: usize,
 }
 
 impl Shortcut {
@@ -30,10 +33,15 @@ impl Shortcut {
             widths.push(width.max(self.widths.get(lane).copied().unwrap_or(0)));
         }
         let bits = Some(widths.iter().sum::<u32>()).filter(|&bits| bits <= MOST_BITS)?;
-        if widths != self.widths {
-            *self = Self { widths, groups: vec![0; 1 << bits] };
+        let rows = lanes.first()?.1.len();
+        self.records += rows;
+        if 1 << bits > self.records * PLACES_PER_RECORD {
+            return None;
         }
-        let mut places = vec![0; lanes.first()?.1.len()];
+        if widths != self.widths {
+            (self.widths, self.groups) = (widths, vec![0; 1 << bits]);
+        }
+        let mut places = vec![0; rows];
         for ((_, words), &width) in lanes.iter().zip(&self.widths) {
             places.iter_mut().zip(*words).for_each(|(place, &word)| *place = *place << width | word as u32);
         }

@@ -11,11 +11,13 @@ use tidewater_run::{Buckets, Unpacker};
 use super::Reduce;
 use crate::outlet::Spool;
 
-/// Each pass divides the keys by at least eight.
+/// Each pass divides the keys, or at first the streams, by at least eight.
 const MOST_PASSES: u32 = 16;
 /// Depth 1 is where a DISTINCT reducer sorts its rows.
 const FIRST_DEPTH: u32 = 2;
 const BLOCK_BYTES: usize = 16 << 10;
+/// What a stream's table takes, however few groups it has.
+const LEAST_TABLE_BYTES: usize = 16 << 10;
 
 pub struct Completer<'a> {
     table: Combiner,
@@ -34,12 +36,20 @@ struct Overflow<'a> {
 
 impl Overflow<'_> {
     fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
-        self.streams[stream.index()] = true;
+        if !std::mem::replace(&mut self.streams[stream.index()], true) {
+            self.table_bytes += LEAST_TABLE_BYTES as u64;
+        }
         self.table_bytes += (batch.group_bytes() * batch.rows) as u64;
         let Reduce { attempt, exchange, shares, .. } = self.reduce;
         let buckets = Buckets::all((shares.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
         let start = || Spool::new(attempt, exchange, FIRST_DEPTH + self.pass, buckets, shares.overflow);
-        self.spool.get_or_insert_with(start).push(stream, batch)
+        let spool = self.spool.get_or_insert_with(start);
+        // Every part of the keys has some of every stream. So where the streams alone would crowd the
+        // table, as those of a large CUBE do, the first pass parts them and not the keys.
+        match self.pass == 0 && self.streams.len() * LEAST_TABLE_BYTES > shares.table.max(1 << 20) / 2 {
+            true => spool.push_by(&[], stream, batch),
+            false => spool.push(stream, batch),
+        }
     }
 }
 

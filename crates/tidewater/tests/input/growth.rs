@@ -1,4 +1,4 @@
-//! Expressions whose values are far larger than the rows that they are made from.
+//! Expressions and aggregates whose values are far larger than the rows that they are made from.
 
 use crate::check_workers;
 use crate::common::{Cluster, duckdb};
@@ -33,4 +33,53 @@ fn strings_that_grow_stay_within_the_cap() {
     check("SELECT s FROM t GROUP BY s HAVING length(repeat(s, 5000 + min(n))) > 49990 ORDER BY s");
     run("SELECT max(repeat(s, n * 1000000)) FROM t").ended_with(1, "too large for the memory cap");
     check_workers(&cluster);
+}
+
+/// Sums 16 columns of doubles, each `value` of its row `i` and its column `j`. Each `key` has two rows.
+fn check_sums(rows: usize, key: &str, value: &str) {
+    let cluster = Cluster::start(1);
+    let (path, output) = (cluster.path("t.parquet"), cluster.path("output"));
+    let list = |item: &dyn Fn(usize) -> String| (0..16).map(item).collect::<Vec<_>>().join(", ");
+    let columns = list(&|j| format!("({})::DOUBLE AS f{j}", value.replace('j', &j.to_string())));
+    let table = format!("SELECT {key} AS k, {columns} FROM range({rows}) t(i)");
+    duckdb(&format!("COPY ({table}) TO '{path}' (ROW_GROUP_SIZE {rows})"));
+    let sql = format!("SELECT k, {} FROM t GROUP BY k", list(&|j| format!("sum(f{j})")));
+    cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--output", &output]).succeeded();
+    check_workers(&cluster);
+    // One addition is rounded once in DuckDB too.
+    let missing = format!("SELECT count(*) FROM (({sql}) EXCEPT FROM '{output}/*.parquet')");
+    assert_eq!(duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {missing}")), ["0"]);
+}
+
+#[test]
+fn sums_of_doubles_of_every_size_stay_within_the_cap() {
+    check_sums(100_000, "i % 50000", "hash(i, j) * pow(10, (hash(i * 31 + j) % 560)::INT - 290)");
+}
+
+#[test]
+fn groups_that_widen_late_stay_within_the_cap() {
+    check_sums(600_000, "i // 2", "if(i < 300000, 0, pow(10, (hash(i * 31 + j) % 40)::INT))");
+}
+
+/// The tables of its 4,096 grouping sets do not fit a task together, even with one group each.
+#[test]
+fn the_largest_cube_ends_within_the_cap() {
+    let cluster = Cluster::start(1);
+    let path = cluster.path("t.parquet");
+    duckdb(&format!("COPY (SELECT (hash(i) >> 1)::BIGINT AS n FROM range(300) t(i)) TO '{path}'"));
+    let primes = [2, 3, 5, 7, 11, 13, 17, 19, 23, 29, 31, 37];
+    let keys = primes.map(|prime| format!("n % {prime}"));
+    let (sql, output) =
+        (format!("SELECT count(*) AS c FROM t GROUP BY CUBE ({})", keys.join(", ")), cluster.path("output"));
+    cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--output", &output]).succeeded();
+    check_workers(&cluster);
+    // By the Chinese remainder theorem, a set's groups are the remainders by the product of its primes.
+    let factor = |(bit, prime)| format!("if((s >> {bit}) % 2 = 1, {prime}, 1)::BIGINT");
+    let product: Vec<_> = primes.iter().enumerate().map(factor).collect();
+    let expected = format!(
+        "SELECT count(*) AS c FROM '{path}', range(4096) sets(s) GROUP BY s, n % ({})",
+        product.join(" * ")
+    );
+    let sizes = |groups: &str| duckdb(&format!("SELECT c, count(*) FROM {groups} GROUP BY c ORDER BY c"));
+    assert_eq!(sizes(&format!("'{output}/*.parquet'")), sizes(&format!("({expected})")));
 }
