@@ -42,3 +42,13 @@ excuse while a majority is alive. The first plan was a table with a copy in ever
 - It took five full disks for a lost majority, and wanted exit code 4 from clients whose leader was answering. It now
   keeps the disks full until every job has ended.
 - Paused workers died of SIGHUP when the shell that had started the tests ended. Each now has its own process group.
+
+**Reviewed**, the first three:
+
+- The 5 s were counted from the healing, and a false death is excused for all that time. But a kill, a pause or a cut
+  silences a worker from the strike, so for those the wait now ends 7 s after the strike, if that is sooner. That is the
+  bound to which deaths are held. A full or hung disk can stop a worker at any moment, and keeps the whole wait.
+- Needing `table list` too is stricter, since the disks are still counted. Its price is that no episode begins during a
+  repair. Only the simulator strikes then.
+- Full disks are judged as strictly as the promise allows. A leader that answers owes no exit code 4. The disks stay
+  full until every call has ended, within 150 s, so making room rescues nothing.

@@ -4,3 +4,10 @@
 |---|---|---|---|
 | 40 columns of zstd from DuckDB, on real workers | The 32nd column was refused for lack of memory | The first columns' pages, which could have gone to disk, had taken what the later ones needed to decompress. Windows are now reserved first, and a quarter of the memory is kept from anything that can spill | `the_pages_of_the_first_columns_leave_room_for_those_of_the_last`, `many_columns_may_each_have_a_full_dictionary` |
 | Files from Spark 4.3 with `compression=lz4` | A sound file was called corrupt | Hadoop cuts a large frame into several blocks. The `parquet` crate and pyarrow never write one, so the tests had not met it | `a_hadoop_frame_may_hold_several_blocks` |
+
+## A changed fixture, reviewed
+
+`sources.rs` now writes plain files, since the result writer packs its counting numbers into almost nothing. No assertion
+changed. With the old fixture two tests fail, and neither for a bug. One file is read whole before it can be changed.
+The other has two row groups, and a sample can begin only at one. So a saved table that packs very well is sampled in
+few places, which can cost a good plan but not a right answer.

@@ -31,3 +31,5 @@ files. On review it was narrowed to the two causes that justify one: the upload 
 fewer than two holders that no fault kept from the leader meanwhile. The first try counted only the victims of faults,
 and 5 of 10,000 seeds failed. In each the victim was the leader, which kept its majority while its links to the holders
 were broken, so the far ends of a leader's broken links count too. The narrower check found no bug in the cluster.
+
+A second review found nothing left to narrow: the lease has no slack, and a fault counts only until the moment it ends.

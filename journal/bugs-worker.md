@@ -20,3 +20,11 @@ workers left 90 files, and 5 s later exactly the last table's 45. `the_files_of_
 **A test, reviewed.** `a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one` waited for the old id to go, and took
 any failure of `cluster remove` for "not yet". It now requires that the id is gone as soon as the removal is confirmed and
 never returns, that the only refusal is "is not down", and that the same process makes the cluster four again.
+
+## Changed tests, reviewed
+
+| Change | Verdict |
+|---|---|
+| `a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one` waits for four workers up | Stricter. The old wait was content with three, and the old id must still never be listed |
+| `is_alive` waits for a process's last thread | Stricter: a process counts as gone later than before, never sooner |
+| The plan for 800 workers must say 799 tasks | Stricter than finding "800" anywhere, and true, since that leader takes none. It now matches the whole number |

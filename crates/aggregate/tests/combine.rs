@@ -34,12 +34,19 @@ fn answer(
     let (mut first, mut second) =
         (Combiner::new(&grouping, memory, 0.01), Combiner::new(&grouping, 1 << 30, 0.0));
     let mut pass_on = |stream, batch: Batch| second.add(stream, &batch, &mut |_, _| panic!("there is room"));
-    match distinct {
-        true => DistinctCounter::new(&grouping).count(0, &rows.rows(0, true), &mut first, &mut pass_on),
-        false => first.add(grouping.id(Stream::Partials { set: 0 }), &rows.partials(0), &mut pass_on),
+    let mut partials = rows.partials(0);
+    if distinct {
+        // As at the map, a row whose value is NULL passes the counter by, but still makes its group.
+        let is_null = |row: &u32| rows.nulls(0).is_some_and(|nulls| nulls.is_null(*row as usize));
+        let (nulls, values): (Vec<_>, Vec<_>) = (0..keys.len() as u32).partition(is_null);
+        if !values.is_empty() {
+            let values = rows.rows(0, true).take(&values);
+            DistinctCounter::new(&grouping).count(0, &values, &mut first, &mut pass_on).unwrap();
+        }
+        partials = partials.take(&nulls);
     }
-    .and_then(|()| first.flush(&mut pass_on))
-    .unwrap();
+    first.add(grouping.id(Stream::Partials { set: 0 }), &partials, &mut pass_on).unwrap();
+    first.flush(&mut pass_on).unwrap();
     let mut groups = Vec::new();
     let mut keep = |_, batch| {
         groups.push(batch);
@@ -77,9 +84,6 @@ proptest! {
     ) {
         // Rounding makes values repeat.
         let rows: Vec<_> = rows.iter().map(|(key, value)| (key.map(|key| key % few), value.map(|value| value >> 59 << 59))).collect();
-        // The map keeps NULL values away from the counter.
-        let rows: Vec<_> = rows.into_iter().filter(|(_, value)| !distinct || value.is_some()).collect();
-        prop_assume!(!rows.is_empty());
         let counted: Vec<_> = if distinct { BTreeSet::from_iter(rows.clone()).into_iter().collect() } else { rows.clone() };
         let mut expected = BTreeMap::<_, Option<i128>>::new();
         for (key, value) in counted {

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::check::DEATH_BOUND_MS;
+use crate::check::{DEATH_BOUND_MS, DEATH_SLACK_MS};
 use crate::history::{Event, Fault, Sight, Worker, now};
 use crate::rig::{Flip, Rig, Signal};
 use crate::within;
@@ -102,12 +102,18 @@ impl<'a> Nemesis<'a> {
             self.workload.save_two(self.random.random())?;
         }
         self.strike(&workers)?;
+        let struck = now();
         self.hold(episode)?;
         self.workload.caller.history.record(&Event::Healing { at: now() })?;
         self.heal()?;
         if episode.brief {
             // Until then, a worker may be shown as up only because it has not been missed yet.
-            sleep(Duration::from_millis(DEATH_BOUND_MS));
+            // Silence begins with the strike, but other faults may stop a worker at any time while they last.
+            let mut missed = now() + DEATH_BOUND_MS;
+            if episode.faults.iter().all(|fault| fault.silences()) {
+                missed = missed.min(struck + DEATH_BOUND_MS + DEATH_SLACK_MS);
+            }
+            sleep(Duration::from_millis(missed.saturating_sub(now())));
         }
         Ok(await_whole(self.rig, &self.workload.caller)? && self.await_repair()?)
     }

@@ -12,7 +12,7 @@ use std::fmt;
 
 use self::jobs::Requests;
 use self::outages::Outages;
-pub(crate) use self::timing::DEATH_BOUND_MS;
+pub(crate) use self::timing::{DEATH_BOUND_MS, DEATH_SLACK_MS};
 use crate::history::{Call, Event, Millis, Sight};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

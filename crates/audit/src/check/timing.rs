@@ -8,7 +8,7 @@ use crate::workload::{CALL_BOUND, DEFAULT_COPIES, PATIENCE};
 
 pub const DEATH_BOUND_MS: Millis = 5_000;
 /// For a host so busy that the leader itself has to wait for a core.
-const DEATH_SLACK_MS: Millis = 2_000;
+pub const DEATH_SLACK_MS: Millis = 2_000;
 /// Beyond its patience, for a client to start, to notice that the leader is gone, and to end.
 const GIVING_UP_SLACK_MS: Millis = 7_000;
 

@@ -88,7 +88,7 @@ fn explain_needs_no_workers_and_analyze_adds_the_figures() {
     };
     let plan = explain("EXPLAIN", "800");
     // The leader of so many takes no tasks.
-    assert!(plan.contains("799 tasks at once") && !plan.contains("succeeded"), "{plan}");
+    assert!(plan.contains("running 799 tasks at once") && !plan.contains("succeeded"), "{plan}");
     let analyzed = explain("EXPLAIN ANALYZE", "2");
     assert!(
         analyzed.contains("succeeded") && analyzed.contains("spilled") && !analyzed.contains("Oslo"),

@@ -76,11 +76,13 @@ class Setting:
         return [word for flag, values in choices.items() if random.random() < 0.55 for word in (flag, random.choice(values))]
 
     def could_outgrow_a_tight_record(self, query):
-        """Whether the longest values of the columns do, each counted as often as the query names it."""
+        """Whether the longest values of the columns do, each counted as often as a record holds it."""
         def longest(column):
             return max((len(value) for value in column.values if isinstance(value, (str, bytes))), default=0)
 
-        mentions = Counter(re.findall(r"\bc\d+\b", query.sql()))
+        # WHERE adds nothing to a record, and GROUP BY only repeats the outputs.
+        carried = re.sub(r" FROM t\b.*?(?= HAVING | ORDER BY |$)", "", query.sql(), flags=re.DOTALL)
+        mentions = Counter(re.findall(r"\bc\d+\b", carried))
         return sum(longest(column) * mentions[column.name] for column in self.columns) > TIGHT_RECORD_BYTES
 
     def tight_complaint(self, query, flags, tally):
