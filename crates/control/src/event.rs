@@ -28,6 +28,8 @@ pub struct Vitals {
 pub enum Event {
     /// The time that [`crate::Control::poll_timeout`] gave has come.
     Timeout,
+    /// More messages have arrived than the caller has yet been able to hand over.
+    Backlog,
     Message(Message),
     /// The last [`Action::Write`] is fsynced.
     Written,

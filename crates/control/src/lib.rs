@@ -69,6 +69,7 @@ impl Control {
             Event::Timeout => self.handle_timeout(),
             Event::Message(Message(Kind::Consensus(message))) => cx.consensus.handle_message(cx.now, message),
             Event::Message(Message(Kind::Session(envelope))) => self.deliver(envelope),
+            Event::Backlog => self.leader.iter_mut().for_each(Leader::note_backlog),
             Event::Written => cx.consensus.handle_written(cx.now),
             Event::Request { ticket, request } => match &mut self.leader {
                 Some(leader) => leader.handle_request(cx, ticket, request),

@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_consensus::Roster;
 use tidewater_control::protocol::Reply;
@@ -20,6 +21,8 @@ use crate::outbox::Outbox;
 /// Events are handled in batches, which lets the control plane batch its messages. This many at
 /// most, so that a flood of them cannot hold back the answers.
 const MOST_IN_BATCH: usize = 256;
+/// Every round of heartbeats fills a leader's queue. One that stays full for longer is a backlog.
+const LONGEST_BURST: Duration = Duration::from_millis(100);
 
 /// Why the worker's life is over.
 pub(crate) enum Ending {
@@ -66,9 +69,15 @@ impl Driver {
         mut calls: mpsc::Receiver<Box<Call>>,
     ) -> Ending {
         let mut alarm = std::pin::pin!(sleep_until(self.started));
+        let mut full_since = None;
         loop {
             while let Ok(event) = events.try_recv() {
                 self.handle(*event);
+            }
+            if calls.capacity() > 0 {
+                full_since = None;
+            } else if full_since.get_or_insert_with(Instant::now).elapsed() > LONGEST_BURST {
+                self.handle(Event::Backlog);
             }
             for call in std::iter::from_fn(|| calls.try_recv().ok()).take(MOST_IN_BATCH) {
                 self.take(*call);

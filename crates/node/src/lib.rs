@@ -55,6 +55,8 @@ const SLOTS_PER_DATA_THREAD: u32 = 4;
 const DISK_THREADS_PER_SLOT: usize = 8;
 /// The control thread's pool only looks up host names.
 const LOOKUP_THREADS: usize = 4;
+/// The driver's steps can be long, so each connection that is ready gets its turn between two of them.
+const CONNECTIONS_BETWEEN_STEPS: u32 = 4096;
 /// A worker that was killed a moment ago lets go of its folder and its port one by one.
 const LETTING_GO: Duration = Duration::from_secs(3);
 
@@ -76,8 +78,11 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     tracing::info!(address = me.address, label = me.label, memory = %me.memory, slots = me.slots(), "starting");
 
     let data = data_runtime(me.slots())?;
-    let control =
-        runtime::Builder::new_current_thread().enable_all().max_blocking_threads(LOOKUP_THREADS).build()?;
+    let control = runtime::Builder::new_current_thread()
+        .enable_all()
+        .event_interval(CONNECTIONS_BETWEEN_STEPS)
+        .max_blocking_threads(LOOKUP_THREADS)
+        .build()?;
     process::take_precedence();
     let ending = control.block_on(live(&config, me, &folder, listener, data.handle()));
     // Threads may be in a call to a hung disk, or may still use a runtime: neither is shut down.

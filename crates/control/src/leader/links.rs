@@ -20,6 +20,8 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 /// The election has already taken most of [`DEAD_AFTER`], so a new leader allows only this much
 /// beyond its gathering. If that proves hasty, the worker's sealed work is still taken when it reports.
 const DEAD_AFTER_GATHERING: Duration = Duration::from_millis(700);
+/// A leader with reports still to read may be the cause of a silence, which then counts this much slower.
+const SLOWER_WHEN_BEHIND: u32 = 8;
 /// After this much silence, jobs begin to do without a worker. That is cheap to undo, unlike a death.
 const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 /// When more than one in this many are late at once, the leader or the network is the likelier cause.
@@ -42,6 +44,8 @@ pub(super) struct Links {
     down: BTreeMap<WorkerId, Duration>,
     /// Workers that are down and have spoken. They return at the next tick, together.
     returning: BTreeMap<WorkerId, u64>,
+    /// Reports have been left unread since the last tick.
+    pub is_behind: bool,
     suspects: BTreeSet<WorkerId>,
     suspicion_rests_until: Duration,
     /// Those with something to send.
@@ -250,8 +254,10 @@ impl Links {
     pub fn tick(&mut self, cx: &Context, elapsed: Duration) -> Vec<(WorkerId, Link)> {
         let mut dead: Vec<_> =
             self.unheard.extract_if(.., |_, at| cx.awake >= *at).map(|(id, _)| id).collect();
+        let counted = if mem::take(&mut self.is_behind) { elapsed / SLOWER_WHEN_BEHIND } else { elapsed };
         for (&worker, link) in &mut self.sessions {
-            if link.channel.tick(elapsed) {
+            link.heard_at = cx.awake.min(link.heard_at + (elapsed - counted));
+            if link.channel.tick(counted) {
                 self.due.insert(worker);
             }
             if (cx.awake - link.heard_at).max(link.channel.stalled()) >= DEAD_AFTER {

@@ -104,6 +104,10 @@ impl Leader {
         }
     }
 
+    pub fn note_backlog(&mut self) {
+        self.links.is_behind = true;
+    }
+
     pub fn catalog_changed(&mut self, cx: &mut Context, change: &Change) {
         match change {
             Change::JobAccepted(_) => self.jobs.look_at_queue(),

@@ -137,3 +137,15 @@ fn after_a_power_cut_everywhere_tables_are_there_and_jobs_go_on() {
     world.finish(job);
     assert!(world.is_whole(&table));
 }
+
+#[test]
+fn a_leader_that_is_behind_with_its_reading_is_slow_to_blame_but_does() {
+    let mut world = World::new(3);
+    let leader = world.leader().unwrap();
+    world.crash(world.follower());
+    let waited = world.until(30 * SECOND, |world| {
+        world.give(leader, tidewater_control::Event::Backlog);
+        !world.deaths.is_empty()
+    });
+    assert!(waited > 15 * SECOND, "{waited:?}");
+}
