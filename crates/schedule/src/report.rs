@@ -169,7 +169,8 @@ impl Schedule {
     }
 
     pub fn redone(&self) -> RedoneReport {
-        let suspects = self.suspects.iter().filter(|suspect| !self.lost.contains(suspect));
+        // A suspect counts as lost only if the job has ended without it.
+        let suspects = self.suspects.iter().filter(|it| self.outcome.is_some() && !self.lost.contains(it));
         let lost_workers = self.lost.iter().chain(suspects).map(ToString::to_string).collect();
         RedoneReport { lost_workers, ..self.totals.redone.clone() }
     }

@@ -265,7 +265,8 @@ fn a_suspect_that_wakes_keeps_its_runs() {
     let at = world.follower();
     world.machines[at].is_paused = true;
     world.pass(1200 * MS);
-    assert_eq!(world.report(Request::Job(job)).redone.lost_workers.len(), 1);
+    let redone = world.report(Request::Job(job)).redone;
+    assert!(redone.tasks > 0 && redone.lost_workers.is_empty(), "{redone:?}");
     world.machines[at].is_paused = false;
     let redone = world.finish(job).redone;
     assert!(redone.lost_workers.is_empty() && redone.tasks < 20, "it held about 40 runs: {redone:?}");
