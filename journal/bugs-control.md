@@ -30,3 +30,7 @@ and the end of the process.
 second of two nights ended with exit code 3: the first's 20 GB of runs were being removed, and free disk is as old as
 the last heartbeat. The leader now remembers for 15 s the room that an ended job will leave.
 Test: `a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended`.
+
+**A job was refused for disk that had been freed a second earlier.** The audit's `every_disk_fills_up` found it: a
+worker's figure can be 1.5 s old. The leader now has the client ask again until every figure is newer than its first
+try, so a true refusal takes 1.6 s. Test: `a_job_is_not_refused_for_disk_that_has_just_been_freed`.

@@ -17,13 +17,14 @@ mod requests;
 mod roll_call;
 mod waiting;
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
-use tidewater_model::WorkerId;
+use tidewater_model::{JobId, WorkerId};
 use tidewater_schedule::Placement;
 
 use self::jobs::Jobs;
@@ -48,6 +49,8 @@ pub(crate) struct Leader {
     leases: Leases,
     repair: Repair,
     waiting: Waiting,
+    /// When each job or upload was first found not to fit.
+    short_of_disk: BTreeMap<JobId, Duration>,
     /// Workers' questions about the current version: those that wait for a round of confirmation to
     /// begin, and those of the round under way. All the workers share one.
     questions: Vec<Question>,
@@ -81,6 +84,7 @@ impl Leader {
             leases: Leases::new(cx),
             repair: Repair::new(),
             waiting: Waiting::default(),
+            short_of_disk: BTreeMap::new(),
             questions: Vec::new(),
             confirming: None,
             placement: None,

@@ -5,6 +5,8 @@
 //! is applied. Anything else, and every refusal, is answered only after a majority has confirmed the
 //! leader's term, which makes reads linearizable.
 
+use std::time::Duration;
+
 use tidewater_consensus::MAX_COMMAND;
 use tidewater_model::{ByteCount, Failure, FailureKind, JobId, WorkerId};
 
@@ -19,6 +21,10 @@ use crate::protocol::{Readable, Reader, Reply, Request, Submission, Upload};
 const MOST_COPYSETS: u32 = 4096;
 const MOST_NAME_BYTES: usize = 255;
 const LISTED_SQL_BYTES: usize = 120;
+/// A worker measures its disk every second, and reports within half of another.
+const OLDEST_VITALS: Duration = Duration::from_millis(1600);
+const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(30);
+const MOST_SHORTAGES: usize = 256;
 
 impl Leader {
     pub(super) fn step(&mut self, cx: &mut Context, request: &Request) -> Result<Step, Failure> {
@@ -77,7 +83,9 @@ impl Leader {
                 cx.catalog.members.check_labels()?;
             }
             check_copies(plan.destination.copies)?;
-            self.jobs.check_disk(cx, &self.links, plan.disk)?;
+            if !self.has_disk(cx, id, plan.disk)? {
+                return Ok(Step::Busy);
+            }
             cx.catalog.check_room(0)?;
         }
         let command = Command::Accept(NewJob {
@@ -92,6 +100,18 @@ impl Leader {
         });
         check_size(&command)?;
         Ok(propose(cx, &command, Some(id), None))
+    }
+
+    /// Disk may have been freed since the workers last measured it. So a request that does not fit is
+    /// refused only once every figure is newer than its first try, and until then its client asks again.
+    fn has_disk(&mut self, cx: &Context, id: JobId, needed: ByteCount) -> Result<bool, Failure> {
+        let Err(refusal) = self.jobs.check_disk(cx, &self.links, needed) else { return Ok(true) };
+        self.short_of_disk.retain(|_, since| cx.awake < *since + SHORTAGE_REMEMBERED);
+        if self.short_of_disk.len() < MOST_SHORTAGES {
+            self.short_of_disk.entry(id).or_insert(cx.awake);
+        }
+        let may_be_stale = self.short_of_disk.get(&id).is_some_and(|&since| cx.awake < since + OLDEST_VITALS);
+        if may_be_stale { Ok(false) } else { Err(refusal) }
     }
 
     fn ask_about(&mut self, cx: &mut Context, id: JobId, request: &Request) -> Step {
@@ -146,7 +166,9 @@ impl Leader {
         let placement = placement(&mut self.placement, cx);
         if cx.catalog.jobs.upload_copies(id).is_none() {
             let made = usize::from(copies).min(placement.domains()) as u64;
-            self.jobs.check_disk(cx, &self.links, ByteCount(size.0.saturating_mul(made)))?;
+            if !self.has_disk(cx, id, ByteCount(size.0.saturating_mul(made)))? {
+                return Ok(Step::Busy);
+            }
             let again = Request::Upload(upload.clone());
             return Ok(propose(cx, &Command::BeginUpload { id, as_of, copies }, None, Some(again)));
         }

@@ -289,3 +289,16 @@ fn a_long_list_of_files_is_published_whole_whoever_dies_while_it_is_sent() {
         assert!(files.len() == FILES && files.iter().all(|file| world.copies(file.id) >= 2));
     }
 }
+
+#[test]
+fn a_job_is_not_refused_for_disk_that_has_just_been_freed() {
+    let mut world = World::new(3);
+    let measure = |world: &mut World, free_disk| {
+        (0..3).for_each(|at| world.give(at, Event::Vitals(Vitals { free_disk, ..Vitals::default() })));
+    };
+    measure(&mut world, ByteCount(0));
+    world.pass(SECOND);
+    measure(&mut world, FREE_DISK);
+    let job = world.submit(plan(1, 1, None));
+    world.finish(job);
+}
