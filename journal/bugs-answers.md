@@ -36,3 +36,7 @@ key always counted twice. Both are now left out. Seeds 9000 to 9599 pass, with t
 
 The rollup of 4 million rows agreed with DuckDB when one shipment made 70% of the rows and none of the sample, and when
 a task had 2 MiB, on one worker and on five with two levels. Reading `pages.rs` and `ring.rs` found no fault.
+
+**Still slow:** a CUBE of 12 keys with a DISTINCT count that has hot values. Over 10,000 rows, on one worker of 64 MiB,
+it was making progress within the cap but had not ended after 400 s. A likely cause is that the combiner looks through
+all 8,192 streams whenever a table needs room.
