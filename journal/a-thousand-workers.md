@@ -1,0 +1,66 @@
+# The leader at a thousand workers
+
+Everything here was measured on one shared machine of 32 cores, with real processes of 64 MiB and their folders in
+memory, one run each. Other work was running, so times are rough. The 320,000-split jobs that ended, and each night with
+a loss, were checked and were exact.
+
+## What the log costs the leader's link
+
+An entry leaves once for each worker, so at 800 workers a kilobyte costs 8 ms of a 100 MB/s link. A file takes about 24
+bytes to list.
+
+| Entry | Before (computed) | Now |
+|---|---|---|
+| Accepting a job on a table of 19,200 files | About 370 MB, or 3.7 s | It names the table's version. All traffic of such a submission, the client's sample included, was 6–7 MB |
+| The report of 800 workers | About 12 MB | The leader keeps the rows for each worker, and replicates the rest |
+| A result of 2,400 files | About 45 MB, or 0.45 s | **The same.** Random file ids and holders would pack by only a third, so the cure is fewer files |
+| A result of 19,200 files | One entry | Instalments of at most half a second each |
+
+Splits depend on who holds each file, and holders change while a job runs. So a worker cannot look the files up when it
+first needs them: each fills the plan in as it applies the entry, which all do at the same place in the log.
+
+The price of not replicating the rows: on more than 64 workers, `job show` lists no workers once the leader has changed.
+
+**The last row was a failure, not a delay.** With 800 workers on a loopback shaped to 100 MB/s, heartbeats queued behind
+the entry, and saving the table cost the leader its place: 10.5 s and an election. In instalments it took 6.6 s and
+none. A second connection for large messages was rejected unbuilt, since Raft answers reordering by sending the entry
+again. **`table put` still publishes in one entry**, so an upload of that many files to that many workers has the old
+problem.
+
+## 320,000 splits
+
+1,000 workers, 19,200 files, 326,400 splits of 10 kB. The tasks are tiny, so they come as fast as the leader can go.
+
+| | Job | Wrongly declared dead | Leader's peak | Leader's processor |
+|---|---|---|---|---|
+| At first, three runs | Not ended after 52, 90 and 100 s | 473, 1,551 and 2,685 times | 39–43 MiB | Up to a core |
+| Now | 33.5 s | 0 | 41.5 MiB | 25.9 s, or 0.75 of a core |
+
+The first guess was that a starved task thread held the allocator's one lock, and so silenced its worker. But when the
+deaths came, 99% of the control threads were idle, and so was the machine. The leader was behind: merges of thousands of
+runs make its steps long, the runtime served only 61 connections between two steps, and it blamed workers whose reports
+it had not read. Now every ready connection gets its turn, and while its queue stays full, silence counts at an eighth
+of its pace. The two changes were made together, so which mattered more is not known.
+
+The cap is kept. **Half a core is missed as measured**, at 10,000 tasks a second. That is under 80 µs a task, and an
+idle leader takes 0.13 of a core, so the same job spread over ten minutes projects to about a fifth of one.
+
+## The rollup on 1,000 processes, losing 10
+
+384 million rows, through `nightly.py time --workers 1000 --cores 32 --lose 10`. Every version passed.
+
+| | Ready | Clean | With the loss | False deaths | Elections | Peak |
+|---|---|---|---|---|---|---|
+| At first | 2.2 s | 17.8 s, after one of over 33.9 | 20.2 s | Over 2,000 | 3 or more | 32 MiB |
+| The control thread at nice −20 | 2.7 s | 20.8 s | 17.9 s | 0 | 0 | 29 MiB |
+| With all of the above, and [suspicion](suspicion.md) | 1.5 s | 12.8 s | 13.6 s | 0 | 0 | 31 MiB |
+
+The machine was quieter for the last row, so the times are not a measure of the changes. A leader among 1,000 busy
+processes gets too little of a core as its fair share. Raising a priority takes privilege: **without it, a local cluster
+this crowded should still have false deaths**. That was not run again. Lowering the other threads instead would starve
+jobs beside any other program.
+
+In the last row, at least seven healthy workers were suspected over the two nights, and the client's clock exceeded the
+job's own by 1.5–1.8 s. In two later clean runs nobody was suspected, planning and submitting took 0.3 s, and the client
+exited 0.1 and 0.7 s after the job's end was proposed. What makes that vary was not found. The median transfer, 152 KiB,
+misses 256 KiB, since each worker has only 11 MB of input.
