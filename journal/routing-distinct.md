@@ -35,3 +35,14 @@ So on a small cluster, merging while mapping loses. It is there for clusters too
 
 A reader first asks each source for its sizes. That round trip was meant only to check coverage, but it also lets the
 reader plan all its transfers, keep them in order, and size its sheaves from facts and not from the plan's estimates.
+
+## On separate machines
+
+At `5a78843`, on 4 one-core VMs with their spare memory locked away, from a cluster table of 192 million rows (20 times
+the caps): 19.95 and 20.45 s, at most 49.9 MiB, and the second's digest equal to the reference. The map took 2.4 s and
+the distinct stage 15, for 900 MB into and out of each worker. With about 5 s of that for counting, **a byte on the wire
+costs about 11 ns of a core there**, so the wire is half the job with one level and would be two thirds with two.
+
+That prices any further packing. Sorting shipments and coding every lane by its frequency might reach 18 bytes, which
+would save 70 ns a row and by estimate cost as much. The two cheap tricks in [run-format.md](run-format.md) would save
+about 45 ns for each level at a cost of about 20, and are the next thing to try.
