@@ -42,6 +42,8 @@ excuse while a majority is alive. The first plan was a table with a copy in ever
 - It took five full disks for a lost majority, and wanted exit code 4 from clients whose leader was answering. It now
   keeps the disks full until every job has ended.
 - Paused workers died of SIGHUP when the shell that had started the tests ended. Each now has its own process group.
+- With a drain and a join in one episode, it spent 120 s waiting for the drained worker to be up. That hid nothing, but
+  wasted half of a soak. It now starts that machine afresh first.
 
 **Reviewed**, the first three:
 

@@ -241,11 +241,18 @@ impl<'a> Nemesis<'a> {
             }
         }
         (0..self.rig.founders()).try_for_each(|machine| self.rig.start(machine))?;
+        // First, or the wait below would be for a worker that has rightly left.
+        self.await_departure(Drain)?;
         for machine in self.machines_with(&[Join]) {
             await_up(self.rig, &self.workload.caller)?;
             self.order("drain", machine, &self.workload.caller.status()?)?;
         }
-        for machine in self.machines_with(&[Drain, Join]) {
+        self.await_departure(Join)
+    }
+
+    /// Waits for the workers with this fault to be drained, and starts the founders among them afresh.
+    fn await_departure(&mut self, fault: Fault) -> io::Result<()> {
+        for machine in self.machines_with(&[fault]) {
             if !within(RECOVERY_BOUND, || self.rig.has_ended(machine).unwrap_or(true)) {
                 let workers = vec![format!("{}, which was never drained", self.rig.address(machine))];
                 self.workload.caller.history.saw(Sight::Absent { workers })?;
