@@ -1,0 +1,64 @@
+# The journal
+
+One file for each decision: the problem and how it showed, the options with their numbers, and the wrong guesses.
+
+**Start here**
+
+- [The baseline](baseline.md)
+- [Who sends what to whom](routing-distinct.md)
+- [What a run looks like](run-format.md)
+- [Getting the disk's speed in 64 MiB](disk-io.md)
+- [Scheduling the night](scheduling-the-night.md)
+
+**Reading, computing and writing**
+
+- [One form for every record](records-as-lanes.md)
+- [Planning from a sample](planning-from-a-sample.md)
+- [How much of DataFusion to use, and where](sql-planning.md)
+- [Expressions that make more than they read](growing-expressions.md)
+- [ORDER BY and LIMIT](ordering.md)
+- [Streaming Parquet pages](streaming-parquet-pages.md)
+- [Cutting one huge CSV file, and typing its columns](cutting-csv.md)
+
+**Scheduling and recovery**
+
+- [The task graph: one shape for every stage, and nothing in the log](task-graph.md)
+- [Whom to blame for a failed attempt](blame.md)
+- [Recovering before a death is certain](suspicion.md)
+- [How the leader and its workers talk](sessions.md)
+- [The leader at a thousand workers](a-thousand-workers.md)
+- [Never running a job twice, with a bounded memory](running-once.md)
+
+**Consensus and storage**
+
+- [The replicated log: elections, joining, and the disk](consensus.md)
+- [Restarting from a disk that may be old](old-disks.md)
+- [Copies on disk, and moving them in one mebibyte](store.md)
+- [Copysets](copysets.md)
+- [Deleting files that nothing needs, and never one that something does](collecting-files.md)
+- [Storing a table: copy the files, or write them anew?](table-put.md)
+
+**Processes and the network**
+
+- [The worker's process: its threads, and what it costs](worker-process.md)
+- [One binary, linked at a fixed address](fixed-address-binary.md)
+- [One port, plain frames, and no buffers](network.md)
+- [Finding the leader when some workers are frozen](finding-the-leader.md)
+- [Knowing which processes are a local cluster's](local-cluster-processes.md)
+
+**Measuring and checking**
+
+- [A benchmark that is fair to the peers](benchmark.md)
+- [A reference answer for tens of billions of rows](reference-answer.md)
+- [The simulator](simulator.md)
+- [Checking the promises from outside](audit.md)
+
+**Bugs, each with its test**
+
+- [Bugs found by the differential test](bugs-answers.md)
+- [Bugs that the audit found](bugs-audit.md)
+- [Bugs in the control plane](bugs-control.md)
+- [Bugs in reading input](bugs-input.md)
+- [Bugs in the schedule](bugs-schedule.md)
+- [Bugs found by the simulators](bugs-simulator.md)
+- [Bugs in the worker process, the network and the store](bugs-worker.md)
