@@ -30,3 +30,15 @@ its memory and gives the right answer, but it is slow, and it is the known gap i
 stops at 256 peers. Its constants are estimates for ordinary hardware and **have not been fitted to separate machines.**
 The fan-in, the ranges for each slot and the rule that later exchanges keep to the first one's grid come from the timing
 model in [scheduling-the-night.md](scheduling-the-night.md).
+
+A first check, at `8179216`: 100 workers on one machine of 32 cores, their folders in memory, 600 million rows from a
+cluster table, three rounds, every answer exact. There is no real network here, which flatters more levels.
+
+| Levels | Fan-in | Seconds | Pairs | Sent | Median transfer | Busiest against median |
+|---|---|---|---|---|---|---|
+| **1, the planner's choice** | 99 | 10.3, 8.3, 8.6 | 9,702 | 14.8 GiB | 224 KiB | 1.34 |
+| 2 | 11 | 10.0, 7.8, 8.0 | 2,400 | 26.3 GiB | 704 KiB | 1.22 |
+| 3 | 6 | 10.8, 11.5, 11.3 | 1,600 | 35.2 GiB | 1.3 MiB | 1.41 |
+
+The choice is within 7% of the best. That two levels win at all while sending 1.8 times the bytes was not expected: on
+loopback, requests cost more than bytes. A fan-in of 2 was refused, as its seven levels needed more disk than there was.
