@@ -1,0 +1,1 @@
+//! The gateway: what `tidewater serve` puts in front of a cluster.
