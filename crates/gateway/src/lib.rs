@@ -1,1 +1,32 @@
 //! The gateway: what `tidewater serve` puts in front of a cluster.
+//!
+//! It is a client like any other, and keeps nothing that the cluster does not have. So it may be
+//! restarted at will, and several may serve one cluster. One port speaks Arrow Flight SQL (`flight`),
+//! and the other HTTP (`web`). Both are behind one [`Token`], and share one accept loop (`listen`).
+
+mod listen;
+mod token;
+mod web;
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tidewater_client::Client;
+
+pub use listen::Listener;
+pub use token::Token;
+
+pub struct Gateway {
+    pub client: Client,
+    pub token: Token,
+    /// Tables outside the cluster, by name and path. They hide any cluster table of the same name.
+    pub tables: Vec<(String, String)>,
+}
+
+impl Gateway {
+    /// Serves until `stop` ends, and then gives the requests under way a little time to finish.
+    pub async fn serve(self, flight: Listener, http: Listener, stop: impl Future<Output = ()>) {
+        let (gateway, stop) = (Arc::new(self), stop.shared());
+        tokio::join!(flight.serve(axum::Router::new(), stop.clone()), http.serve(web::router(gateway), stop));
+    }
+}

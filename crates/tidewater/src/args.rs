@@ -45,6 +45,11 @@ Example, in which the last two commands must print the same line:
   tidewater scans digest totals --cluster night
   tidewater scans expect --rows 100000000 --seed 7";
 
+const SERVE_EXAMPLES: &str = "\
+Example:
+  (umask 077; head -c 24 /dev/urandom | base64 > token)
+  tidewater serve --cluster night --token-file token --table scans=/data/scans";
+
 const NODE_EXAMPLES: &str = "\
 Examples:
   On each of three machines, with its own address after --listen. The cluster is founded once all three run:
@@ -76,6 +81,9 @@ pub enum Command {
     /// Make sample scans of any size, and check their rollup
     #[command(subcommand, after_help = SCANS_EXAMPLES)]
     Scans(ScansCommand),
+    /// Offer a cluster over Arrow Flight SQL, with a web page and metrics
+    #[command(after_help = SERVE_EXAMPLES)]
+    Serve(Serve),
     /// Run one worker of a cluster
     #[command(after_help = NODE_EXAMPLES)]
     Node(Node),
@@ -354,6 +362,27 @@ pub struct JobTarget {
     pub id: JobId,
     #[command(flatten)]
     pub target: Target,
+}
+
+#[derive(Debug, Args)]
+pub struct Serve {
+    /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
+    #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
+    pub cluster: String,
+    /// The address for Arrow Flight SQL
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_FLIGHT", default_value = "127.0.0.1:7441")]
+    pub flight: SocketAddr,
+    /// The address for the web page and /metrics
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_HTTP", default_value = "127.0.0.1:7442")]
+    pub http: SocketAddr,
+    /// A file with the secret that clients give as a bearer token, or as a password
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
+    pub token_file: PathBuf,
+    /// Also offer a Parquet or CSV file, a folder of them or a glob, at a path that every worker can read
+    #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
+    pub tables: Vec<(String, String)>,
+    #[command(flatten)]
+    pub patience: Patience,
 }
 
 #[derive(Debug, Args)]

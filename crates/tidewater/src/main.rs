@@ -31,6 +31,7 @@ fn main() -> ExitCode {
         Command::Table(command) => as_client(commands::table::execute(command)),
         Command::Job(command) => as_client(commands::job::execute(command)),
         Command::Scans(command) => as_client(commands::scans::execute(command)),
+        Command::Serve(serve) => as_client(commands::serve::serve(serve)),
         Command::Node(node) => commands::node::serve(node),
         Command::Completions { shell } => print_completions(shell),
         Command::Sweep { folder } => local::sweep(&folder),

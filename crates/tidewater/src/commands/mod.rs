@@ -7,6 +7,7 @@ pub mod job;
 pub mod node;
 pub mod run;
 pub mod scans;
+pub mod serve;
 pub mod table;
 
 use std::io::{self, BufWriter};

@@ -3,6 +3,8 @@
 // Each test binary compiles this module, and uses a different part of it.
 #![allow(dead_code)]
 
+mod gateway;
+
 use std::ffi::OsStr;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -10,6 +12,8 @@ use std::process::{Child, Command, Stdio};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+#[allow(unused_imports)]
+pub use gateway::{Gateway, TOKEN};
 use rustix::process::Pid;
 pub use rustix::process::Signal;
 use serde_json::Value;

@@ -1,0 +1,60 @@
+//! `tidewater serve`, in front of a test's cluster.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
+use super::{Cluster, Signal, eventually, signal};
+
+pub const TOKEN: &str = "a-token-for-the-tests";
+
+/// It listens on ports of its own choice, and is killed when this is dropped.
+pub struct Gateway {
+    child: Child,
+    log: String,
+    /// URLs, such as `grpc://127.0.0.1:40123`.
+    pub flight: String,
+    pub http: String,
+}
+
+impl Gateway {
+    #[track_caller]
+    pub fn start(cluster: &Cluster, arguments: &[&str]) -> Self {
+        let (token, log) = (cluster.path("token"), cluster.path("gateway.log"));
+        std::fs::write(&token, format!("{TOKEN}\n")).unwrap();
+        let serve = ["serve", "--flight", "127.0.0.1:0", "--http", "127.0.0.1:0", "--token-file", &token];
+        let mut command = cluster.command(&[&serve, arguments].concat());
+        let child =
+            command.stdout(Stdio::piped()).stderr(std::fs::File::create(&log).unwrap()).spawn().unwrap();
+        let mut gateway = Self { child, log, flight: String::new(), http: String::new() };
+        let mut lines = BufReader::new(gateway.child.stdout.take().unwrap()).lines();
+        let mut url =
+            || lines.next().expect("the gateway to start").unwrap().split_once(' ').unwrap().1.into();
+        (gateway.flight, gateway.http) = (url(), url());
+        gateway
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn log(&self) -> String {
+        std::fs::read_to_string(&self.log).unwrap_or_default()
+    }
+
+    /// Sends SIGTERM, and gives the exit code.
+    #[track_caller]
+    pub fn stop(&mut self) -> Option<i32> {
+        signal(self.pid(), Signal::TERM);
+        eventually("the gateway to stop", || self.child.try_wait().unwrap()).code()
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!("---- the gateway\n{}", self.log());
+        }
+    }
+}
