@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field};
 use tidewater_model::{Aggregate, ByteCount, Failure};
 
@@ -211,18 +211,32 @@ impl Grouping {
 
     /// How many input rows some partials stand for.
     pub fn rows_in(&self, set: usize, partials: &Batch) -> u64 {
-        partials.lanes[self.shapes[set].keys].words(partials.rows).iter().sum::<i64>() as u64
+        self.row_counts(set, partials).iter().sum::<i64>() as u64
+    }
+
+    pub(crate) fn row_counts(&self, set: usize, partials: &Batch) -> ScalarBuffer<i64> {
+        partials.lanes[self.shapes[set].keys].words(partials.rows)
+    }
+
+    pub fn has_key(&self, set: usize) -> bool {
+        !self.sets[set].is_empty()
+    }
+
+    pub(crate) fn keys_of(&self, set: usize, partials: &Batch) -> impl Iterator<Item = (&Field, ArrayRef)> {
+        let mut lanes = &partials.lanes[..];
+        self.sets[set].iter().map(move |&key| {
+            let codec = &self.keys[key];
+            (
+                &codec.field,
+                codec.decode(lanes.split_off(..codec.lanes()).expect("the key's lanes"), partials.rows),
+            )
+        })
     }
 
     /// The keys and the aggregates' results of complete groups.
     pub fn finish(&self, set: usize, groups: &Batch) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>), Failure> {
-        let mut lanes = &groups.lanes[..];
-        let decode = |&key: &usize| {
-            let codec = &self.keys[key];
-            codec.decode(lanes.split_off(..codec.lanes()).expect("the key's lanes"), groups.rows)
-        };
-        let keys = self.sets[set].iter().map(decode).collect();
-        Ok((keys, self.states.finish(lanes, groups.rows)?))
+        let keys = self.keys_of(set, groups).map(|(_, key)| key).collect();
+        Ok((keys, self.states.finish(&groups.lanes[self.shapes[set].keys..], groups.rows)?))
     }
 }
 

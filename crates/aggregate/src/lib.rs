@@ -15,6 +15,7 @@ mod combiner;
 mod distinct;
 mod grouping;
 mod hash;
+mod hottest;
 mod key;
 mod lane;
 mod ordinal;

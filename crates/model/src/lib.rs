@@ -10,6 +10,7 @@
 mod coverage;
 mod error;
 mod function;
+mod hottest;
 mod ids;
 mod input;
 mod member;
@@ -22,13 +23,14 @@ mod units;
 pub use coverage::{Coverage, Overlap};
 pub use error::{Failure, FailureKind, TaskError};
 pub use function::{Aggregate, Function};
+pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
 pub use input::{Format, Input, InputFile, Location, Slice, Split, Splits};
 pub use member::{LEADER_RESTS_FROM, Member, MemoryPlan};
-pub use plan::{Destination, Exchange, JobPlan, Level, Stage};
+pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use report::{
-    ExchangeReceipt, InputReport, JobReport, JobState, OutputReport, Receipt, RedoneReport, ShuffleReport,
-    StageReport, WorkerReport,
+    ExchangeReceipt, HotKey, InputReport, JobReport, JobState, OutputReport, Receipt, RedoneReport,
+    ShuffleReport, StageReport, WorkerReport,
 };
 pub use table::{Manifest, StoredFile};
 pub use task::{Sealed, Source, Task, TaskStats};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Input, Ranges, StageId};
+use crate::{ByteCount, Hottest, Input, Ranges, StageId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobPlan {
@@ -20,6 +20,15 @@ pub struct JobPlan {
     pub grouping_sets: u32,
     /// An estimate of the disk that the job needs at its peak, over the whole cluster.
     pub disk: ByteCount,
+    pub expected: Expected,
+}
+
+/// What the planner's sample says, for people to see while the job runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expected {
+    /// Rows that pass the filter.
+    pub rows: u64,
+    pub hottest: Hottest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ pub struct JobReport {
     pub shuffle: ShuffleReport,
     pub stages: Vec<StageReport>,
     pub workers: Vec<WorkerReport>,
+    /// The groups with the most rows, hottest first.
+    pub hot_keys: Vec<HotKey>,
     /// Present once the job has succeeded.
     pub coverage: Option<Receipt>,
 }
@@ -98,6 +100,17 @@ pub struct WorkerReport {
     pub peak_rss_bytes: ByteCount,
     pub spilled_bytes: ByteCount,
     pub received_bytes: ByteCount,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HotKey {
+    /// As in `depot=HUB`. A long one is cut short.
+    pub key: String,
+    pub rows: u64,
+    /// Of the rows that pass the filter, from 0 to 1.
+    pub share: f64,
+    /// Until the job has succeeded, these are estimates from the planner's sample.
+    pub exact: bool,
 }
 
 /// What was checked before the job was committed.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ByteCount, Coverage, JobId, Ranges, StageId, StoredFile, WorkerId};
+use crate::{AttemptId, ByteCount, Coverage, Hottest, JobId, Ranges, StageId, StoredFile, WorkerId};
 
 /// One attempt at one task.
 ///
@@ -56,6 +56,8 @@ pub struct TaskStats {
     /// For a task that finishes groups, the sum of their row counts, before HAVING. Over a job, it
     /// must come to `kept_rows` for each grouping set.
     pub grouped_rows: u64,
+    /// The largest of those groups.
+    pub hottest: Hottest,
     /// The size of the run that it sealed.
     pub run_bytes: ByteCount,
     /// Everything that it wrote to its disk, other than the result.

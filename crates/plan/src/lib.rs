@@ -15,7 +15,7 @@ mod strategy;
 
 use tidewater_format::{Open, Source};
 use tidewater_model::{
-    ByteCount, Destination, Failure, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan, Splits,
+    ByteCount, Destination, Expected, Failure, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan, Splits,
 };
 use tidewater_sql::Query;
 
@@ -89,6 +89,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         result_schema: tidewater_format::encode_schema(&program.query.result_schema()),
         grouping_sets: program.query.sets().len() as u32,
         disk: ByteCount((shuffled + result * f64::from(destination.copies)) as u64),
+        expected: Expected { rows: sample.rows as u64, hottest: sample.hottest.clone() },
         destination,
     };
     let explanation = explain::explain(&plan, &program, &sample, &strategy, &shaped, smallest, cluster);

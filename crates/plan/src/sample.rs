@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
 use tidewater_format::{Open, Source};
-use tidewater_model::Failure;
+use tidewater_model::{Failure, Hottest};
 use tidewater_run::packed_bytes;
 use tidewater_sql::{RowEvaluator, Rows};
 
@@ -24,6 +24,8 @@ pub struct Sample {
     /// For each grouping set.
     pub groups: Vec<Spread>,
     pub columns: Vec<DistinctColumn>,
+    /// With their rows in the whole input.
+    pub hottest: Hottest,
 }
 
 pub struct DistinctColumn {
@@ -102,6 +104,22 @@ fn survey(grouping: &Grouping, stream: Stream, batches: impl Iterator<Item = Bat
     (all.into_iter().map(Program::hot_mark).collect(), spread)
 }
 
+/// The key, in words, of the first of these partials whose hash has this mark.
+fn key_with_mark(
+    grouping: &Grouping,
+    set: usize,
+    mut batches: impl Iterator<Item = Batch>,
+    mark: u64,
+) -> String {
+    let (stream, mut hashes) = (grouping.id(Stream::Partials { set }), Vec::new());
+    let found = batches.find_map(|batch| {
+        hash_lanes(grouping.routing_lanes(stream, &batch), batch.rows, Program::HOT_SEED, &mut hashes);
+        let row = hashes.iter().position(|&hash| Program::hot_mark(hash) == mark)?;
+        Some(grouping.key_in_words(set, &batch, row))
+    });
+    found.unwrap_or_default()
+}
+
 impl Sample {
     /// Also gives the program its dictionaries.
     pub fn take(program: &mut Program, source: &Source, open: &dyn Open) -> Result<Self, Failure> {
@@ -119,9 +137,20 @@ impl Sample {
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
         let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
         let kept: usize = evaluated.iter().map(|rows| rows.count).sum();
+        let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
-            survey(&grouping, Stream::Partials { set }, encoded.iter().map(|rows| rows.partials(set))).1
+            let partials = || encoded.iter().map(|rows| rows.partials(set));
+            let (hashes, spread) = survey(&grouping, Stream::Partials { set }, partials());
+            // In a sample that is the whole input, nothing is chance.
+            let least = if scale > 1.0 { HOT_SIGHTINGS } else { 1 };
+            for sightings in hashes.chunk_by(u64::eq).filter(|it| it.len() >= least && grouping.has_key(set))
+            {
+                let rows = (sightings.len() as f64 * scale) as u64;
+                hottest.offer(rows, || key_with_mark(&grouping, set, partials(), sightings[0]));
+            }
+            spread
         };
+        let groups = (0..grouping.sets()).map(groups).collect();
         let column = |column| DistinctColumn::survey(&grouping, column, &encoded, program.hot_share);
         Ok(Self {
             sampled_rows,
@@ -129,7 +158,8 @@ impl Sample {
             // A filter that lets none of the sample through may still let much of the input through.
             rows: sample.estimated_rows as f64
                 * if kept == 0 { 0.1 } else { kept as f64 / sampled_rows as f64 },
-            groups: (0..grouping.sets()).map(groups).collect(),
+            groups,
+            hottest,
             columns: (0..grouping.distinct_columns()).map(column).collect(),
         })
     }

@@ -29,6 +29,7 @@ pub fn plan_scans(night: Night, destination: Destination) -> Result<Planned, Fai
         program: Work::Scans(night).to_bytes().into(),
         result_schema: tidewater_format::encode_schema(&Night::schema()),
         grouping_sets: 0,
+        expected: Default::default(),
         disk: ByteCount(night.rows.saturating_mul(BYTES_PER_SCAN * u64::from(destination.copies))),
         destination,
     };

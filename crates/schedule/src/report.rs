@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_model::{
-    ByteCount, InputReport, JobReport, OutputReport, RedoneReport, ShuffleReport, StageReport, TaskStats,
-    WorkerReport,
+    ByteCount, Hottest, InputReport, JobReport, OutputReport, RedoneReport, ShuffleReport, StageReport,
+    TaskStats, WorkerReport,
 };
 
 use crate::Schedule;
@@ -39,6 +39,7 @@ pub struct Totals {
     pub kept_rows: u64,
     pub grouped_rows: u64,
     input_rows: u64,
+    hottest: Hottest,
     redone: RedoneReport,
     /// How many transfers there were of each size.
     transfers: BTreeMap<ByteCount, u64>,
@@ -113,6 +114,7 @@ impl Schedule {
             totals.input_rows = totals.input_rows.saturating_add(stats.input_rows);
             totals.kept_rows = totals.kept_rows.saturating_add(stats.kept_rows);
             totals.grouped_rows = totals.grouped_rows.saturating_add(stats.grouped_rows);
+            totals.hottest.add(&stats.hottest);
         }
     }
 
@@ -199,6 +201,10 @@ impl Schedule {
             shuffle: self.shuffle_report(),
             stages: self.stages.iter().map(|stage| self.stage_report(stage)).collect(),
             workers: workers.collect(),
+            hot_keys: match finished {
+                Some(_) => self.totals.hottest.report(self.totals.kept_rows, true),
+                None => self.plan.expected.hottest.report(self.plan.expected.rows, false),
+            },
             coverage: finished.map(|finished| finished.receipt.clone()),
             ..JobReport::default()
         }

@@ -98,6 +98,7 @@ pub fn plan(
         exchanges: (0..random.random_range(1..=2)).map(|_| exchange(random, size)).collect(),
         program: vec![random.random_range(2..60)].into(),
         result_schema: Bytes::new(),
+        expected: Default::default(),
         destination: Destination { table: save_as, copies: COPIES },
         grouping_sets: random.random_range(1..=3),
         disk: if random.random_bool(0.2) { ByteCount::mib(6_000 * workers as u64) } else { SMALL_JOB_DISK },

@@ -30,6 +30,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
         destination: Destination { table: table.map(String::from), copies: 3 },
         grouping_sets: 1,
         disk: size,
+        expected: Default::default(),
     }
 }
 

@@ -49,6 +49,7 @@ fn finish_groups(
                 unreachable!("only partials come this far")
             };
             stats.grouped_rows += job.grouping.rows_in(set, &groups);
+            job.grouping.offer_hottest(set, &groups, &mut stats.hottest);
             let (keys, aggregates) = job.grouping.finish(set, &groups)?;
             evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| match finished? {
                 finished if finished.rows.num_rows() == 0 => Ok(()),

@@ -42,5 +42,6 @@ pub fn plan(input: Input, exchanges: Vec<Exchange>) -> JobPlan {
         destination: Destination { table: Some("totals".into()), copies: 3 },
         grouping_sets: 3,
         disk: ByteCount(0),
+        expected: Default::default(),
     }
 }

@@ -1,0 +1,61 @@
+//! The few groups with the most rows.
+//!
+//! The planner estimates them from its sample, so that they can be shown from the start. Each task
+//! that completes groups names its own, and a group is in only one task, so at the end they are exact.
+
+use serde::{Deserialize, Serialize};
+
+use crate::HotKey;
+
+/// A report goes in the replicated log, and each task's list to the leader.
+const MOST_GROUPS: usize = 5;
+
+/// Each group's rows and its key in words, the largest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hottest(Vec<(u64, String)>);
+
+impl Hottest {
+    /// A group gets in only with more rows than this. One row alone is never hot.
+    pub fn rows_to_beat(&self) -> u64 {
+        self.0.get(MOST_GROUPS - 1).map_or(1, |(rows, _)| *rows)
+    }
+
+    /// A grouping set may be named twice, and its groups are then offered twice.
+    pub fn offer(&mut self, rows: u64, key: impl FnOnce() -> String) {
+        if rows > self.rows_to_beat() {
+            let group = (rows, key());
+            if !self.0.contains(&group) {
+                self.0.insert(self.0.partition_point(|(more, _)| *more >= rows), group);
+                self.0.truncate(MOST_GROUPS);
+            }
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(rows, key)| self.offer(*rows, || key.clone()));
+    }
+
+    pub fn report(&self, all_rows: u64, exact: bool) -> Vec<HotKey> {
+        let share = |rows| rows as f64 / all_rows.max(rows) as f64;
+        self.0
+            .iter()
+            .map(|&(rows, ref key)| HotKey { key: key.clone(), rows, share: share(rows), exact })
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_are_kept_once_each() {
+        let mut hottest = Hottest::default();
+        for rows in [3, 50, 1, 7, 50, 2, 9, 4, 8] {
+            hottest.offer(rows, || format!("k={rows}"));
+        }
+        let report = hottest.report(100, true);
+        assert_eq!(report.iter().map(|key| key.rows).collect::<Vec<_>>(), [50, 9, 8, 7, 4]);
+        assert_eq!((report[0].key.as_str(), report[0].share), ("k=50", 0.5));
+    }
+}
