@@ -28,7 +28,7 @@ use tokio::runtime::Handle;
 
 pub use error::{Error, Result};
 pub use fetch::Snapshot;
-pub use query::{JobName, Options, Prepared, Query};
+pub use query::{JobName, Options, Prepared, Query, unix_ms};
 pub use staged::OutputFolder;
 pub use tidewater_control::protocol::{
     Cluster, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
@@ -72,7 +72,16 @@ impl Client {
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobSummary>> {
-        match self.leader.ask(&Request::Jobs).await? {
+        self.list_jobs(Request::Jobs).await
+    }
+
+    /// Like [`Client::jobs`], but cheap for the leader of a large cluster, and perhaps a moment out of date.
+    pub async fn glance_at_jobs(&self) -> Result<Vec<JobSummary>> {
+        self.list_jobs(Request::Glance).await
+    }
+
+    async fn list_jobs(&self, request: Request) -> Result<Vec<JobSummary>> {
+        match self.leader.ask(&request).await? {
             Reply::Jobs(jobs) => Ok(jobs),
             _ => Err(wrong_reply()),
         }

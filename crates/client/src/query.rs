@@ -1,10 +1,11 @@
 //! From SQL to an accepted job.
 
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{Readable, Request, Submission, Version, WorkerState};
 use tidewater_format::{Open, Paths, Source, pin};
-use tidewater_model::{Destination, Failure, FailureKind, JobId, Member};
+use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member};
 use tidewater_plan::{Overrides, Planned};
 use tidewater_scans::Night;
 use tidewater_sql::{Explain, Statement};
@@ -52,6 +53,7 @@ pub struct Options {
 pub struct Prepared {
     pub explain: Explain,
     planned: Planned,
+    label: JobLabel,
     as_of: Version,
     /// Keeps a cluster table's files until the job has pinned them.
     input: Option<Snapshot>,
@@ -116,6 +118,11 @@ impl Bound {
 }
 
 impl Prepared {
+    /// Tells whoever watches the cluster what the job is called, and when it is due.
+    pub fn labelled(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
+        Self { label: JobLabel { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
+    }
+
     /// The stages, ranges, levels and memory plan, with the reason for each choice.
     pub fn explanation(&self) -> &str {
         &self.planned.explanation
@@ -145,23 +152,31 @@ impl Client {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,
         };
-        Ok(Prepared { explain, planned, as_of: cluster.as_of, input })
+        Ok(Prepared { explain, planned, label: JobLabel::default(), as_of: cluster.as_of, input })
     }
 
     /// A job in which the workers make a table of sample scans.
     pub async fn prepare_scans(&self, night: Night, destination: Destination) -> Result<Prepared> {
         let planned = tidewater_plan::plan_scans(night, destination)?;
-        Ok(Prepared { explain: Explain::No, planned, as_of: self.cluster().await?.as_of, input: None })
+        Ok(Prepared {
+            explain: Explain::No,
+            planned,
+            label: JobLabel::default(),
+            as_of: self.cluster().await?.as_of,
+            input: None,
+        })
     }
 
     /// Returns once the job is accepted, now or earlier. From then on it does not need its client.
     pub async fn submit(&self, name: JobName, prepared: Prepared) -> Result<()> {
-        let Prepared { mut planned, as_of, input, .. } = prepared;
+        let Prepared { mut planned, label, as_of, input, .. } = prepared;
         let reads = input.as_ref().map(|snapshot| snapshot.version);
         if reads.is_some() {
             planned.plan.input.files = Vec::new();
         }
-        let submission = Submission { id: name.id, named: name.repeatable, as_of, reads, plan: planned.plan };
+        let label = JobLabel { submitted_ms: unix_ms(SystemTime::now()), ..label };
+        let submission =
+            Submission { id: name.id, named: name.repeatable, as_of, reads, plan: planned.plan, label };
         self.change(Request::Submit(submission), wrong_reply).await?;
         if let Some(snapshot) = input {
             snapshot.close().await;
@@ -177,6 +192,11 @@ impl Client {
         let name = find(&tables, table, |summary| &summary.name).map_or(table, |summary| &summary.name);
         self.open(Readable::Table(name.into())).await
     }
+}
+
+/// A moment as a [`JobLabel`] gives it.
+pub fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 /// SQL folds the case of a name that is not quoted, so a match in any case is the next best.

@@ -21,6 +21,8 @@ pub struct Vitals {
     /// Tells the file systems of one host apart, so that workers which share one do not each count it.
     pub device: u64,
     pub free_disk: ByteCount,
+    pub disk_size: ByteCount,
+    pub rss: ByteCount,
     pub peak_rss: ByteCount,
 }
 

@@ -105,6 +105,22 @@ impl Control {
         &self.cx.consensus
     }
 
+    /// Why this worker cannot be counted on for a vote just now, if it cannot.
+    pub fn unreadiness(&self) -> Option<&'static str> {
+        let consensus = &self.cx.consensus;
+        if consensus.id().is_none() {
+            Some("it has not joined a cluster yet")
+        } else if consensus.is_disk_stalled(self.cx.now) {
+            Some("its disk has stalled")
+        } else if self.cx.leader.is_none() {
+            Some("it knows of no leader")
+        } else if !consensus.is_caught_up() || !consensus.roster().is_voter(self.cx.me) {
+            Some("it is catching up")
+        } else {
+            None
+        }
+    }
+
     fn handle_timeout(&mut self) {
         self.cx.consensus.handle_timeout(self.cx.now);
         if self.cx.now < self.next_tick {

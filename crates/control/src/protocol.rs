@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    ByteCount, Failure, JobId, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan, WorkerId,
+    ByteCount, Failure, JobId, JobLabel, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan, WorkerId,
 };
 
 /// How long an open version or an upload outlives its latest [`Request::Renew`] or
@@ -30,6 +30,7 @@ pub struct Version(pub u64);
 pub struct Reader(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "whatever queues a request boxes it")]
 pub enum Request {
     /// Gives [`Reply::Cluster`].
     Cluster,
@@ -69,6 +70,9 @@ pub enum Request {
     Drain(WorkerId),
     /// Removes a dead worker for good. Gives [`Reply::Done`].
     Remove(WorkerId),
+    /// Gives [`Reply::Jobs`] at once, for monitoring. It costs no round of messages to every worker, and
+    /// so may come from a leader that was deposed a moment ago.
+    Glance,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +112,7 @@ pub struct Submission {
     /// To read all of it, list no files in the plan: every worker knows them, and the log is spared.
     pub reads: Option<Version>,
     pub plan: JobPlan,
+    pub label: JobLabel,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +152,15 @@ pub struct WorkerStatus {
     pub draining: bool,
     pub free_disk: ByteCount,
     pub peak_rss: ByteCount,
+    pub rss: ByteCount,
+    /// Of the file system that holds its data folder.
+    pub disk_size: ByteCount,
+    /// Attempts that it is running, or has waiting.
+    pub attempts: u32,
+    /// It has fallen silent, and jobs have begun to do without it.
+    pub suspected: bool,
+    /// How long ago this leader declared it dead.
+    pub down_for: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +181,9 @@ pub struct JobSummary {
     pub seconds: f64,
     /// The start of its text.
     pub sql: String,
+    /// The table that it saves.
+    pub table: Option<String>,
+    pub label: JobLabel,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

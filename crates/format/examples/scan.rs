@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_format::{Paths, cut, pin, sample, scan};
-use tidewater_machine::process::{peak_rss_bytes, tame_allocator};
+use tidewater_machine::process::{resident, tame_allocator};
 use tidewater_model::{ByteCount, Splits};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -29,12 +29,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (wall, cpu) =
         (started.elapsed().as_nanos() as f64 / rows as f64, (cpu_ns()? - cpu_before_ns) / rows as f64);
-    let peak = ByteCount(peak_rss_bytes());
+    let peak = ByteCount(resident().peak_bytes);
     println!("scanned {rows} rows: {wall:.1} ns a row, {cpu:.1} of them decoding; peak {peak} resident");
 
     let started = Instant::now();
     let rows = sample(&source, &source.schema, 250_000, &Paths)?.estimated_rows;
-    let peak = ByteCount(peak_rss_bytes());
+    let peak = ByteCount(resident().peak_bytes);
     println!("sampled in {:.1?}, estimating {rows} rows; peak {peak} resident", started.elapsed());
     Ok(())
 }

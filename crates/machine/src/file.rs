@@ -18,8 +18,14 @@ pub const fn align_up(offset: u64) -> u64 {
     align_down(offset + ALIGN as u64 - 1)
 }
 
-/// The room that is left on the file system that holds this folder.
-pub fn free_disk_bytes(folder: &Path) -> io::Result<u64> {
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Disk {
+    pub free_bytes: u64,
+    pub size_bytes: u64,
+}
+
+/// The file system that holds this folder.
+pub fn measure_disk(folder: &Path) -> io::Result<Disk> {
     let folder = File::open(folder)?;
     let mut stats = std::mem::MaybeUninit::<libc::statvfs>::uninit();
     // SAFETY: the descriptor is open, and `stats` is read only after the call has filled it.
@@ -28,7 +34,7 @@ pub fn free_disk_bytes(folder: &Path) -> io::Result<u64> {
             return Err(io::Error::last_os_error());
         }
         let stats = stats.assume_init();
-        Ok(stats.f_bavail * stats.f_frsize)
+        Ok(Disk { free_bytes: stats.f_bavail * stats.f_frsize, size_bytes: stats.f_blocks * stats.f_frsize })
     }
 }
 

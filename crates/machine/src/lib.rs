@@ -14,6 +14,6 @@ mod ring;
 
 pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
-pub use file::{ALIGN, DirectFile, align_down, align_up, free_disk_bytes};
+pub use file::{ALIGN, DirectFile, Disk, align_down, align_up, measure_disk};
 pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
 pub use ring::{Read, read_together};

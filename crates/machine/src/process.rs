@@ -44,11 +44,19 @@ pub fn take_precedence() {
     }
 }
 
-/// The most memory that this process has had resident, in bytes.
-pub fn peak_rss_bytes() -> u64 {
+/// The memory that this process has resident, and the most that it has had.
+pub struct Resident {
+    pub now_bytes: u64,
+    pub peak_bytes: u64,
+}
+
+pub fn resident() -> Resident {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-    line.and_then(|line| line.trim().trim_end_matches(" kB").parse::<u64>().ok()).unwrap_or(0) << 10
+    let bytes = |name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name));
+        line.and_then(|line| line.trim().trim_end_matches(" kB").parse::<u64>().ok()).unwrap_or(0) << 10
+    };
+    Resident { now_bytes: bytes("VmRSS:"), peak_bytes: bytes("VmHWM:") }
 }
 
 /// Raises the limit on open files as far as is allowed. A leader has two sockets for each worker.

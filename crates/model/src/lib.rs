@@ -29,7 +29,7 @@ pub use input::{Format, Input, InputFile, Location, Slice, Split, Splits};
 pub use member::{LEADER_RESTS_FROM, Member, MemoryPlan};
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use report::{
-    ExchangeReceipt, HotKey, InputReport, JobReport, JobState, OutputReport, Receipt, RedoneReport,
+    ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, Receipt, RedoneReport,
     ShuffleReport, StageReport, WorkerReport,
 };
 pub use table::{Manifest, StoredFile};

@@ -1,5 +1,7 @@
 //! A job's report. The field names are those of the JSON that `--report` and `job show` write.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ByteCount, Failure};
@@ -32,6 +34,31 @@ pub struct JobReport {
     pub hot_keys: Vec<HotKey>,
     /// Present once the job has succeeded.
     pub coverage: Option<Receipt>,
+    /// Its text, or the first [`JobReport::MOST_SQL_BYTES`] of it.
+    pub sql: String,
+    /// When it left the queue, or when its present leader took it over, in seconds from its acceptance.
+    pub timed_from_s: f64,
+}
+
+impl JobReport {
+    pub const MOST_SQL_BYTES: usize = 2048;
+    /// Before this share of the work is done, a guess at the time left would mislead.
+    const ENOUGH_TO_GUESS: f64 = 0.03;
+
+    /// A guess, while it runs.
+    pub fn seconds_left(&self) -> Option<f64> {
+        let can_guess = self.state == JobState::Running && self.progress >= Self::ENOUGH_TO_GUESS;
+        can_guess.then(|| self.seconds * (1.0 - self.progress) / self.progress)
+    }
+}
+
+/// What a client says of its job, for people. The cluster has no wall clock, and acts on none of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobLabel {
+    pub request_id: Option<String>,
+    /// In milliseconds since 1970 by the client's clock, as is `due_ms`.
+    pub submitted_ms: u64,
+    pub due_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,6 +82,8 @@ pub struct RedoneReport {
     pub tasks: u64,
     pub backup_attempts: u64,
     pub lost_workers: Vec<String>,
+    /// When those that were declared dead were, in seconds from the job's acceptance.
+    pub lost_at_s: BTreeMap<String, f64>,
 }
 
 impl RedoneReport {
@@ -64,6 +93,7 @@ impl RedoneReport {
         self.backup_attempts += later.backup_attempts;
         later.lost_workers.retain(|worker| !self.lost_workers.contains(worker));
         self.lost_workers.append(&mut later.lost_workers);
+        self.lost_at_s.append(&mut later.lost_at_s);
     }
 }
 
@@ -86,7 +116,13 @@ pub struct StageReport {
     pub tasks: u32,
     pub done: u32,
     pub running: u32,
-    /// When its first task started and its latest was sealed, in seconds from the job's start.
+    /// How many of its tasks were started again, because an attempt or a run was lost.
+    pub redone: u32,
+    /// Its tasks cut the hash space into this many parts: one for a map or a tree, a row's length for a grid.
+    pub parts: u32,
+    /// About how many workers one task of a merge level reads from.
+    pub fan_in: Option<u32>,
+    /// When its first task started and its latest was sealed, in seconds from [`JobReport::timed_from_s`].
     pub started_s: f64,
     pub ended_s: f64,
     pub run_bytes: ByteCount,

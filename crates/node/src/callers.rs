@@ -28,6 +28,8 @@ const MOST_DATA: usize = 4096;
 pub(crate) enum Call {
     Peer(Message),
     Client(Request, oneshot::Sender<Reply>),
+    /// Answered with the reason that this worker is not ready, if there is one.
+    Probe(oneshot::Sender<Option<&'static str>>),
 }
 
 pub(crate) struct Callers {
@@ -66,6 +68,10 @@ impl Callers {
             client_room: Semaphore::new(MOST_MESSAGE_BYTES),
         };
         (Arc::new(callers), queued)
+    }
+
+    pub fn calls(&self) -> mpsc::Sender<Box<Call>> {
+        self.calls.clone()
     }
 
     /// Call it on the control thread.

@@ -12,6 +12,8 @@ pub struct Config {
     /// The folder for the log, table files and runs. It is made if need be.
     pub data: PathBuf,
     pub listen: SocketAddr,
+    /// Where to answer probes over HTTP, if anywhere.
+    pub health: Option<SocketAddr>,
     /// Where others reach this worker, as `host:port`, if not at `listen`.
     pub advertise: Option<String>,
     /// Addresses of the cluster to join, used only while the data folder is empty. Workers that are

@@ -111,6 +111,7 @@ impl Driver {
     fn take(&mut self, call: Call) {
         match call {
             Call::Peer(message) => self.handle(Event::Message(message)),
+            Call::Probe(reply_to) => drop(reply_to.send(self.control.unreadiness())),
             Call::Client(request, reply_to) => {
                 self.tickets += 1;
                 let ticket = Ticket(self.tickets);

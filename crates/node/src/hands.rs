@@ -181,10 +181,15 @@ impl Shared {
 
     /// A disk that cannot say how much room it has is taken to have none.
     fn tell_vitals(&self) {
-        let free_disk = self.store.free_disk().unwrap_or_default();
-        let device = self.store.device().unwrap_or_default();
-        let peak_rss = ByteCount(process::peak_rss_bytes());
-        tell(&self.events, Event::Vitals(Vitals { device, free_disk, peak_rss }));
+        let (disk, resident) = (self.store.disk().unwrap_or_default(), process::resident());
+        let vitals = Vitals {
+            device: self.store.device().unwrap_or_default(),
+            free_disk: ByteCount(disk.free_bytes),
+            disk_size: ByteCount(disk.size_bytes),
+            rss: ByteCount(resident.now_bytes),
+            peak_rss: ByteCount(resident.peak_bytes),
+        };
+        tell(&self.events, Event::Vitals(vitals));
     }
 }
 

@@ -4,7 +4,7 @@
 //!
 //! | Thread       | Does                                                      | May wait for     |
 //! |--------------|-----------------------------------------------------------|------------------|
-//! | the caller's | the control plane, the port, peers' messages, clients     | nothing          |
+//! | the caller's | the control plane, the port, peers, clients, probes       | nothing          |
 //! | `log`        | the replicated log's writes                               | the disk         |
 //! | `chores`     | removing runs and files, measuring free disk              | the disk         |
 //! | `data`       | serving runs and files, with a small pool for disk calls  | nothing          |
@@ -23,6 +23,7 @@ mod folder;
 mod hands;
 mod log_file;
 mod outbox;
+mod probes;
 mod stderr;
 
 use std::io::{self, Write};
@@ -147,6 +148,11 @@ async fn live(
 
     let hands = Hands::start(memory.slots, engine.clone(), store.clone(), log, data.clone(), events)?;
     let (callers, calls) = Callers::new(me.memory, engine, store.clone(), data.clone());
+    if let Some(address) = config.health {
+        let unbound = |source| NodeError::Listen { address, source };
+        let listener = once_free(|| std::net::TcpListener::bind(address).map_err(unbound))?;
+        probes::answer(listener, callers.calls())?;
+    }
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
     let mut seat = tidewater_consensus::Config::new(me, config.peers.clone(), rand::random());

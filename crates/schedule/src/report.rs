@@ -25,6 +25,7 @@ pub struct Tally {
     pub counted: u32,
     pieces: u64,
     run_bytes: u64,
+    redone: u32,
     spilled: ByteCount,
     received: ByteCount,
     /// Attempts that this leader saw from start to end, and how long they took together.
@@ -97,6 +98,7 @@ impl Schedule {
         let stage = &mut self.stages[task.stage];
         stage.tally.started.get_or_insert(now);
         if !stage.tried.insert(task.index) {
+            stage.tally.redone += u32::from(!is_backup);
             let bytes = if task.stage == 0 { self.split_bytes(task.index) } else { 0 };
             let redone = &mut self.totals.redone;
             redone.input_bytes += ByteCount(bytes);
@@ -177,7 +179,7 @@ impl Schedule {
         RedoneReport { lost_workers, ..self.totals.redone.clone() }
     }
 
-    /// All but `state`, `error`, `seconds` and the workers' `peak_rss_bytes`.
+    /// All but `state`, `error`, `seconds`, `timed_from_s` and the workers' `peak_rss_bytes`.
     pub fn report(&self) -> JobReport {
         let files = || self.results.values().flatten();
         let finished = self.outcome.as_ref().and_then(|outcome| outcome.as_ref().ok());
@@ -206,6 +208,7 @@ impl Schedule {
                 None => self.plan.expected.hottest.report(self.plan.expected.rows, false),
             },
             coverage: finished.map(|finished| finished.receipt.clone()),
+            sql: self.plan.sql[..self.plan.sql.floor_char_boundary(JobReport::MOST_SQL_BYTES)].into(),
             ..JobReport::default()
         }
     }
@@ -242,6 +245,9 @@ impl Schedule {
             tasks: stage.tasks().end.saturating_add(to_come),
             done: tally.counted,
             running: stage.crews.iter().map(|crew| crew.running).sum(),
+            redone: tally.redone,
+            parts: stage.parts,
+            fan_in: stage.is_merge().then_some(stage.fan_in),
             started_s: tally.started.map_or(0.0, seconds),
             ended_s: seconds(tally.ended),
             run_bytes: ByteCount(tally.run_bytes),

@@ -13,6 +13,8 @@ impl Holdings {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
         while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES, &self.request_room).await {
+            let (Request::Describe(Selection { job, .. }) | Request::Transfer(Selection { job, .. }, _)) =
+                request;
             // When a wait for the disk runs out, the reader has given up too, so we just hang up.
             let answered = match request {
                 Request::Describe(selection) => {
@@ -26,7 +28,7 @@ impl Holdings {
                 }
             };
             if !answered
-                .inspect_err(|error| tracing::debug!("a reader of runs went away: {error}"))
+                .inspect_err(|error| tracing::debug!(%job, %error, "a reader of runs went away"))
                 .unwrap_or(false)
             {
                 return;

@@ -128,7 +128,7 @@ impl Client {
             if reads.is_some() {
                 plan.input.files.clear();
             }
-            (change, Submission { id, named: true, as_of, reads, plan })
+            (change, Submission { id, named: true, as_of, reads, plan, label: Default::default() })
         };
         let is_large = submission.plan.disk > workload::SMALL_JOB_DISK;
         let reply = self.ask(Request::Submit(submission)).await;

@@ -231,7 +231,7 @@ impl World {
 
     pub fn tell_vitals(&mut self, at: usize) {
         let free_disk = ByteCount::mib(if self.machines[at].full > 0 { 0 } else { 10_000 });
-        self.tell(at, Event::Vitals(Vitals { device: 0, free_disk, peak_rss: ByteCount::mib(40) }));
+        self.tell(at, Event::Vitals(Vitals { free_disk, peak_rss: ByteCount::mib(40), ..Vitals::default() }));
     }
 
     pub fn ring_alarm(&mut self, pid: Pid) {

@@ -82,8 +82,8 @@ impl Store {
     }
 
     /// It blocks.
-    pub fn free_disk(&self) -> io::Result<ByteCount> {
-        tidewater_machine::free_disk_bytes(&self.shelf.folder).map(ByteCount)
+    pub fn disk(&self) -> io::Result<tidewater_machine::Disk> {
+        tidewater_machine::measure_disk(&self.shelf.folder)
     }
 
     /// The number of the file system that it is on. It blocks.
@@ -169,7 +169,7 @@ impl Store {
     async fn serve_put(&self, connection: &mut Connection, tag: Tag) -> Result<(), TransferError> {
         let shelf = self.shelf.clone();
         let drafted = on_disk(move || {
-            if tidewater_machine::free_disk_bytes(&shelf.folder)? < tag.size.0 {
+            if tidewater_machine::measure_disk(&shelf.folder)?.free_bytes < tag.size.0 {
                 return Err(io::Error::new(io::ErrorKind::StorageFull, "its disk is full"));
             }
             shelf.draft(tag.id)

@@ -9,6 +9,7 @@ use tidewater_model::{ByteCount, JobId, MemoryPlan, WorkerId};
 
 use crate::deadline::Deadline;
 use crate::local::MOST_WORKERS;
+use crate::logging::Logging;
 use crate::terminal::rows::Format;
 
 const EXAMPLES: &str = "\
@@ -383,6 +384,8 @@ pub struct Serve {
     pub tables: Vec<(String, String)>,
     #[command(flatten)]
     pub patience: Patience,
+    #[command(flatten)]
+    pub logging: Logging,
 }
 
 #[derive(Debug, Args)]
@@ -415,6 +418,11 @@ pub struct Node {
     /// Only for when too few workers are left to check: with an old disk, it can lose saved tables
     #[arg(long)]
     pub trust_disk: bool,
+    /// Answer GET /healthz and /readyz at this address, over plain HTTP. They tell nothing of the data
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_HEALTH")]
+    pub health: Option<SocketAddr>,
+    #[command(flatten)]
+    pub logging: Logging,
     /// In a local cluster, the file to keep locked while running
     #[arg(long, hide = true)]
     pub hold: Option<PathBuf>,

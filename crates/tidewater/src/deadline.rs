@@ -1,6 +1,7 @@
 //! When a job is due. A deadline is only shown against the time left: it never stops a job.
 
 use std::str::FromStr;
+use std::time::SystemTime;
 
 use chrono::{DateTime, Days, Local, NaiveTime, TimeDelta};
 
@@ -26,6 +27,12 @@ impl Deadline {
             || now.checked_add_signed(TimeDelta::from_std(humantime::parse_duration(text).ok()?).ok()?);
         let local = || text.parse::<chrono::NaiveDateTime>().ok()?.and_local_timezone(Local).earliest();
         text.parse().ok().or_else(local).or_else(next_time_of_day).or_else(from_now).map(Self)
+    }
+}
+
+impl From<Deadline> for SystemTime {
+    fn from(deadline: Deadline) -> Self {
+        deadline.0.into()
     }
 }
 

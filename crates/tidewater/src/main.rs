@@ -10,6 +10,7 @@ mod deadline;
 mod error;
 mod interrupt;
 mod local;
+mod logging;
 mod terminal;
 
 use std::io;

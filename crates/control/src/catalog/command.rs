@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, RedoneReport,
-    StoredFile, WorkerId,
+    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobLabel, JobPlan, Location, Manifest,
+    RedoneReport, StoredFile, WorkerId,
 };
 
 use super::{File, Move, Table};
@@ -62,6 +62,7 @@ pub(crate) struct NewJob {
     pub reads: Option<Version>,
     /// The start of its text, for lists.
     pub sql: String,
+    pub label: JobLabel,
     pub destination: Destination,
     pub disk: ByteCount,
     /// Left encoded, which is several times smaller, until a worker has a task of it.
@@ -91,7 +92,7 @@ pub(crate) struct Ending {
     pub result: Result<(Bytes, Instalment), FailureKind>,
     pub progress: f64,
     pub seconds: f64,
-    /// Encoded: about 300 bytes, and in a small cluster 10 to 20 for each worker.
+    /// Encoded: its SQL and about 300 bytes, and in a small cluster 10 to 20 for each worker.
     pub report: Bytes,
 }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Failure, FailureKind, JobId, JobPlan, RedoneReport, StoredFile};
+use tidewater_model::{Failure, FailureKind, JobId, JobLabel, JobPlan, RedoneReport, StoredFile};
 
 use super::{Ending, Instalment, NewJob, refusal};
 use crate::protocol::{LEASE, MOST_MESSAGE_BYTES, Version};
@@ -60,6 +60,8 @@ pub(crate) struct EndedJob {
     pub progress: f64,
     pub seconds: f64,
     pub sql: String,
+    pub table: Option<String>,
+    pub label: JobLabel,
     pub report: Bytes,
 }
 
@@ -162,7 +164,8 @@ impl Jobs {
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
         self.remember(id, job.named, accepted, outcome);
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
-        self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql: job.sql.clone(), report });
+        let (sql, table, label) = (job.sql.clone(), job.destination.table.clone(), job.label.clone());
+        self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, label, report });
         let mut bytes: usize = self.reports.iter().map(|ended| ended.report.len()).sum();
         while self.reports.len() > MOST_REPORTS || (bytes > MOST_REPORT_BYTES && self.reports.len() > 1) {
             bytes -= self.reports.pop_front().map_or(0, |oldest| oldest.report.len());

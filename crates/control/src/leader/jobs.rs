@@ -58,6 +58,8 @@ struct Running {
     /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
     inherited: RedoneReport,
     next_recap: Duration,
+    /// The job's age when its schedule was made.
+    timed_from: Duration,
 }
 
 impl Running {
@@ -65,6 +67,15 @@ impl Running {
         let mut redone = self.inherited.clone();
         redone.add(self.schedule.redone());
         redone
+    }
+
+    fn date_losses(&mut self, id: JobId, age: Duration) {
+        for worker in self.redone().lost_workers {
+            self.inherited.lost_at_s.entry(worker).or_insert_with_key(|worker| {
+                tracing::warn!(job = %id, %worker, "job lost a worker, and redoes its work");
+                age.as_secs_f64()
+            });
+        }
     }
 
     /// Until the end is proposed, a fault can still send a job back to work.
@@ -137,6 +148,7 @@ impl Jobs {
     /// Puts what lost workers have cost each job in the log, for the report of a later leader.
     fn recap(&mut self, cx: &mut Context) {
         for (&id, job) in &mut self.running {
+            job.date_losses(id, cx.age(id));
             let redone = job.redone();
             let is_news = cx.catalog.jobs.open(id).is_some_and(|open| open.redone != redone);
             if is_news && !redone.lost_workers.is_empty() && cx.awake >= job.next_recap {
@@ -232,7 +244,11 @@ impl Jobs {
 
     /// The report of a job that is open.
     pub fn report(&self, cx: &Context, links: &Links, id: JobId) -> JobReport {
-        let so_far = |job: &Running| JobReport { redone: job.redone(), ..job.schedule.report() };
+        let so_far = |job: &Running| JobReport {
+            redone: job.redone(),
+            timed_from_s: job.timed_from.as_secs_f64(),
+            ..job.schedule.report()
+        };
         let mut report = self.running.get(&id).map(so_far).unwrap_or_default();
         (report.state, report.progress) = self.progress(id);
         (report.id, report.seconds) = (id.to_string(), cx.age(id).as_secs_f64());
@@ -257,9 +273,6 @@ impl Jobs {
         // The members may have changed since the job was accepted.
         let labels = if saves(cx, id) { cx.catalog.members.check_labels() } else { Ok(()) };
         let outcome = outcome.and_then(|finished| labels.and_then(|()| fits_in_log(finished)));
-        if let Err(failure) = &outcome {
-            tracing::warn!(job = %id, %failure, "job failed");
-        }
         let mut report = self.report(cx, links, id);
         self.worker_lists.set_aside(id, &mut report);
         let ending = reports::ending(cx, id, report, outcome);
@@ -319,6 +332,7 @@ impl Jobs {
     fn start(&mut self, cx: &Context, links: &Links, open: &OpenJob) -> &mut Running {
         let id = open.job.id;
         self.running.entry(id).or_insert_with(|| {
+            tracing::info!(job = %id, request_id = open.job.label.request_id, table = open.job.destination.table, "job running");
             let plan = open.plan();
             let mut schedule =
                 Schedule::new(id, cx.term as u32, plan.clone(), cx.catalog.members.iter(), cx.awake);
@@ -343,6 +357,7 @@ impl Jobs {
                 roll_call: None,
                 inherited: open.redone.clone(),
                 next_recap: cx.awake,
+                timed_from: cx.age(id),
             }
         })
     }

@@ -293,6 +293,10 @@ impl Links {
         cleared
     }
 
+    pub fn is_suspect(&self, worker: WorkerId) -> bool {
+        self.suspects.contains(&worker)
+    }
+
     pub fn suspects(&self) -> impl Iterator<Item = WorkerId> {
         self.suspects.iter().copied()
     }

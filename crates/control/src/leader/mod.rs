@@ -114,8 +114,12 @@ impl Leader {
 
     pub fn catalog_changed(&mut self, cx: &mut Context, change: &Change) {
         match change {
-            Change::JobAccepted(_) => self.jobs.look_at_queue(),
+            Change::JobAccepted(id) => {
+                tracing::info!(job = %id, "job accepted");
+                self.jobs.look_at_queue();
+            }
             Change::JobEnded(id) => {
+                reports::log_end(&cx.catalog, *id);
                 self.jobs.ended(cx, &self.links, *id);
                 self.job_ended(cx, *id);
             }

@@ -90,6 +90,17 @@ pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
     })
 }
 
+/// Only an end that has been committed is logged: a proposal may come to nothing.
+pub(super) fn log_end(catalog: &Catalog, id: JobId) {
+    let Some(JobReport { error, seconds, input, output, .. }) = ended_job(catalog, id) else { return };
+    match error {
+        None => {
+            tracing::info!(job = %id, seconds, input_rows = input.rows, output_rows = output.rows, "job succeeded")
+        }
+        Some(failure) => tracing::warn!(job = %id, seconds, %failure, "job failed"),
+    }
+}
+
 pub(super) fn jobs(cx: &Context, jobs: &Jobs) -> Vec<JobSummary> {
     let ended = cx.catalog.jobs.ended().map(|ended| JobSummary {
         id: ended.id,
@@ -97,13 +108,16 @@ pub(super) fn jobs(cx: &Context, jobs: &Jobs) -> Vec<JobSummary> {
         progress: ended.progress,
         seconds: ended.seconds,
         sql: ended.sql.clone(),
+        table: ended.table.clone(),
+        label: ended.label.clone(),
     });
     let mut open: Vec<_> = cx.catalog.jobs.all_open().collect();
     open.sort_by_key(|open| open.accepted);
     let open = open.into_iter().map(|open| {
         let (id, sql) = (open.job.id, open.job.sql.clone());
         let (state, progress) = jobs.progress(id);
-        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql }
+        let (table, label) = (open.job.destination.table.clone(), open.job.label.clone());
+        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, label }
     });
     ended.chain(open).collect()
 }
@@ -144,6 +158,11 @@ pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
             draining,
             free_disk: vitals.free_disk,
             peak_rss: vitals.peak_rss,
+            rss: vitals.rss,
+            disk_size: vitals.disk_size,
+            attempts: link.map_or(0, |link| link.attempts.len() as u32),
+            suspected: links.is_suspect(member.id),
+            down_for: links.down_since(member.id).map(|since| cx.awake.saturating_sub(since)),
         }
     });
     Cluster { leader: cx.me, term: cx.term, as_of: cx.catalog.version, workers: workers.collect() }

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tidewater_consensus::MAX_COMMAND;
-use tidewater_model::{ByteCount, Failure, FailureKind, JobId, WorkerId};
+use tidewater_model::{ByteCount, Failure, FailureKind, JobId, JobLabel, WorkerId};
 
 use super::repair::DISK_RESERVE;
 use super::roll_call::RollCall;
@@ -20,7 +20,8 @@ use crate::protocol::{Readable, Reader, Reply, Request, Submission, Upload};
 
 const MOST_COPYSETS: u32 = 4096;
 const MOST_NAME_BYTES: usize = 255;
-const LISTED_SQL_BYTES: usize = 120;
+/// Of a job's SQL, and of its request id.
+const LISTED_BYTES: usize = 120;
 /// A worker measures its disk every second, and reports within half of another.
 const OLDEST_VITALS: Duration = Duration::from_millis(1600);
 const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(30);
@@ -33,6 +34,7 @@ impl Leader {
             Request::Submit(submission) => self.submit(cx, submission)?,
             &(Request::Job(id) | Request::Watch(id) | Request::Cancel(id)) => self.ask_about(cx, id, request),
             Request::Jobs => Step::IfCurrent(Reply::Jobs(reports::jobs(cx, &self.jobs))),
+            Request::Glance => Step::Reply(Reply::Jobs(reports::jobs(cx, &self.jobs))),
             Request::Tables => Step::IfCurrent(Reply::Tables(reports::tables(cx, &self.links))),
             Request::Open { what, reader } => Step::IfCurrent(self.open(cx, what, *reader)?),
             &Request::Renew { version, reader } => match self.leases.hold(cx, version, reader)? {
@@ -72,7 +74,7 @@ impl Leader {
     }
 
     fn submit(&mut self, cx: &mut Context, submission: &Submission) -> Result<Step, Failure> {
-        let &Submission { id, named, as_of, reads, ref plan } = submission;
+        let &Submission { id, named, as_of, reads, ref plan, ref label } = submission;
         if cx.catalog.jobs.knows(id) {
             return Ok(Step::Reply(Reply::Done));
         }
@@ -93,7 +95,8 @@ impl Leader {
             named,
             as_of,
             reads,
-            sql: plan.sql[..plan.sql.floor_char_boundary(LISTED_SQL_BYTES)].into(),
+            sql: listed(&plan.sql),
+            label: JobLabel { request_id: label.request_id.as_deref().map(listed), ..*label },
             destination: plan.destination.clone(),
             disk: plan.disk,
             plan: crate::encode(plan),
@@ -203,6 +206,10 @@ impl Leader {
         }
         Ok(cx.consensus.remove(cx.now, worker).map_or(Step::Busy, |()| Step::Wait(Wait::Removal(worker))))
     }
+}
+
+fn listed(text: &str) -> String {
+    text[..text.floor_char_boundary(LISTED_BYTES)].into()
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {

@@ -79,7 +79,14 @@ impl World {
     }
 
     pub fn submission(&mut self, plan: JobPlan) -> Submission {
-        Submission { id: JobId(self.fresh()), named: false, as_of: self.cluster().as_of, reads: None, plan }
+        Submission {
+            id: JobId(self.fresh()),
+            named: false,
+            as_of: self.cluster().as_of,
+            reads: None,
+            plan,
+            label: Default::default(),
+        }
     }
 
     pub fn submit(&mut self, plan: JobPlan) -> JobId {

@@ -101,7 +101,12 @@ impl World {
         let mut control = Control::new(config, log, self.now);
         control.handle(
             self.now,
-            Event::Vitals(Vitals { device: at as u64, free_disk: FREE_DISK, peak_rss: ByteCount::mib(30) }),
+            Event::Vitals(Vitals {
+                device: at as u64,
+                free_disk: FREE_DISK,
+                peak_rss: ByteCount::mib(30),
+                ..Vitals::default()
+            }),
         );
         for (file, (owner, _)) in files {
             control.handle(self.now, Event::FileStored { file, owner });

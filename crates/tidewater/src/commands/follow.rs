@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::{export, print_rows};
 use crate::args::Delivery;
+use crate::deadline::Deadline;
 use crate::error::{Error, Result, unusable};
 use crate::terminal::note;
 use crate::terminal::progress::Progress;
@@ -44,6 +45,10 @@ impl Follower {
 
     pub fn report(&self) -> &JobReport {
         &self.report
+    }
+
+    pub fn deadline(&self) -> Option<Deadline> {
+        self.delivery.deadline
     }
 
     pub fn print_unless_exported(&mut self, format: Format) {

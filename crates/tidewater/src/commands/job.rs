@@ -60,7 +60,12 @@ fn print_if(as_json: bool, report: &JobReport) -> Result<()> {
 
 fn list(jobs: &[JobSummary], as_json: bool) -> Result<()> {
     if as_json {
-        let entry = |JobSummary { id, state, progress, seconds, sql }: &JobSummary| json!({"id": id.to_string(), "state": state, "progress": progress, "seconds": seconds, "sql": sql});
+        let entry = |JobSummary { id, state, progress, seconds, sql, table, label }: &JobSummary| {
+            json!({
+                "id": id.to_string(), "state": state, "progress": progress, "seconds": seconds,
+                "sql": sql, "table": table, "label": label,
+            })
+        };
         return Ok(print_json(&jobs.iter().map(entry).collect::<Vec<_>>())?);
     }
     let rows = jobs.iter().map(|job| {

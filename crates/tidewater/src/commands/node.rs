@@ -13,16 +13,11 @@ pub fn serve(node: Node) -> Result<()> {
         local::die_with(parent)?;
     }
     let _held = node.hold.map(|lock| local::hold(&lock).map_err(unusable(&lock))).transpose()?;
-    let level = std::env::var("TIDEWATER_LOG").ok().and_then(|level| level.parse().ok());
-    tracing_subscriber::fmt()
-        .with_writer(|| tidewater_node::QueuedStderr)
-        .with_max_level(level.unwrap_or(tracing::Level::INFO))
-        // A log on a full disk must not end the worker.
-        .log_internal_errors(false)
-        .init();
+    node.logging.start();
     let config = Config {
         data: node.data,
         listen: node.listen,
+        health: node.health,
         advertise: node.advertise,
         peers: node.peers,
         memory: node.memory,

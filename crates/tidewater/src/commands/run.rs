@@ -32,6 +32,8 @@ struct Running {
 impl Running {
     async fn run(&mut self, interrupts: &Interrupts) -> Result<()> {
         let Some((client, prepared)) = interrupts.guard(self.prepare()).await? else { return Ok(()) };
+        let (request_id, due) = (self.args.request_id.clone(), self.follower.deadline().map(Into::into));
+        let prepared = prepared.map(|prepared| prepared.labelled(request_id, due));
         let explained = prepared.as_ref().filter(|prepared| prepared.explain != Explain::No);
         let analyzing = explained.is_some();
         if let Some(prepared) = explained {

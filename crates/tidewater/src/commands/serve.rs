@@ -1,6 +1,9 @@
 //! `tidewater serve`: the gateway, in front of a running cluster.
 
+use std::io::Write;
+
 use tidewater_gateway::{Gateway, Listener, Token};
+use tidewater_node::QueuedStderr;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::Place;
@@ -9,7 +12,7 @@ use crate::error::Result;
 use crate::terminal::print;
 
 pub async fn serve(args: Serve) -> Result<()> {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false).init();
+    args.logging.start();
     let token = Token::read(&args.token_file)?;
     let client = Place::of(&args.cluster)?.connect(args.patience)?;
     let (flight, http) = (Listener::bind(args.flight).await?, Listener::bind(args.http).await?);
@@ -23,5 +26,5 @@ pub async fn serve(args: Serve) -> Result<()> {
         tracing::info!("stopping");
     };
     Gateway { client, token, tables: args.tables }.serve(flight, http, stop).await;
-    Ok(())
+    Ok(QueuedStderr.flush()?)
 }

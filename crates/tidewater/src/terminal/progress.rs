@@ -13,8 +13,6 @@ use crate::deadline::Deadline;
 
 /// How often a plain line is written.
 const LINE_GAP: Duration = Duration::from_secs(2);
-/// Before this share of the work is done, a guess at the time left would mislead.
-const ENOUGH_TO_GUESS: f64 = 0.03;
 
 pub struct Progress {
     deadline: Option<Deadline>,
@@ -139,10 +137,7 @@ fn outlook(report: &JobReport, due_in_s: Option<f64>) -> String {
     if report.state == JobState::Queued {
         return "queued".into();
     }
-    if report.progress < ENOUGH_TO_GUESS {
-        return taken;
-    }
-    let left_s = report.seconds * (1.0 - report.progress) / report.progress;
+    let Some(left_s) = report.seconds_left() else { return taken };
     let margin = match due_in_s.map(|due| due - left_s) {
         None => String::new(),
         Some(spare) if spare >= 0.0 => format!(" · {} to spare", duration(spare)),

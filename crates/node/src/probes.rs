@@ -1,0 +1,74 @@
+//! Probes from a supervisor, such as Kubernetes: `GET /healthz` and `GET /readyz`.
+//!
+//! Both go through the driver's queue, so an answer shows that the control thread is taking messages,
+//! and not merely that the process exists. An answer is one fixed line, and tells nothing of the data,
+//! so a probe needs no credentials. This reads only the request's first line: a whole HTTP server would
+//! spend a small worker's memory on program text.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use crate::callers::Call;
+
+/// One more turns the oldest away, so that silent callers cannot keep a probe out.
+const MOST_PROBES: usize = 32;
+const MOST_REQUEST_BYTES: u64 = 4096;
+const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
+
+type Calls = mpsc::Sender<Box<Call>>;
+
+/// Answers from now on. Call it on the control thread.
+pub(crate) fn answer(listener: std::net::TcpListener, calls: Calls) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(listener)?;
+    tokio::spawn(async move {
+        let mut probes = VecDeque::<JoinHandle<_>>::new();
+        loop {
+            let Ok((stream, _)) = listener.accept().await else {
+                sleep(PAUSE_AFTER_ERROR).await;
+                continue;
+            };
+            probes.retain(|probe| !probe.is_finished());
+            if probes.len() == MOST_PROBES {
+                probes.pop_front().inspect(|oldest| oldest.abort());
+            }
+            probes.push_back(tokio::spawn(timeout(PATIENCE, answer_one(stream, calls.clone()))));
+        }
+    });
+    Ok(())
+}
+
+async fn answer_one(mut stream: TcpStream, calls: Calls) -> io::Result<()> {
+    let (reader, mut writer) = stream.split();
+    let mut reader = BufReader::with_capacity(512, reader.take(MOST_REQUEST_BYTES));
+    let mut request = String::new();
+    reader.read_line(&mut request).await?;
+    let (status, text) = match request.split([' ', '?']).take(2).collect::<Vec<_>>()[..] {
+        ["GET", path @ ("/healthz" | "/readyz")] => match unreadiness(&calls).await? {
+            Some(reason) if path == "/readyz" => ("503 Service Unavailable", reason),
+            _ => ("200 OK", "ok"),
+        },
+        _ => ("404 Not Found", "there are only GET /healthz and GET /readyz"),
+    };
+    let length = text.len() + 1;
+    let response =
+        format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{text}\n");
+    writer.write_all(response.as_bytes()).await?;
+    writer.shutdown().await?;
+    // To close with some of the request unread would reset the connection, and might lose the answer.
+    tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await.map(drop)
+}
+
+async fn unreadiness(calls: &Calls) -> io::Result<Option<&'static str>> {
+    let (reply_to, reply) = oneshot::channel();
+    let _ = calls.send(Box::new(Call::Probe(reply_to))).await;
+    reply.await.map_err(io::Error::other)
+}
