@@ -69,6 +69,10 @@ impl Leader {
         let _ = timeout(SUSPICION, self.insist(request)).await;
     }
 
+    pub async fn is_answering(&self, address: &str) -> bool {
+        timeout(2 * SUSPICION, self.send(address, &Request::Cluster)).await.is_ok_and(|answer| answer.is_ok())
+    }
+
     async fn insist(&self, request: &Request) -> Reply {
         loop {
             let remembered = self.known.lock().leader.clone();

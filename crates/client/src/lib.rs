@@ -61,6 +61,11 @@ impl Client {
         }
     }
 
+    /// Whether the worker at this address answers promptly, be it only to say that it does not lead.
+    pub async fn is_answering(&self, address: &str) -> bool {
+        self.leader.is_answering(address).await
+    }
+
     /// Begins moving a worker's copies away. It leaves the cluster when that is done.
     pub async fn drain(&self, worker: WorkerId) -> Result<()> {
         self.change(Request::Drain(worker), || no_worker(worker)).await

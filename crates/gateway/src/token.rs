@@ -4,6 +4,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use aws_lc_rs::hmac;
 use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use base64::Engine;
@@ -36,6 +37,12 @@ impl Token {
     /// How long it takes does not depend on how much of `offered` is right.
     pub fn matches(&self, offered: &[u8]) -> bool {
         self.0.as_bytes().ct_eq(offered).into()
+    }
+
+    /// A proof that whoever wrote `message` has the token, which does not give the token away.
+    pub(crate) fn sign(&self, message: &str) -> String {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
+        STANDARD_NO_PAD.encode(hmac::sign(&key, message.as_bytes()))
     }
 
     /// Whether a request has the token: as a bearer token, or as the password of any user.

@@ -1,0 +1,108 @@
+//! The page's data, as JSON. Times are in milliseconds since 1970, and come with the gateway's own time, so
+//! that a phone with a wrong clock still shows the right time to a deadline.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::extract::{Path, State};
+use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use flate2::Compression;
+use flate2::write::GzEncoder;
+use serde_json::{Value, json};
+use tidewater_client::{JobSummary, TableSummary, WorkerStatus, unix_ms};
+
+use super::door::has;
+use super::view::{Health, Job, STALE_AFTER, View};
+use super::watch::Watch;
+
+pub async fn overview(State(watch): State<Arc<Watch>>, headers: HeaderMap) -> Response {
+    let view = watch.view();
+    let with_stages = |job: &Job| {
+        let mut brief = brief(job);
+        brief["stages"] = json!(job.report.as_ref().map_or(&[][..], |report| &report.stages));
+        brief
+    };
+    let overview = json!({
+        "now_ms": unix_ms(SystemTime::now()),
+        "age_s": view.age().map(|age| age.as_secs_f64()),
+        "stale_after_s": STALE_AFTER.as_secs(),
+        "trouble": view.trouble,
+        "leader": view.cluster().map(|cluster| cluster.leader.to_string()),
+        "term": view.cluster().map(|cluster| cluster.term),
+        "workers": Value::from_iter(view.workers().iter().map(|it| worker(it, &view))),
+        "open": Value::from_iter(view.open.iter().map(|job| with_stages(job))),
+        "ended": Value::from_iter(view.ended.iter().rev().map(|job| brief(job))),
+        "tables": Value::from_iter(view.tables.iter().map(table)),
+    });
+    send(&overview, &headers)
+}
+
+/// The report that `job show --json` gives, or null while the job is queued.
+pub async fn job(State(watch): State<Arc<Watch>>, Path(id): Path<String>, headers: HeaderMap) -> Response {
+    let view = watch.view();
+    match id.parse().ok().and_then(|id| view.job(id)) {
+        Some(job) => send(&json!(job.report), &headers),
+        None => {
+            (StatusCode::NOT_FOUND, "no such job: it was never accepted, or ended long ago\n").into_response()
+        }
+    }
+}
+
+fn brief(job: &Job) -> Value {
+    let JobSummary { id, state, progress, seconds, sql, table, label } = &job.summary;
+    let report = job.report.as_ref();
+    json!({
+        "id": id.to_string(),
+        "state": state,
+        "progress": progress,
+        "seconds": seconds,
+        "seconds_left": job.seconds_left(),
+        "sql": sql,
+        "table": table,
+        "request_id": label.request_id,
+        "submitted_ms": label.submitted_ms,
+        "due_ms": label.due_ms,
+        "error": report.and_then(|report| report.error.as_ref()),
+        "input_rows": report.map(|report| report.input.rows),
+        "lost_workers": report.map_or(0, |report| report.redone.lost_workers.len()),
+    })
+}
+
+fn worker(worker: &WorkerStatus, view: &View) -> Value {
+    let member = &worker.member;
+    json!({
+        "id": member.id.to_string(),
+        "address": member.address,
+        "label": member.label,
+        "health": Health::of(worker),
+        "down_for_s": worker.down_for.map(|time| time.as_secs()),
+        "answers": view.answering.as_ref().map(|answering| answering.contains(&member.id)),
+        "attempts": worker.attempts,
+        "slots": member.slots(),
+        "memory_bytes": member.memory,
+        "rss_bytes": worker.rss,
+        "peak_rss_bytes": worker.peak_rss,
+        "disk_bytes": worker.disk_size,
+        "free_disk_bytes": worker.free_disk,
+    })
+}
+
+fn table(TableSummary { name, rows, bytes, copies, .. }: &TableSummary) -> Value {
+    json!({"name": name, "rows": rows, "bytes": bytes, "copies": copies})
+}
+
+/// A thousand workers each second are too much for a phone's connection unless they are compressed.
+fn send(value: &Value, request: &HeaderMap) -> Response {
+    let (text, kind) = (value.to_string(), [(CONTENT_TYPE, "application/json")]);
+    let compress = || {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
+        encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish()).ok()
+    };
+    match has(request, ACCEPT_ENCODING, "gzip").then(compress).flatten() {
+        Some(compressed) => (kind, [(CONTENT_ENCODING, "gzip")], compressed).into_response(),
+        None => (kind, text).into_response(),
+    }
+}

@@ -1,0 +1,103 @@
+// One job: whether it will be in time, how it runs, and what has gone wrong on the way.
+
+import { along, card, facts, h, meter } from './dom.js';
+import { stages } from './stages.js';
+import { isOpen, outlook } from './verdict.js';
+import { workerMap } from './workers.js';
+import { bytes, clock, count, duration, jobName, number, percent, roughly, some } from './words.js';
+
+const MOST_LOSSES = 6;
+
+export function jobPage(cluster, job, report, choices) {
+  const back = h('a.back', { href: '#' }, '← All jobs');
+  if (!job) return [back, card('job', 'No such job', null, h('p', 'The cluster never accepted it, or it ended long ago.'))];
+  const hasRun = report?.stages.length > 0;
+  return [
+    back,
+    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), race(job, cluster), hasRun && figures(report)),
+    hasRun && stages(job, report),
+    h('div.columns',
+      h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql))),
+      hasRun && h('div.column', losses(report), hotKeys(report), receipt(report))),
+  ];
+}
+
+export function stateBadge({ state, error }) {
+  const word = error?.kind === 'cancelled' ? 'cancelled' : state;
+  return h('span.badge', { class: word }, word);
+}
+
+/** A forecast from old figures would mislead, so a stale page makes none. */
+const forecast = (job, { isStale, now_ms }) => outlook(isStale ? { ...job, seconds_left: null } : job, now_ms);
+
+export function headline(job, cluster) {
+  const { margin, isLate } = forecast(job, cluster);
+  const left = job.seconds_left != null && !cluster.isStale && `about ${duration(Math.ceil(job.seconds_left))} left`;
+  return h('div.headline',
+    h('div', h('h3', h('span', jobName(job)), stateBadge(job)), h('small', h('code', job.id), job.table && ` · saves ${job.table}`)),
+    h('div.standing',
+      h('strong', isOpen(job) ? percent(job.progress) : duration(job.seconds)),
+      h('span', left, left && margin && ' · ', margin && h('b', { class: isLate ? 'bad' : 'good' }, margin))));
+}
+
+/** The time so far, the time still needed and the deadline, on one scale. */
+export function race(job, cluster) {
+  const { now_ms: now } = cluster;
+  if (!isOpen(job) && job.due_ms == null) return null;
+  const { endMs, isLate } = forecast(job, cluster);
+  const [start, reached] = isOpen(job) ? [now - 1000 * (job.seconds + cluster.age_s), now] : [job.submitted_ms, endMs];
+  const last = Math.max(endMs ?? reached, job.due_ms ?? 0);
+  const width = time => along((time - start) / (last - start));
+  const onlyProgress = endMs == null && job.due_ms == null;
+  return h('div.race', { class: isLate ? 'late' : null },
+    h('div.track',
+      endMs && h('i.expected', { style: `width: ${width(endMs)}` }),
+      h('i.spent', { style: `width: ${onlyProgress ? along(job.progress) : width(reached)}` }),
+      job.due_ms != null && h('i.due', { style: `left: ${width(job.due_ms)}` })),
+    h('p',
+      h('span', 'Began ', h('b', clock(job.submitted_ms, now))),
+      endMs && h('span', isOpen(job) ? 'Expected ' : 'Ended ', h('b', clock(endMs, now))),
+      job.due_ms != null && h('span', 'Due ', h('b', clock(job.due_ms, now)))));
+}
+
+function figures({ state, input, output, shuffle, stages }) {
+  const spilled = stages.reduce((sum, stage) => sum + stage.spilled_bytes, 0);
+  return facts('figures', [
+    ['Read', `${roughly(input.rows)} rows`, `${state === 'succeeded' ? '' : 'of '}${bytes(input.bytes)}`],
+    ['Shuffled', bytes(shuffle.bytes), `over ${count(shuffle.connections, 'connection')}`],
+    ['Spilled', bytes(spilled), 'to the workers’ disks'],
+    state === 'succeeded' ? ['Result', `${roughly(output.rows)} ${output.rows === 1 ? 'row' : 'rows'}`, `${bytes(output.bytes)}, ${count(output.copies, 'copy', 'copies')}`]
+      : ['Result', '–', state === 'failed' ? 'nothing was published' : 'appears whole, at the end'],
+  ]);
+}
+
+function losses({ redone, input }) {
+  const { lost_workers: lost, lost_at_s: times, tasks, backup_attempts: backups, input_bytes: again } = redone;
+  if (!lost.length && !tasks && !backups) return card('losses', 'Lost and redone', null, h('small', 'Nothing was lost, and no task ran twice.'));
+  const moments = new Map();
+  for (const id of lost) {
+    const when = id in times ? `after ${duration(Math.round(times[id]))}` : 'at the end';
+    moments.set(when, [...(moments.get(when) ?? []), id]);
+  }
+  return card('losses', 'Lost and redone', null,
+    facts('figures', [
+      ['Workers lost', number(lost.length)],
+      ['Tasks redone', number(tasks), backups > 0 && `and ${count(backups, 'backup attempt')}`],
+      ['Read again', bytes(again), `${+((100 * again) / (input.bytes || 1)).toFixed(1)}% of the input`],
+    ]),
+    h('ul', [...moments].slice(0, MOST_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids, 12)))),
+      moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))));
+}
+
+function hotKeys({ hot_keys: keys = [] }) {
+  const aside = keys.length > 0 && h('small', keys.every(key => key.exact) ? 'counted exactly' : 'estimated from a sample');
+  const row = ({ key, rows, share }) =>
+    h('li', h('code', { title: key }, key), h('small', `${roughly(rows)} rows`), h('b', `${+(100 * share).toFixed(1)}%`), meter(share / keys[0].share));
+  return card('keys', 'Hottest keys', aside, keys.length ? h('ul', keys.map(row)) : h('small', 'No key stands out.'));
+}
+
+function receipt({ coverage }) {
+  return coverage && card('receipt', 'Checked before it was committed', null, h('ul',
+    coverage.exchanges.map(({ name, ranges, pieces }) => h('li', `${name}: ${count(ranges, 'range')} × ${count(pieces, 'piece')}, each once`)),
+    h('li', `${count(coverage.kept_rows, 'row')} × ${count(coverage.grouping_sets, 'grouping set')} = ${number(coverage.grouped_rows)} counted`)));
+}

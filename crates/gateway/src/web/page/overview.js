@@ -1,0 +1,59 @@
+// The front page: jobs under way, the workers, the jobs that have ended, and the tables.
+
+import { card, h, meter, tabs } from './dom.js';
+import { headline, race, stateBadge } from './job.js';
+import { phase } from './stages.js';
+import { outlook } from './verdict.js';
+import { workerMap } from './workers.js';
+import { bytes, clock, count, duration, jobName, number, roughly } from './words.js';
+
+/** More open jobs than this are rows of the list. */
+const MOST_CARDS = 3;
+const FIRST_ROWS = 8;
+const FILTERS = { All: () => true, Saves: job => job.table, Failed: job => job.state === 'failed' };
+
+export function overview(cluster, choices) {
+  const due = job => job.due_ms ?? Number.MAX_VALUE;
+  const open = [...cluster.open].sort((a, b) => due(a) - due(b));
+  return [
+    open.slice(0, MOST_CARDS).map(job => openJob(job, cluster)),
+    h('div.columns',
+      h('div.column', workerMap(cluster, choices), tables(cluster, choices)),
+      h('div.column', jobs([...open.slice(MOST_CARDS), ...cluster.ended], cluster, choices))),
+  ];
+}
+
+function openJob(job, cluster) {
+  const stage = it => h('li', { class: phase(it) },
+    h('b', it.name), meter(it.done / it.tasks), h('small', `${number(it.done)} of ${number(it.tasks)}`));
+  return h('a.card.job', { href: `#job/${job.id}` }, headline(job, cluster), race(job, cluster), h('ul.strip', job.stages.map(stage)));
+}
+
+function jobs(all, { now_ms }, choices) {
+  const filter = choices.jobs ?? 'All';
+  const row = job => {
+    const { isLate, margin } = outlook(job, now_ms);
+    const remarks = [isLate && margin && h('b.bad', margin), job.lost_workers > 0 && h('b.warn', `lost ${count(job.lost_workers, 'worker')}`)];
+    return h('a.row', { href: `#job/${job.id}` },
+      h('span.name', h('b', jobName(job)), stateBadge(job)),
+      h('span.figure', duration(job.seconds)),
+      h('small', remarks, job.error && job.error.kind !== 'cancelled' ? job.error.message : h('code', job.sql)),
+      h('small.figure', clock(job.submitted_ms, now_ms)));
+  };
+  return card('jobs', 'Jobs', tabs('jobs', Object.keys(FILTERS), filter), list('allJobs', all.filter(FILTERS[filter]), row, choices));
+}
+
+function tables({ tables }, choices) {
+  const row = ({ name, rows, bytes: size, copies }) => h('div.row',
+    h('span.name', h('b', name)),
+    h('small.figure', `${roughly(rows)} rows · ${bytes(size)} · `, h('span', { class: copies < 2 ? 'bad' : null }, count(copies, 'copy', 'copies'))));
+  return card('tables', 'Tables', null, list('allTables', tables, row, choices));
+}
+
+function list(choice, things, row, choices) {
+  const isCut = things.length > FIRST_ROWS && !choices[choice];
+  return [
+    things.length ? h('div', (isCut ? things.slice(0, FIRST_ROWS) : things).map(row)) : h('small', 'None.'),
+    isCut && h('button.plain', { 'data-choice': choice, value: 'yes' }, `Show all ${number(things.length)}`),
+  ];
+}

@@ -1,0 +1,113 @@
+// What is wrong, worst first, in sentences. Whoever has just been woken should need nothing else.
+
+import { h } from './dom.js';
+import { isShortOfDisk } from './workers.js';
+import { clock, count, duration, jobName, number, percent, some } from './words.js';
+
+/** A failure stays at the top of the page for this long, unless a later job has made up for it. */
+const FAILURE_LASTS_MS = 12 * 3600e3;
+const MOST_SHOWN = 5;
+
+export const isOpen = job => job.state === 'queued' || job.state === 'running';
+
+/** When a job ended or is expected to, and how that stands against its deadline. */
+export function outlook(job, nowMs) {
+  const expected = job.seconds_left == null ? null : nowMs + 1000 * job.seconds_left;
+  const endMs = isOpen(job) ? expected : job.submitted_ms + 1000 * job.seconds;
+  const spare = job.due_ms == null ? null : (job.due_ms - (endMs ?? nowMs)) / 1000;
+  const isLate = spare != null && spare < 0;
+  const margin = spare == null || job.state === 'failed' ? null
+    : isLate ? `late by ${endMs ? '' : 'at least '}${duration(-spare)}`
+    : endMs ? `${duration(spare)} to spare` : `due in ${duration(spare)}`;
+  return { endMs, isLate, margin };
+}
+
+/** Each is `{level, title, detail, href}`. There is always at least one. */
+export function concerns(cluster) {
+  if (cluster.isStale) return [outage(cluster)];
+  const all = [...lateJobs(cluster), ...failedJobs(cluster), ...tables(cluster), ...workers(cluster)];
+  const worstFirst = ['bad', 'warn'].flatMap(level => all.filter(concern => concern.level === level));
+  return worstFirst.length ? worstFirst : [calm(cluster)];
+}
+
+export function verdict(all) {
+  const line = ({ level, title, detail, href }, tag) =>
+    h('a', { class: level, href }, h(tag, title), ' ', h('span', detail));
+  const [first, ...rest] = all.slice(0, MOST_SHOWN);
+  return h('section.card.verdict', { class: first.level },
+    line(first, 'h1'),
+    rest.map(concern => line(concern, 'b')),
+    all.length > MOST_SHOWN && h('small', `and ${all.length - MOST_SHOWN} more`));
+}
+
+function outage({ workers, trouble, age_s, now_ms, gatewayIsSilent }) {
+  const asOf = age_s == null ? '' : ` What you see is from ${clock(now_ms - 1000 * age_s, now_ms)}, ${duration(Math.round(age_s))} ago.`;
+  const bad = (title, detail) => ({ level: 'bad', title, detail: detail + asOf });
+  if (gatewayIsSilent) return bad('The gateway does not answer', 'Jobs do not need it, so the cluster may be well.');
+  const [answering, needed] = [workers.filter(worker => worker.answers).length, Math.floor(workers.length / 2) + 1];
+  if (workers[0]?.answers == null) return bad('No leader answers', trouble ? `The gateway says: ${trouble}.` : 'The gateway is looking for one.');
+  if (answering === 0) return bad('No worker answers', 'The cluster is down, or the gateway is cut off from it.');
+  const tally = `${number(answering)} of ${count(workers.length, 'worker')} ${answering === 1 ? 'answers' : 'answer'}`;
+  if (answering >= needed) {
+    return bad('The cluster has no leader', `${tally}, but they have not elected one. They may be cut off from each other, or waiting for more workers after a restart.`);
+  }
+  return bad('The cluster has no majority', `${tally}, and it needs ${number(needed)}. No job can start or finish until more are back.`);
+}
+
+function lateJobs({ open, now_ms }) {
+  return open.filter(job => outlook(job, now_ms).isLate).map(job => ({
+    level: 'bad',
+    title: `${jobName(job)} ${job.due_ms < now_ms ? 'has missed' : 'is set to miss'} its deadline`,
+    detail: `It is ${percent(job.progress)} done and due at ${clock(job.due_ms, now_ms)}: ${outlook(job, now_ms).margin}.`,
+    href: `#job/${job.id}`,
+  }));
+}
+
+/** An analyst's own mistake, or a cancellation, is nothing to be woken for. */
+function failedJobs({ open, ended, now_ms }) {
+  const purpose = job => job.table ?? job.sql;
+  const newestFirst = [...open, ...ended];
+  const matters = job => job.error && job.error.kind !== 'cancelled'
+    && (job.table || job.due_ms || job.request_id || ['faults', 'internal'].includes(job.error.kind))
+    && now_ms - outlook(job, now_ms).endMs < FAILURE_LASTS_MS
+    && newestFirst.find(other => purpose(other) === purpose(job)) === job;
+  return ended.filter(matters).map(job => ({
+    level: 'bad',
+    title: `${jobName(job)} failed at ${clock(outlook(job, now_ms).endMs, now_ms)}`,
+    detail: job.error.message,
+    href: `#job/${job.id}`,
+  }));
+}
+
+function tables({ tables, workers }) {
+  const having = copies => some(tables.filter(table => table.copies === copies).map(table => table.name));
+  return [
+    having(0) && { level: 'bad', title: `Part of ${having(0)} has no live copy`, detail: 'It cannot be read until a worker that holds it is back.' },
+    having(1) && workers.length > 1
+      && { level: 'warn', title: `Part of ${having(1)} has only one live copy`, detail: 'Another is made as soon as a worker can take it.' },
+  ].filter(Boolean);
+}
+
+function workers({ workers, open }) {
+  const group = (test, state, detail) => {
+    const ids = workers.filter(test).map(worker => worker.id);
+    const title = `${count(ids.length, 'worker')} ${ids.length === 1 ? 'is' : 'are'} ${state}`;
+    return ids.length ? [{ level: 'warn', title, detail: `${some(ids)}. ${detail}` }] : [];
+  };
+  const spare = workers.filter(worker => worker.health !== 'down').length - Math.floor(workers.length / 2) - 1;
+  const redone = open.some(job => job.lost_workers) ? 'The others are redoing the lost work. ' : '';
+  const margin = spare > 0 ? `The majority can spare ${number(spare)} more.` : 'One more, and there is no majority.';
+  return [
+    ...group(worker => worker.health === 'down', 'down', redone + margin),
+    ...group(worker => worker.health === 'silent', 'silent', 'Jobs have begun to do without them.'),
+    ...group(isShortOfDisk, 'short of disk', 'Less than a tenth is free.'),
+  ];
+}
+
+function calm({ workers, open, now_ms }) {
+  const up = workers.filter(worker => worker.health === 'up').length;
+  const due = open.find(job => job.due_ms);
+  const jobs = due ? `${jobName(due)} is ${percent(due.progress)} done, ${outlook(due, now_ms).margin}.`
+    : open.length ? `${count(open.length, 'job')} under way.` : 'No job is running.';
+  return { level: 'good', title: 'All is well', detail: `${number(up)} of ${count(workers.length, 'worker')} up. ${jobs}` };
+}
