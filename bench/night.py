@@ -16,6 +16,11 @@ standard library is needed. Each piece prints one line of JSON. Times of day are
   on every machine   night.py revive DATA
   on a client        night.py table --name small --cluster A,B,C --rows 100000
                      night.py small beside --cluster A,B,C --rate 5
+
+Every piece passes its environment on. Beyond loopback, export one of these on every machine:
+
+  TIDEWATER_CREDENTIALS=DIR   with a copy of the folder from `tidewater credentials new`, to encrypt
+  TIDEWATER_OPEN=true         to do without
 """
 
 import argparse

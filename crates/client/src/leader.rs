@@ -13,7 +13,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_control::protocol::{Cluster, MOST_MESSAGE_BYTES, Reply, Request, WATCH_WAIT, WorkerState};
-use tidewater_net::{Connection, Dialer, Identity, NetError, Service};
+use tidewater_model::Failure;
+use tidewater_net::{Connection, Credentials, Dialer, Identity, NetError, Service};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Error, Result};
@@ -32,6 +34,8 @@ pub(crate) struct Leader {
     pub dialer: Dialer,
     patience: Duration,
     known: Mutex<Known>,
+    /// Told why, whenever the first workers asked have all refused this client for what it is.
+    shut_out: watch::Sender<Failure>,
 }
 
 #[derive(Default)]
@@ -44,17 +48,26 @@ struct Known {
     idle: Vec<(String, Connection)>,
     /// What went wrong most recently, for the message if patience runs out.
     trouble: Option<String>,
+    /// Until some worker has let this client in, no request can have had an effect.
+    was_let_in: bool,
+    refused_by: HashSet<String>,
 }
 
 impl Leader {
-    pub fn new(addresses: Vec<String>, patience: Duration) -> Self {
+    pub fn new(addresses: Vec<String>, patience: Duration, credentials: Option<Credentials>) -> Self {
         let known = Mutex::new(Known { addresses, ..Known::default() });
-        Self { dialer: Dialer::new(Identity::UNKNOWN, None), patience, known }
+        let dialer = Dialer::secured(Identity::UNKNOWN, None, credentials);
+        Self { dialer, patience, known, shut_out: watch::Sender::new(Failure::invalid("")) }
     }
 
     /// Gives the leader's reply. A refusal is an error.
     pub async fn ask(&self, request: &Request) -> Result<Reply> {
-        match timeout(self.patience, self.insist(request)).await {
+        let mut shut_out = self.shut_out.subscribe();
+        let outcome = tokio::select! {
+            outcome = timeout(self.patience, self.insist(request)) => outcome,
+            Ok(()) = shut_out.changed() => Ok(Reply::Refused(shut_out.borrow().clone())),
+        };
+        match outcome {
             Ok(Reply::Refused(failure)) => Err(failure.into()),
             Ok(reply) => Ok(reply),
             Err(_) => {
@@ -174,7 +187,7 @@ impl Leader {
         };
         let mut connection = match idle {
             Some(connection) => connection,
-            None => self.dialer.connect_to(address, Service::Client).await?,
+            None => self.connect(address).await?,
         };
         connection.send_message(request).await?;
         let reply = connection.receive_message(MOST_MESSAGE_BYTES).await?;
@@ -184,6 +197,24 @@ impl Leader {
         }
         idle.push((address.into(), connection));
         Ok(reply)
+    }
+
+    /// Another version or other credentials will not pass with time, so that is said at once. One worker's
+    /// word is not enough, since another program may have taken its address.
+    async fn connect(&self, address: &str) -> Result<Connection, NetError> {
+        let outcome = self.dialer.connect_to(address, Service::Client).await;
+        let mut known = self.known.lock();
+        known.was_let_in |= outcome.is_ok();
+        if let Err(NetError { trouble, .. }) = &outcome
+            && trouble.is_mismatch()
+            && !known.was_let_in
+        {
+            known.refused_by.insert(address.into());
+            if known.refused_by.len() >= known.addresses.len().min(ASKED_AT_ONCE) {
+                self.shut_out.send_replace(Failure::invalid(format!("cannot talk to {address}: {trouble}")));
+            }
+        }
+        outcome
     }
 
     /// Keeps the dialer's directory current, which also ends any transfer with a worker that has died.

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{Reply, Request};
 use tidewater_model::{Failure, JobId, JobReport, WorkerId};
+use tidewater_net::Credentials;
 use tidewater_store::Remote;
 use tokio::runtime::Handle;
 
@@ -50,7 +51,12 @@ impl Client {
     ///
     /// `patience` bounds each request, and should be several times as long as an election.
     pub fn new(addresses: Vec<String>, patience: Duration) -> Self {
-        let leader = Arc::new(Leader::new(addresses, patience));
+        Self::secured(addresses, patience, None)
+    }
+
+    /// With credentials, it talks only to workers that prove themselves, and only over TLS.
+    pub fn secured(addresses: Vec<String>, patience: Duration, credentials: Option<Credentials>) -> Self {
+        let leader = Arc::new(Leader::new(addresses, patience, credentials));
         Self { remote: Arc::new(Remote::new(leader.dialer.clone(), Handle::current())), leader }
     }
 

@@ -23,6 +23,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use tidewater_format::{Allowed, Open};
 use tidewater_machine::{Cancel, process};
 use tidewater_model::{
     AttemptId, ByteCount, Coverage, JobId, JobPlan, MemoryPlan, Sealed, Stage, Task, TaskError,
@@ -43,6 +44,8 @@ pub struct EngineConfig {
     pub folder: PathBuf,
     pub memory: MemoryPlan,
     pub store: Arc<Store>,
+    /// What plans may read besides the store.
+    pub allowed: Allowed,
     pub dialer: Dialer,
     /// The runtime that carries data.
     pub runtime: tokio::runtime::Handle,
@@ -53,6 +56,7 @@ pub struct Engine {
     memory: MemoryPlan,
     run_memory: RunMemory,
     store: Arc<Store>,
+    inputs: Arc<dyn Open>,
     shuffle: Shuffle,
     jobs: Mutex<Jobs>,
 }
@@ -66,14 +70,15 @@ enum Prepared {
 
 impl Engine {
     pub fn new(config: EngineConfig) -> io::Result<Arc<Self>> {
-        let EngineConfig { folder, memory, store, dialer, runtime } = config;
+        let EngineConfig { folder, memory, store, allowed, dialer, runtime } = config;
         if folder.exists() {
             std::fs::remove_dir_all(&folder)?;
         }
         std::fs::create_dir_all(&folder)?;
         let shuffle = Shuffle { holdings: Holdings::new(memory.serving.as_usize()), dialer, runtime };
         let run_memory = RunMemory::new(memory.runs.as_usize());
-        Ok(Arc::new(Self { folder, memory, run_memory, store, shuffle, jobs: Mutex::default() }))
+        let inputs = allowed.except(&folder).guard(store.clone());
+        Ok(Arc::new(Self { folder, memory, run_memory, store, inputs, shuffle, jobs: Mutex::default() }))
     }
 
     /// Runs one attempt on this thread. Its run is served from then on, until it is dropped.

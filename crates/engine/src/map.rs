@@ -23,9 +23,9 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
             mapper.outlet.add(Stream::Partials { set }, &group)?;
         }
     }
-    let (columns, store) = (program.query.columns(), attempt.engine.store.clone());
+    let (columns, inputs) = (program.query.columns(), attempt.engine.inputs.clone());
     let scan =
-        tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, store);
+        tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, inputs);
     for (number, batch) in scan.spilling_to(&attempt.engine.folder).enumerate() {
         attempt.check()?;
         mapper.map(&evaluator, &batch?)?;

@@ -11,6 +11,7 @@
 //!   goes to disk, or is refused before it is allocated.
 //! - No bytes can cause a panic. Bad ones give an error that names the file, and the column or line.
 
+mod allowed;
 mod budget;
 mod csv;
 mod lane;
@@ -26,6 +27,7 @@ mod stream;
 mod trouble;
 mod writer;
 
+pub use allowed::Allowed;
 pub use open::{Open, Paths, ReadAt};
 pub use sample::{Sample, sample};
 pub use scan::{Scan, scan};

@@ -27,17 +27,21 @@ pub struct Paths;
 
 impl Open for Paths {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        let Location::Path { path, modified_ns } = &file.location else {
-            return Err(Failure::internal(format!("{} has no path", file.name())).into());
-        };
-        let failed = |error| unreadable(path, &error);
-        let direct = DirectFile::open(Path::new(path)).map_err(failed)?;
-        let cached = DirectFile::open_cached(Path::new(path)).map_err(failed)?;
-        let pinned =
-            Pinned { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
-        pinned.check_unchanged()?;
-        Ok(Arc::new(pinned))
+        open_pinned(file, Path::new(&file.name()))
     }
+}
+
+/// Opens the file by way of `route`, which need not be the path that it was pinned by.
+pub(crate) fn open_pinned(file: &InputFile, route: &Path) -> Result<Arc<dyn ReadAt>, TaskError> {
+    let Location::Path { path, modified_ns } = &file.location else {
+        return Err(Failure::internal(format!("{} has no path", file.name())).into());
+    };
+    let failed = |error| unreadable(path, &error);
+    let direct = DirectFile::open(route).map_err(failed)?;
+    let cached = DirectFile::open_cached(route).map_err(failed)?;
+    let pinned = Pinned { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
+    pinned.check_unchanged()?;
+    Ok(Arc::new(pinned))
 }
 
 struct Pinned {
@@ -75,7 +79,7 @@ pub(crate) fn modified_ns(metadata: &Metadata) -> i64 {
     metadata.mtime().wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec())
 }
 
-fn unreadable(path: &str, error: &io::Error) -> TaskError {
+pub(crate) fn unreadable(path: &str, error: &io::Error) -> TaskError {
     let message = format!("cannot read {path}: {error}");
     match error.kind() {
         io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tidewater_client::Client;
+use tidewater_format::Allowed;
 
 pub use listen::Listener;
 pub use token::Token;
@@ -21,12 +22,17 @@ pub struct Gateway {
     pub token: Token,
     /// Tables outside the cluster, by name and path. They hide any cluster table of the same name.
     pub tables: Vec<(String, String)>,
+    /// Where those tables' files may really be.
+    pub allowed: Allowed,
 }
 
 impl Gateway {
     /// Serves until `stop` ends, and then gives the requests under way a little time to finish.
     pub async fn serve(self, flight: Listener, http: Listener, stop: impl Future<Output = ()>) {
         let (gateway, stop) = (Arc::new(self), stop.shared());
-        tokio::join!(flight.serve(axum::Router::new(), stop.clone()), http.serve(web::router(gateway), stop));
+        tokio::join!(
+            flight.serve(axum::Router::new(), &gateway.token, stop.clone()),
+            http.serve(web::router(gateway.clone()), &gateway.token, stop)
+        );
     }
 }

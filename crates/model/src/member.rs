@@ -29,8 +29,11 @@ impl Member {
 /// A worker's one budget, divided up front. The parts add up to no more than the cap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryPlan {
-    /// Program text, stacks, consensus, the catalog, control frames, and the allocator's slack.
+    /// Program text, stacks, consensus, the catalog, connections, and the allocator's slack.
     pub process: ByteCount,
+    /// Large control messages, requests and replies, while they arrive or wait to be read. The largest is a
+    /// snapshot: the tables, the open jobs' plans, and under 1 MiB of all else.
+    pub frames: ByteCount,
     /// Buffers for serving runs to peers.
     pub serving: ByteCount,
     /// Buffers for taking, serving and repairing table files.
@@ -69,24 +72,20 @@ impl MemoryPlan {
         ByteCount(cap.0 / 24)
     }
 
-    /// The most that large messages from peers take together while they arrive. The largest is a
-    /// snapshot: the tables, the open jobs' plans, and under 1 MiB of all else.
-    pub fn peer_frames(cap: ByteCount) -> ByteCount {
-        Self::tables(cap) + Self::CLIENT_FRAMES + ByteCount::mib(1)
-    }
-
     pub fn divide(cap: ByteCount, cores: u32) -> Self {
         let cap = cap.max(Self::SMALLEST_CAP).0;
-        let process = (13 << 20) + cap / 16;
+        let process = (8 << 20) + cap / 48;
+        let frames = Self::tables(ByteCount(cap)) + Self::CLIENT_FRAMES + ByteCount::mib(1);
         let serving = (cap / 32).min(128 << 20);
         let store = (cap / 64).min(64 << 20);
-        let shared = cap - process - serving - store;
+        let shared = cap - process - frames.0 - serving - store;
         let for_tasks = shared - shared / 24;
         let slots = (for_tasks / Self::ROOMY_TASK).clamp(1, u64::from(cores.max(1)));
         let share = for_tasks / slots;
         let task = share.min(Self::AMPLE_TASK.max(share / 4));
         Self {
             process: ByteCount(process),
+            frames,
             serving: ByteCount(serving),
             store: ByteCount(store),
             runs: ByteCount(shared - task * slots),

@@ -8,10 +8,10 @@ use bytes::{BufMut, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_model::WorkerId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::crowd::{Activity, outstayed};
 use crate::directory::{Directory, death};
 use crate::pace::Meter;
 use crate::socket::Stream;
@@ -34,7 +34,7 @@ const AHEAD_BYTES: usize = 128;
 const TRUSTED_BYTES: usize = 256 << 10;
 
 /// Frames this small never wait for room, so that heartbeats get past large ones.
-const SMALL_FRAME_BYTES: usize = 2 << 10;
+pub const SMALL_FRAME_BYTES: usize = 2 << 10;
 
 #[derive(Debug)]
 pub struct Connection {
@@ -57,11 +57,13 @@ struct Watchdog {
     patience: Duration,
     deadline: Instant,
     moved: usize,
+    activity: Activity,
 }
 
 impl Watchdog {
     fn rewind(&mut self) {
         (self.deadline, self.moved) = (Instant::now() + self.patience, 0);
+        self.activity.note();
     }
 
     fn note(&mut self, moved: usize) {
@@ -74,7 +76,7 @@ impl Watchdog {
     async fn guard<T>(&mut self, io: impl Future<Output = io::Result<T>>) -> Result<T, NetError> {
         let outcome = tokio::select! {
             biased;
-            outcome = io => outcome.map_err(Trouble::Io),
+            outcome = io => outcome.map_err(Trouble::from),
             () = death(&mut self.directory, self.peer) => Err(Trouble::Dead),
             () = sleep_until(self.deadline) => Err(Trouble::Silent(self.patience)),
         };
@@ -109,7 +111,9 @@ impl Connection {
         directory: Option<watch::Receiver<Directory>>,
         [sent, received]: [Meter; 2],
     ) -> Self {
-        let watchdog = Watchdog { peer, directory, patience: PATIENCE, deadline: Instant::now(), moved: 0 };
+        let (deadline, activity) = (Instant::now(), Activity::default());
+        activity.note();
+        let watchdog = Watchdog { peer, directory, patience: PATIENCE, deadline, moved: 0, activity };
         let ahead = [0; AHEAD_BYTES];
         Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, torn: false }
     }
@@ -130,7 +134,11 @@ impl Connection {
 
     /// Whether it stands between frames, with nothing unread.
     pub(crate) fn is_clean(&self) -> bool {
-        !self.torn && self.unread.is_empty()
+        !self.torn && self.unread.is_empty() && self.stream.is_drained()
+    }
+
+    pub(crate) fn activity(&self) -> Activity {
+        self.watchdog.activity.clone()
     }
 
     /// Sends the parts as one frame.
@@ -145,14 +153,15 @@ impl Connection {
         while left > 0 {
             let allowed = self.watchdog.allow(&mut self.sent, left).await;
             let moved = if allowed == left {
-                self.watchdog.step(&mut self.sent, self.stream.write_vectored(slices)).await?
+                self.watchdog.step(&mut self.sent, self.stream.write(slices)).await?
             } else {
-                let first = &slices[0][..allowed.min(slices[0].len())];
-                self.watchdog.step(&mut self.sent, self.stream.write(first)).await?
+                let first = [IoSlice::new(&slices[0][..allowed.min(slices[0].len())])];
+                self.watchdog.step(&mut self.sent, self.stream.write(&first)).await?
             };
             IoSlice::advance_slices(&mut slices, moved);
             left -= moved;
         }
+        self.watchdog.guard(self.stream.flush()).await?;
         self.torn = false;
         Ok(())
     }
@@ -213,23 +222,53 @@ impl Connection {
         limit: usize,
         room: &'a Semaphore,
     ) -> Result<Option<(Bytes, SemaphorePermit<'a>)>, NetError> {
+        let Some(size) = self.next_length(limit).await? else { return Ok(None) };
+        let taken = self.take_room(room, size).await?;
+        Ok(Some((self.receive_holding(size, &[room]).await?, taken)))
+    }
+
+    /// The first step of [`Connection::next_frame`], for a server that makes room in its own way.
+    pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
         self.watchdog.deadline = Instant::now() + IDLE;
         if self.read_ahead().await.is_err() {
             return Ok(None);
         }
-        let size = self.receive_length(limit).await?;
+        self.receive_length(limit).await.map(Some)
+    }
+
+    /// The second step, which may be repeated with other rooms.
+    pub async fn take_room<'a>(
+        &mut self,
+        room: &'a Semaphore,
+        size: usize,
+    ) -> Result<SemaphorePermit<'a>, NetError> {
         let permits = if size > SMALL_FRAME_BYTES { size as u32 } else { 0 };
-        let taking = async { room.acquire_many(permits).await.map_err(io::Error::other) };
-        let taken = self.watchdog.guard(taking).await?;
+        self.watchdog.guard(async { room.acquire_many(permits).await.map_err(io::Error::other) }).await
+    }
+
+    /// The last step. A slow sender loses the room that it holds once others are waiting for it.
+    pub async fn receive_holding(&mut self, size: usize, rooms: &[&Semaphore]) -> Result<Bytes, NetError> {
         self.watchdog.rewind();
-        Ok(Some((self.receive_rest(size).await?, taken)))
+        if size <= SMALL_FRAME_BYTES {
+            return self.receive_rest(size).await;
+        }
+        let peer = self.peer();
+        // Boxed, so that the thousands of connections that wait for a small frame do not pay for it.
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                frame = self.receive_rest(size) => frame,
+                () = outstayed(rooms) => Err(Trouble::Slow.with(peer)),
+            }
+        })
+        .await
     }
 
     /// Ends when the peer hangs up or says anything, and has no deadline: use it beside another
     /// wait, on a connection where nothing is due. It can be dropped without harm.
     pub async fn hung_up(&mut self) {
         if self.unread.is_empty() {
-            let _ = self.stream.peek(&mut [0]).await;
+            self.stream.stirred().await;
         }
     }
 
@@ -246,16 +285,17 @@ impl Connection {
     }
 
     /// Sends unframed bytes until they are gone or the peer stalls for `stall`, and says how many went.
+    /// After a stall, the last of those may leave only with the next call that sends or waits to.
     pub async fn send_some(&mut self, bytes: &[u8], stall: Duration) -> Result<usize, NetError> {
         let mut rest = bytes;
         let patience = self.hurry(stall);
         let sending = async {
             while !rest.is_empty() {
                 let allowed = self.watchdog.allow(&mut self.sent, rest.len()).await;
-                rest =
-                    &rest[self.watchdog.step(&mut self.sent, self.stream.write(&rest[..allowed])).await?..];
+                let slice = [IoSlice::new(&rest[..allowed])];
+                rest = &rest[self.watchdog.step(&mut self.sent, self.stream.write(&slice)).await?..];
             }
-            Ok(())
+            self.watchdog.guard(self.stream.flush()).await
         };
         let outcome = sending.await;
         self.relax(patience, outcome).map(|()| bytes.len() - rest.len())
@@ -310,7 +350,7 @@ impl Connection {
     async fn read(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
         if self.unread.is_empty() {
             let allowed = self.watchdog.allow(&mut self.received, buffer.remaining_mut()).await;
-            self.watchdog.step(&mut self.received, self.stream.read_buf(&mut buffer.limit(allowed))).await?;
+            self.watchdog.step(&mut self.received, self.stream.read(buffer.limit(allowed))).await?;
         } else {
             let count = self.unread.len().min(buffer.remaining_mut());
             buffer.put_slice(&self.ahead[self.unread.start..][..count]);

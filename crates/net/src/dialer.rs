@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_model::{ByteCount, WorkerId};
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -14,8 +15,8 @@ use crate::connection::IDLE;
 use crate::directory::{Directory, death};
 use crate::hello::Hello;
 use crate::pace::{Meter, Pace};
-use crate::socket::{self, Stream};
-use crate::{Connection, Identity, NOBODY, NetError, PATIENCE, Service, Trouble};
+use crate::socket::Stream;
+use crate::{Connection, Credentials, Identity, NOBODY, NetError, PATIENCE, Service, Trouble};
 
 /// Room for a worker's row and column of the largest grid, a few times over.
 const POOLED: usize = 256;
@@ -37,17 +38,28 @@ struct Shared {
     pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
     /// Out, then in.
     paces: [Option<Arc<Pace>>; 2],
+    credentials: Option<Credentials>,
 }
 
 impl Dialer {
     /// `rate` limits the bytes of data a second, each way. A client is [`Identity::UNKNOWN`].
     pub fn new(me: Identity, rate: Option<ByteCount>) -> Self {
+        Self::secured(me, rate, None)
+    }
+
+    /// With credentials, every connection that it makes or takes is authenticated and encrypted.
+    pub fn secured(me: Identity, rate: Option<ByteCount>, credentials: Option<Credentials>) -> Self {
         let directory = watch::Sender::new(Directory { me, addresses: HashMap::new(), dead: HashSet::new() });
         Self(Arc::new(Shared {
             directory,
             pool: Mutex::default(),
             paces: [(); 2].map(|()| rate.map(Pace::new)),
+            credentials,
         }))
+    }
+
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.0.credentials.as_ref()
     }
 
     pub fn me(&self) -> WorkerId {
@@ -145,11 +157,8 @@ impl Dialer {
     async fn dial(&self, address: &str, to: WorkerId, service: Service) -> Result<Connection, NetError> {
         let hello = Hello { service, from: self.identity(), to };
         let greeting = async {
-            let mut stream = Stream::connect(address).await?;
-            socket::tune(&stream, service)?;
-            hello.write(&mut stream).await?;
-            let listener = Hello::read(&mut stream).await?.from;
-            hello.check(listener)?;
+            let mut stream = Stream::plain(TcpStream::connect(address).await?)?;
+            let listener = hello.say(&mut stream, self.credentials()).await?;
             Ok(self.wrap(stream, service, listener.worker))
         };
         let mut directory = self.watch_for(service);

@@ -29,6 +29,16 @@ pub enum Trouble {
     Stranger,
     #[error("it speaks version {theirs} of the protocol, and this program speaks version {ours}")]
     Version { theirs: u16, ours: u16 },
+    #[error("it uses credentials, and this program has none: give it the cluster's with --credentials")]
+    Locked,
+    #[error("it has no credentials, and this program deals only with those who have")]
+    Open,
+    #[error("the two ends do not trust each other's credentials, which must be of one set ({0})")]
+    Untrusted(Box<rustls::Error>),
+    #[error("a client's credentials were used for what only a worker may do")]
+    Forbidden,
+    #[error("it was too slow while others waited")]
+    Slow,
     #[error("it belongs to another cluster")]
     OtherCluster,
     #[error("another worker now has its address")]
@@ -38,10 +48,37 @@ pub enum Trouble {
     #[error("a message makes no sense: {0}")]
     Malformed(#[from] postcard::Error),
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
+}
+
+impl From<io::Error> for Trouble {
+    fn from(error: io::Error) -> Self {
+        use rustls::AlertDescription::*;
+        use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(
+                refusal @ (InvalidCertificate(_)
+                | NoCertificatesPresented
+                | AlertReceived(
+                    BadCertificate | CertificateExpired | CertificateUnknown | DecryptError,
+                )
+                | AlertReceived(UnknownCA | UnsupportedCertificate)),
+            ) => Self::Untrusted(refusal.clone().into()),
+            _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
 }
 
 impl Trouble {
+    /// Whether the two ends cannot work together until somebody changes one of them.
+    pub fn is_mismatch(&self) -> bool {
+        matches!(
+            self,
+            Self::Version { .. } | Self::Locked | Self::Open | Self::Untrusted(_) | Self::Forbidden
+        )
+    }
+
     pub(crate) fn with(self, peer: WorkerId) -> NetError {
         NetError { peer, trouble: self }
     }

@@ -3,22 +3,31 @@
 //! The caller says who it is and whom it wants. The listener always answers with who it is, and
 //! hangs up if that is not who was wanted. Both ends apply the same check, so the caller can say
 //! why it was refused. The magic and the version must stay where they are in every later version.
+//!
+//! With credentials, only a preface goes in the clear: the magic, the version, and that TLS follows.
+//! The hellos come after the handshake. Neither end ever falls back to doing without.
 
-use std::fmt;
+use std::future::poll_fn;
+use std::{fmt, io};
 
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 use tidewater_model::WorkerId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
 
-use crate::Trouble;
+use crate::credentials::is_worker;
+use crate::crowd::outstayed;
 use crate::socket::Stream;
+use crate::{Credentials, Dialer, Trouble};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// Raise this with any change to any message between processes.
-const VERSION: u16 = 1;
-const PREFIX_BYTES: usize = 8;
-const HELLO_BYTES: usize = PREFIX_BYTES + 25;
+const VERSION: u16 = 2;
+/// The magic, the version, and a kind: a [`Service`] if the rest of a hello follows, or one of those below.
+const PREFACE_BYTES: usize = 9;
+const SECURED: u8 = 0x80;
+/// The answer to a client that has asked for what only workers may.
+const FORBIDDEN: u8 = 0x81;
 
 /// The id of a client, and of a worker that has yet to be given one.
 pub const NOBODY: WorkerId = WorkerId(0);
@@ -72,7 +81,7 @@ pub(crate) struct Hello {
 
 impl Hello {
     /// Whether this call may go ahead with the listener that it has reached.
-    pub fn check(&self, listener: Identity) -> Result<(), Trouble> {
+    fn check(&self, listener: Identity) -> Result<(), Trouble> {
         if self.from.cluster != ClusterId(0) && self.from.cluster != listener.cluster {
             return Err(if listener == Identity::UNKNOWN {
                 Trouble::OtherWorker
@@ -86,41 +95,138 @@ impl Hello {
         Ok(())
     }
 
-    pub async fn write(&self, stream: &mut Stream) -> Result<(), Trouble> {
-        let mut bytes = [0; HELLO_BYTES];
-        let mut rest = &mut bytes[..];
-        rest.put_slice(&MAGIC);
-        rest.put_u16_le(VERSION);
-        rest.put_u8(self.service as u8);
-        rest.put_u64_le(self.from.cluster.0);
-        rest.put_u64_le(self.from.worker.0);
-        rest.put_u64_le(self.to.0);
-        Ok(stream.write_all(&bytes).await?)
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = preface(self.service as u8).to_vec();
+        bytes.put_u64_le(self.from.cluster.0);
+        bytes.put_u64_le(self.from.worker.0);
+        bytes.put_u64_le(self.to.0);
+        bytes
     }
 
-    pub async fn read(stream: &mut Stream) -> Result<Self, Trouble> {
-        let mut bytes = [0; HELLO_BYTES];
-        let mut filled = 0;
-        while filled < HELLO_BYTES {
-            match stream.read(&mut bytes[filled..]).await? {
-                0 => return Err(Trouble::Closed),
-                count => filled += count,
-            }
-            // Another version's hello may be shorter than ours, so judge it before waiting for more.
-            if filled >= PREFIX_BYTES {
-                check_prefix(&bytes)?;
-            }
-        }
-        let mut rest = &bytes[PREFIX_BYTES..];
-        let service = *Service::ALL.get(usize::from(rest.get_u8())).ok_or(Trouble::Stranger)?;
+    /// Reads what follows a preface of this kind.
+    async fn read(stream: &mut Stream, kind: u8) -> Result<Self, Trouble> {
+        let service = match kind {
+            SECURED => return Err(Trouble::Locked),
+            FORBIDDEN => return Err(Trouble::Forbidden),
+            _ => *Service::ALL.get(usize::from(kind)).ok_or(Trouble::Stranger)?,
+        };
+        let mut rest = &read_exactly::<24>(stream, |_| Ok(())).await?[..];
         let from = Identity { cluster: ClusterId(rest.get_u64_le()), worker: WorkerId(rest.get_u64_le()) };
         Ok(Self { service, from, to: WorkerId(rest.get_u64_le()) })
     }
+
+    /// The caller's half. Gives who has answered.
+    pub async fn say(
+        &self,
+        stream: &mut Stream,
+        credentials: Option<&Credentials>,
+    ) -> Result<Identity, Trouble> {
+        if let Some(credentials) = credentials {
+            let mut tls = credentials.call(&preface(SECURED))?;
+            poll_fn(|cx| tls.poll_open(cx, &mut stream.tcp)).await?;
+            if read_preface(stream).await? != SECURED {
+                return Err(Trouble::Open);
+            }
+            poll_fn(|cx| tls.poll_handshake(cx, &mut stream.tcp)).await?;
+            stream.tls = Some(tls);
+        }
+        stream.tune(self.service)?;
+        stream.write_all(&self.encode()).await?;
+        let kind = read_preface(stream).await?;
+        let listener = Self::read(stream, kind).await?.from;
+        self.check(listener).map(|()| listener)
+    }
+
+    /// The listener's half. Gives the hello of a caller who may go ahead. A handshake takes one of `turns`.
+    pub async fn hear(stream: &mut Stream, dialer: &Dialer, turns: &Semaphore) -> Result<Self, Trouble> {
+        let answer = || Self { service: Service::Client, from: dialer.identity(), to: NOBODY };
+        let kind = match (read_preface(stream).await, dialer.credentials()) {
+            (Ok(SECURED), Some(credentials)) => {
+                // Boxed, so that a caller who has yet to speak costs less.
+                Box::pin(shake_hands(stream, credentials, turns)).await?;
+                read_preface(stream).await?
+            }
+            (Ok(SECURED), None) => return refuse(stream, &answer().encode(), Trouble::Locked).await,
+            (Ok(_), Some(_)) => return refuse(stream, &preface(SECURED), Trouble::Open).await,
+            (Err(version @ Trouble::Version { .. }), Some(_)) => {
+                return refuse(stream, &preface(SECURED), version).await;
+            }
+            (Err(version @ Trouble::Version { .. }), None) => {
+                return refuse(stream, &answer().encode(), version).await;
+            }
+            (kind, _) => kind?,
+        };
+        let (hello, answer) = (Self::read(stream, kind).await?, answer());
+        let is_for_clients =
+            matches!(hello.service, Service::Client | Service::Store) && hello.from.worker == NOBODY;
+        let shown = stream.tls.as_ref().map(|tls| tls.state().peer_certificates().unwrap_or_default());
+        if !is_for_clients && shown.is_some_and(|chain| !is_worker(chain)) {
+            return refuse(stream, &preface(FORBIDDEN), Trouble::Forbidden).await;
+        }
+        stream.write_all(&answer.encode()).await?;
+        hello.check(answer.from)?;
+        stream.tune(hello.service)?;
+        Ok(hello)
+    }
 }
 
-fn check_prefix(bytes: &[u8]) -> Result<(), Trouble> {
-    match bytes.strip_prefix(&MAGIC).ok_or(Trouble::Stranger)?.get_u16_le() {
-        VERSION => Ok(()),
-        theirs => Err(Trouble::Version { theirs, ours: VERSION }),
+async fn shake_hands(
+    stream: &mut Stream,
+    credentials: &Credentials,
+    turns: &Semaphore,
+) -> Result<(), Trouble> {
+    stream.stirred().await;
+    let _turn = turns.acquire().await.map_err(io::Error::other)?;
+    let mut tls = credentials.answer(&preface(SECURED))?;
+    let scarce = [turns];
+    tokio::select! {
+        biased;
+        shaken = poll_fn(|cx| tls.poll_handshake(cx, &mut stream.tcp)) => shaken?,
+        () = outstayed(&scarce) => return Err(Trouble::Slow),
     }
+    stream.tls = Some(tls);
+    Ok(())
+}
+
+/// Sends the words from which the caller can tell what is wrong.
+async fn refuse<T>(stream: &mut Stream, words: &[u8], trouble: Trouble) -> Result<T, Trouble> {
+    stream.write_all(words).await?;
+    Err(trouble)
+}
+
+fn preface(kind: u8) -> [u8; PREFACE_BYTES] {
+    let mut bytes = [0; PREFACE_BYTES];
+    let mut rest = &mut bytes[..];
+    rest.put_slice(&MAGIC);
+    rest.put_u16_le(VERSION);
+    rest.put_u8(kind);
+    bytes
+}
+
+/// Gives its kind. Another version's may be shorter than ours, so it is judged before waiting for more.
+async fn read_preface(stream: &mut Stream) -> Result<u8, Trouble> {
+    let judge = |bytes: &[u8]| {
+        let Some(prefix) = bytes.get(..PREFACE_BYTES - 1) else { return Ok(()) };
+        match prefix.strip_prefix(&MAGIC).ok_or(Trouble::Stranger)?.get_u16_le() {
+            VERSION => Ok(()),
+            theirs => Err(Trouble::Version { theirs, ours: VERSION }),
+        }
+    };
+    Ok(read_exactly::<PREFACE_BYTES>(stream, judge).await?[PREFACE_BYTES - 1])
+}
+
+/// `judge` sees what has come so far, each time that more has.
+async fn read_exactly<const BYTES: usize>(
+    stream: &mut Stream,
+    judge: impl Fn(&[u8]) -> Result<(), Trouble>,
+) -> Result<[u8; BYTES], Trouble> {
+    let (mut bytes, mut filled) = ([0; BYTES], 0);
+    while filled < BYTES {
+        match stream.read(&mut bytes[filled..]).await? {
+            0 => return Err(Trouble::Closed),
+            count => filled += count,
+        }
+        judge(&bytes[..filled])?;
+    }
+    Ok(bytes)
 }

@@ -6,12 +6,13 @@
 //!
 //! - Every wait has a deadline, and a wait on a worker that is declared dead ends at once.
 //! - A frame's length is checked before anything is allocated for it.
-//! - Data goes between the caller's buffer and the kernel with no copy in between, so a connection
-//!   costs a few hundred bytes.
-//!
-//! Everything above the `socket` module sees only an asynchronous byte stream. Encryption belongs there.
+//! - A connection keeps no buffers. Plain data goes between the caller's and the kernel with no copy.
+//! - With [`Credentials`], both ends prove their role and all is encrypted. A client gets only
+//!   [`Service::Client`] and [`Service::Store`]. Everything above the hello sees the same byte stream.
 
 mod connection;
+pub mod credentials;
+mod crowd;
 mod dialer;
 mod directory;
 mod error;
@@ -19,8 +20,11 @@ mod hello;
 mod listener;
 mod pace;
 mod socket;
+mod tls;
 
-pub use connection::{Connection, PATIENCE};
+pub use connection::{Connection, PATIENCE, SMALL_FRAME_BYTES};
+pub use credentials::Credentials;
+pub use crowd::{Seats, Seldom};
 pub use dialer::Dialer;
 pub use error::{NetError, Trouble};
 pub use hello::{ClusterId, Identity, NOBODY, Service};

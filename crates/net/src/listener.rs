@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
 use tidewater_model::WorkerId;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::hello::Hello;
-use crate::socket::{self, Detached, Stream};
-use crate::{Connection, Dialer, NOBODY, PATIENCE, Service, Trouble};
+use crate::socket::{Detached, Stream};
+use crate::{Connection, Dialer, PATIENCE, Seldom, Service, Trouble};
 
 /// Every worker of the largest cluster may call at once, after an election.
 const BACKLOG: i32 = 4096;
@@ -22,6 +23,9 @@ const BACKLOG: i32 = 4096;
 /// Callers that have yet to say hello. One more turns the oldest away, so that silent callers
 /// can neither fill memory nor keep others out.
 const GREETINGS: usize = 1024;
+
+/// Of those, how many may be part way through a TLS handshake. The rest wait in their sockets.
+const HANDSHAKES: usize = 128;
 
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
 
@@ -59,7 +63,7 @@ impl Listener {
         admit: impl Fn(Arrival) + Send + Sync + 'static,
     ) -> io::Result<()> {
         let listener = TcpListener::from_std(self.0)?;
-        let admit = Arc::new(admit);
+        let (admit, turns) = (Arc::new(admit), Arc::new(Semaphore::new(HANDSHAKES)));
         let mut greetings = VecDeque::<JoinHandle<()>>::new();
         loop {
             let (stream, caller) = match listener.accept().await {
@@ -74,11 +78,14 @@ impl Listener {
             if greetings.len() == GREETINGS {
                 greetings.pop_front().inspect(|oldest| oldest.abort());
             }
-            let (dialer, admit) = (dialer.clone(), admit.clone());
+            let (dialer, admit, turns) = (dialer.clone(), admit.clone(), turns.clone());
             greetings.push_back(tokio::spawn(async move {
-                match timeout(PATIENCE, greet(stream, dialer)).await.unwrap_or(Err(Trouble::Silent(PATIENCE)))
-                {
+                static WARNING: Seldom = Seldom::new();
+                match greet(stream, dialer, &turns).await {
                     Ok(arrival) => admit(arrival),
+                    Err(trouble) if trouble.is_mismatch() && WARNING.is_due() => {
+                        tracing::warn!(%caller, %trouble, "refused a caller")
+                    }
                     Err(trouble) => tracing::debug!(%caller, %trouble, "refused a caller"),
                 }
             }));
@@ -86,17 +93,11 @@ impl Listener {
     }
 }
 
-async fn greet(mut stream: Stream, dialer: Dialer) -> Result<Arrival, Trouble> {
-    let heard = Hello::read(&mut stream).await;
-    let answer = Hello { service: Service::Client, from: dialer.identity(), to: NOBODY };
-    // A caller of another version is answered too, so that it can say what is wrong.
-    if matches!(heard, Ok(_) | Err(Trouble::Version { .. })) {
-        answer.write(&mut stream).await?;
-    }
-    let hello = heard?;
-    hello.check(answer.from)?;
-    socket::tune(&stream, hello.service)?;
-    Ok(Arrival { stream: stream.into_std()?, hello, dialer })
+async fn greet(tcp: TcpStream, dialer: Dialer, turns: &Semaphore) -> Result<Arrival, Trouble> {
+    let mut stream = Stream::plain(tcp)?;
+    let hearing = timeout(PATIENCE, Hello::hear(&mut stream, &dialer, turns));
+    let hello = hearing.await.unwrap_or(Err(Trouble::Silent(PATIENCE)))?;
+    Ok(Arrival { stream: stream.detach()?, hello, dialer })
 }
 
 impl Arrival {
@@ -110,6 +111,6 @@ impl Arrival {
 
     /// Ties the connection to the runtime that this is called on.
     pub fn open(self) -> io::Result<Connection> {
-        Ok(self.dialer.wrap(Stream::from_std(self.stream)?, self.hello.service, self.hello.from.worker))
+        Ok(self.dialer.wrap(self.stream.attach()?, self.hello.service, self.hello.from.worker))
     }
 }

@@ -1,17 +1,19 @@
-//! The byte stream under a connection, and its settings.
+//! The byte stream under a connection, plain or encrypted, and its settings.
+//!
+//! Every call here can be dropped part way without losing a byte.
 
-use std::io;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
+use bytes::BufMut;
 use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
 use crate::Service;
-
-pub(crate) type Stream = TcpStream;
-
-/// A stream on its way from one runtime to another.
-pub(crate) type Detached = std::net::TcpStream;
+use crate::tls::{CONTROL_RECORD_BYTES, DATA_RECORD_BYTES, Session};
 
 /// Socket buffers count against a cgroup's memory. This bounds what waits in one for a slow peer,
 /// without bounding what is in flight to a distant one.
@@ -22,11 +24,91 @@ const UNSENT_OTHER_BYTES: u32 = 16 << 10;
 /// Control connections are given up instead, and made afresh.
 const UNACKNOWLEDGED_CONTROL: Duration = Duration::from_secs(3);
 
-pub(crate) fn tune(stream: &Stream, service: Service) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    let socket = SockRef::from(stream);
-    if service == Service::Control {
-        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_CONTROL))?;
+pub(crate) struct Stream<Tcp = TcpStream> {
+    pub tcp: Tcp,
+    pub tls: Option<Box<Session>>,
+}
+
+/// A stream on its way from one runtime to another.
+pub(crate) type Detached = Stream<std::net::TcpStream>;
+
+impl Detached {
+    pub fn attach(self) -> io::Result<Stream> {
+        Ok(Stream { tcp: TcpStream::from_std(self.tcp)?, tls: self.tls })
     }
-    socket.set_tcp_notsent_lowat(if service.is_data() { UNSENT_DATA_BYTES } else { UNSENT_OTHER_BYTES })
+}
+
+impl Stream {
+    pub fn plain(tcp: TcpStream) -> io::Result<Self> {
+        tcp.set_nodelay(true)?;
+        Ok(Self { tcp, tls: None })
+    }
+
+    pub fn detach(self) -> io::Result<Detached> {
+        Ok(Stream { tcp: self.tcp.into_std()?, tls: self.tls })
+    }
+
+    pub fn tune(&mut self, service: Service) -> io::Result<()> {
+        if let Some(tls) = &mut self.tls {
+            tls.record_bytes = if service.is_data() { DATA_RECORD_BYTES } else { CONTROL_RECORD_BYTES };
+        }
+        let socket = SockRef::from(&self.tcp);
+        if service == Service::Control {
+            socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_CONTROL))?;
+        }
+        socket.set_tcp_notsent_lowat(if service.is_data() { UNSENT_DATA_BYTES } else { UNSENT_OTHER_BYTES })
+    }
+
+    /// Whether nothing waits between the socket and its user, either way.
+    pub fn is_drained(&self) -> bool {
+        self.tls.as_ref().is_none_or(|tls| !tls.has_unread() && !tls.has_unsent())
+    }
+
+    /// Gives 0 only at the end of the stream.
+    pub fn read(&mut self, mut out: impl BufMut) -> impl Future<Output = io::Result<usize>> {
+        poll_fn(move |cx| match &mut self.tls {
+            Some(tls) => tls.poll_read(cx, &mut self.tcp, &mut out),
+            None => pin!(self.tcp.read_buf(&mut out)).poll(cx),
+        })
+    }
+
+    /// Takes some of the bytes. They are sure to go only after the next write, or a flush.
+    pub fn write(&mut self, parts: &[IoSlice<'_>]) -> impl Future<Output = io::Result<usize>> {
+        poll_fn(move |cx| match &mut self.tls {
+            Some(tls) => tls.poll_write(cx, &mut self.tcp, parts),
+            None => Pin::new(&mut self.tcp).poll_write_vectored(cx, parts),
+        })
+    }
+
+    pub fn flush(&mut self) -> impl Future<Output = io::Result<()>> {
+        poll_fn(move |cx| match &mut self.tls {
+            Some(tls) => tls.poll_flush(cx, &mut self.tcp),
+            None => Ok(()).into(),
+        })
+    }
+
+    pub async fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            bytes = &bytes[self.write(&[IoSlice::new(bytes)]).await?..];
+        }
+        self.flush().await
+    }
+
+    pub async fn writable(&mut self) -> io::Result<()> {
+        self.flush().await?;
+        self.tcp.writable().await
+    }
+
+    /// Ends when the peer hangs up or says anything.
+    pub async fn stirred(&self) {
+        if !self.tls.as_ref().is_some_and(|tls| tls.has_unread()) {
+            let _ = self.tcp.peek(&mut [0]).await;
+        }
+    }
+}
+
+impl<Tcp: std::fmt::Debug> std::fmt::Debug for Stream<Tcp> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.tcp.fmt(f)
+    }
 }

@@ -2,17 +2,21 @@
 //!
 //! Peers' control messages and clients' requests are read on the control thread and queued for the
 //! driver. Data connections move to the data runtime as soon as they have said hello.
+//!
+//! Callers decide how much they send, so all that they can make this worker hold is counted. Connections
+//! take seats. Large frames, and large replies that wait to be read, take room in [`MemoryPlan::frames`].
+//! A request so large that it would not fit there once decoded takes a task's turn, and so its memory.
 
-use std::pin::Pin;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
 use tidewater_engine::Engine;
 use tidewater_model::{ByteCount, MemoryPlan};
-use tidewater_net::{Arrival, Connection, Service};
+use tidewater_net::{
+    Arrival, Connection, NOBODY, NetError, SMALL_FRAME_BYTES, Seats, Seldom, Service, Trouble,
+};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
@@ -20,13 +24,16 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 /// When this many wait for the driver, callers are read no further and TCP holds them back.
 const MOST_QUEUED: usize = 128;
 
-/// Each kind of connection has its own limit, so that none can crowd another out.
-const MOST_PEERS: usize = 4096;
-const MOST_CLIENTS: usize = 1024;
-const MOST_DATA: usize = 4096;
+/// A reply takes room for its size, or all of this if it is larger.
+const REPLY_BYTES: usize = 2 << 20;
+
+/// A request of more than this part of the cap takes a task's turn. Decoded and copied on its way to the
+/// log, it is some ten times its size.
+const HEAVY_REQUEST_PART: usize = 128;
 
 pub(crate) enum Call {
-    Peer(Message),
+    /// With the room that it takes until the driver has it.
+    Peer(Message, SemaphorePermit<'static>),
     Client(Request, oneshot::Sender<Reply>),
     /// Answered with the reason that this worker is not ready, if there is one.
     Probe(oneshot::Sender<Option<&'static str>>),
@@ -37,37 +44,50 @@ pub(crate) struct Callers {
     engine: Arc<Engine>,
     store: Arc<Store>,
     data_runtime: Handle,
-    peer_seats: Arc<Semaphore>,
-    client_seats: Arc<Semaphore>,
-    data_seats: Arc<Semaphore>,
-    /// The largest frame from a peer, and the bytes that all large ones may take together.
+    /// Each kind of connection has its own, so that none can crowd another out.
+    peer_seats: Seats,
+    data_seats: Seats,
+    client_seats: Seats,
+    client_data_seats: Seats,
     peer_frame_bytes: usize,
-    peer_room: Semaphore,
-    client_room: Semaphore,
+    heavy_request_bytes: usize,
+    /// A permit for each byte, for all callers. Clients first need as many of one of the next two, so
+    /// they always leave some for the peers.
+    room: Semaphore,
+    request_room: Semaphore,
+    reply_room: Semaphore,
+    task_turns: Arc<Semaphore>,
 }
 
 impl Callers {
+    /// It lasts as long as the process.
     pub fn new(
         cap: ByteCount,
         engine: Arc<Engine>,
         store: Arc<Store>,
         data_runtime: Handle,
-    ) -> (Arc<Self>, mpsc::Receiver<Box<Call>>) {
+        task_turns: Arc<Semaphore>,
+    ) -> (&'static Self, mpsc::Receiver<Box<Call>>) {
         let (calls, queued) = mpsc::channel(MOST_QUEUED);
-        let peer_frame_bytes = MAX_MESSAGE.min(MemoryPlan::peer_frames(cap).as_usize());
+        let room = MemoryPlan::divide(cap, 1).frames.as_usize();
+        let seats = |at_64_mib: u64| Seats::new((at_64_mib * (cap.0 >> 20) / 64).min(4096) as usize);
         let callers = Self {
             calls,
             engine,
             store,
             data_runtime,
-            peer_seats: Arc::new(Semaphore::new(MOST_PEERS)),
-            client_seats: Arc::new(Semaphore::new(MOST_CLIENTS)),
-            data_seats: Arc::new(Semaphore::new(MOST_DATA)),
-            peer_frame_bytes,
-            peer_room: Semaphore::new(peer_frame_bytes),
-            client_room: Semaphore::new(MOST_MESSAGE_BYTES),
+            peer_seats: seats(1536),
+            data_seats: seats(1024),
+            client_seats: seats(256),
+            client_data_seats: seats(128),
+            peer_frame_bytes: MAX_MESSAGE.min(room),
+            heavy_request_bytes: cap.as_usize() / HEAVY_REQUEST_PART,
+            room: Semaphore::new(room),
+            request_room: Semaphore::new(MOST_MESSAGE_BYTES),
+            reply_room: Semaphore::new(REPLY_BYTES),
+            task_turns,
         };
-        (Arc::new(callers), queued)
+        (Box::leak(Box::new(callers)), queued)
     }
 
     pub fn calls(&self) -> mpsc::Sender<Box<Call>> {
@@ -75,75 +95,80 @@ impl Callers {
     }
 
     /// Call it on the control thread.
-    pub fn admit(self: &Arc<Self>, arrival: Arrival) {
-        let service = arrival.service();
-        let (seats, runtime) = match service {
-            Service::Control => (&self.peer_seats, &Handle::current()),
-            Service::Client => (&self.client_seats, &Handle::current()),
-            Service::Shuffle | Service::Store => (&self.data_seats, &self.data_runtime),
-        };
-        let Ok(seat) = seats.clone().try_acquire_owned() else {
-            return tracing::warn!(?service, "turned a caller away: there are too many");
-        };
-        let callers = self.clone();
-        runtime.spawn(async move {
-            let _seat = seat;
-            match arrival.open().map(|connection| callers.serve(connection)) {
-                Ok(serving) => serving.await,
-                Err(error) => tracing::warn!(?service, %error, "could not take a connection"),
+    pub fn admit(&'static self, arrival: Arrival) {
+        let (here, data) = (&Handle::current(), &self.data_runtime);
+        let data_seats = if arrival.peer() == NOBODY { &self.client_data_seats } else { &self.data_seats };
+        match arrival.service() {
+            Service::Control => self.peer_seats.admit(arrival, here, |it| warn(self.hear_peer(it))),
+            Service::Client => self.client_seats.admit(arrival, here, |it| warn(self.serve_client(it))),
+            Service::Shuffle => data_seats.admit(arrival, data, |it| self.engine.serve(it)),
+            Service::Store => data_seats.admit(arrival, data, |it| self.store.serve(it)),
+        }
+    }
+
+    async fn hear_peer(&'static self, mut connection: Connection) -> Result<(), NetError> {
+        while let Some((frame, room)) = connection.next_frame(self.peer_frame_bytes, &self.room).await? {
+            let call = Message::decode(frame).map(|message| Box::new(Call::Peer(message, room)));
+            let _ =
+                self.calls.send(call.ok_or(trouble(postcard::Error::DeserializeBadEncoding.into()))?).await;
+        }
+        Ok(())
+    }
+
+    async fn serve_client(&self, mut connection: Connection) -> Result<(), NetError> {
+        while let Some(size) = connection.next_length(MOST_MESSAGE_BYTES).await? {
+            // Boxed, so that a client that asks nothing costs little.
+            let Some(reply) = Box::pin(self.ask_driver(&mut connection, size)).await? else { break };
+            // Waiting for room would keep the reply in memory all the same. The client asks again.
+            let permits =
+                if reply.len() > SMALL_FRAME_BYTES { reply.len().min(REPLY_BYTES) as u32 } else { 0 };
+            let room = [&self.reply_room, &self.room].map(|room| room.try_acquire_many(permits));
+            if room.iter().any(Result::is_err) {
+                return Err(trouble(Trouble::Slow));
             }
-        });
+            connection.send(&[&reply]).await?;
+        }
+        Ok(())
     }
 
-    /// Boxed, so that a connection takes the memory of its own kind and not of the largest.
-    fn serve(&self, connection: Connection) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
-        match connection.service() {
-            Service::Control => Box::pin(self.hear_peer(connection)),
-            Service::Client => Box::pin(self.serve_client(connection)),
-            Service::Shuffle => Box::pin(self.engine.serve(connection)),
-            Service::Store => Box::pin(self.store.serve(connection)),
-        }
-    }
-
-    async fn hear_peer(&self, mut connection: Connection) {
-        while let Some((frame, _room)) =
-            next_frame(&mut connection, self.peer_frame_bytes, &self.peer_room).await
-        {
-            let Some(call) = Message::decode(frame).map(|message| Box::new(Call::Peer(message))) else {
-                return tracing::warn!("dropped a peer whose message makes no sense");
-            };
-            let _ = self.calls.send(call).await;
-        }
-    }
-
-    async fn serve_client(&self, mut connection: Connection) {
-        while let Some((frame, room)) =
-            next_frame(&mut connection, MOST_MESSAGE_BYTES, &self.client_room).await
-        {
-            let Ok(request) = postcard::from_bytes(&frame) else {
-                return tracing::warn!("dropped a client whose request makes no sense");
-            };
-            drop(frame);
-            let (reply_to, reply) = oneshot::channel();
-            let _ = self.calls.send(Box::new(Call::Client(request, reply_to))).await;
-            // The control plane answers every request in bounded time.
-            let Ok(reply) = reply.await else { return };
-            drop(room);
-            if connection.send_message(&reply).await.is_err() {
-                return;
-            }
-        }
+    /// Reads a request of this size, and gives the encoded reply.
+    async fn ask_driver(
+        &self,
+        connection: &mut Connection,
+        size: usize,
+    ) -> Result<Option<Vec<u8>>, NetError> {
+        let _share = connection.take_room(&self.request_room, size).await?;
+        let _room = connection.take_room(&self.room, size).await?;
+        let frame = connection.receive_holding(size, &[&self.request_room, &self.room]).await?;
+        let is_heavy = size > self.heavy_request_bytes;
+        let _turn = tokio::select! {
+            biased;
+            turn = self.task_turns.acquire_many(is_heavy.into()) => turn,
+            () = connection.hung_up() => return Ok(None),
+            () = tokio::time::sleep(tidewater_net::PATIENCE) => return Ok(None),
+        };
+        let request = postcard::from_bytes::<Request>(&frame).map_err(|error| trouble(error.into()))?;
+        drop(frame);
+        let (reply_to, reply) = oneshot::channel();
+        let _ = self.calls.send(Box::new(Call::Client(request, reply_to))).await;
+        // The control plane answers every request in bounded time.
+        Ok(reply.await.ok().map(|reply| postcard::to_stdvec(&reply).expect("plain data")))
     }
 }
 
-async fn next_frame<'a>(
-    connection: &mut Connection,
-    limit: usize,
-    room: &'a Semaphore,
-) -> Option<(Bytes, SemaphorePermit<'a>)> {
-    connection
-        .next_frame(limit, room)
-        .await
-        .inspect_err(|error| tracing::warn!(%error, "dropped a caller"))
-        .ok()?
+fn trouble(trouble: Trouble) -> NetError {
+    NetError { peer: NOBODY, trouble }
+}
+
+/// Not an `async fn`, which would hold its argument twice over.
+fn warn(serving: impl Future<Output = Result<(), NetError>>) -> impl Future<Output = ()> {
+    static WARNING: Seldom = Seldom::new();
+    let serving = Box::pin(serving);
+    async {
+        match serving.await {
+            Err(NetError { trouble: Trouble::Closed | Trouble::Io(_), .. }) | Ok(()) => {}
+            Err(error) if WARNING.is_due() => tracing::warn!(%error, "dropped a caller"),
+            Err(error) => tracing::debug!(%error, "dropped a caller"),
+        }
+    }
 }

@@ -4,8 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use tidewater_format::Allowed;
 use tidewater_model::{ByteCount, Failure, Member};
-use tidewater_net::NOBODY;
+use tidewater_net::{Credentials, NOBODY};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -28,6 +29,10 @@ pub struct Config {
     pub network_rate: Option<ByteCount>,
     /// The operator's word that the data folder is not an old copy, so that the worker may vote at once.
     pub trust_disk: bool,
+    /// With none, anyone who can reach `listen` is believed.
+    pub credentials: Option<Credentials>,
+    /// The paths that jobs may read here.
+    pub allowed: Allowed,
 }
 
 #[derive(Debug, thiserror::Error)]

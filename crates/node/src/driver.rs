@@ -49,7 +49,7 @@ pub(crate) struct Driver {
 impl Driver {
     /// The control plane's clock starts now, at zero.
     pub fn new(control: Control, dialer: Dialer, store: Arc<Store>, hands: Hands) -> Self {
-        let (outbox, replies) = (Outbox::new(), HashMap::new());
+        let (outbox, replies) = (Outbox::new(dialer.credentials().cloned()), HashMap::new());
         Self {
             control,
             started: Instant::now(),
@@ -110,7 +110,7 @@ impl Driver {
 
     fn take(&mut self, call: Call) {
         match call {
-            Call::Peer(message) => self.handle(Event::Message(message)),
+            Call::Peer(message, _room) => self.handle(Event::Message(message)),
             Call::Probe(reply_to) => drop(reply_to.send(self.control.unreadiness())),
             Call::Client(request, reply_to) => {
                 self.tickets += 1;

@@ -19,6 +19,7 @@ use tidewater_machine::{Cancel, process};
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, StoredFile, Task, TaskError};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::log_file::LogFile;
@@ -52,6 +53,8 @@ struct Shared {
     store: Arc<Store>,
     events: Events,
     running: Mutex<HashMap<(JobId, AttemptId), Cancel>>,
+    /// A permit for each slot's memory.
+    task_turns: Arc<Semaphore>,
 }
 
 pub(crate) struct Hands {
@@ -71,15 +74,18 @@ impl Hands {
         data_runtime: Handle,
         events: Events,
     ) -> io::Result<Self> {
-        let shared = Arc::new(Shared { engine, store, events, running: Mutex::default() });
+        let task_turns = Arc::new(Semaphore::new(slots as usize));
+        let shared = Arc::new(Shared { engine, store, events, running: Mutex::default(), task_turns });
         shared.tell_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
         let (attempts, waiting) = mpsc::channel();
         let waiting = Arc::new(Mutex::new(waiting));
         for _ in 0..slots {
-            let (shared, waiting) = (shared.clone(), waiting.clone());
-            named("task").stack_size(TASK_STACK_BYTES).spawn(move || shared.run_attempts(&waiting))?;
+            let (shared, waiting, runtime) = (shared.clone(), waiting.clone(), data_runtime.clone());
+            named("task")
+                .stack_size(TASK_STACK_BYTES)
+                .spawn(move || shared.run_attempts(&waiting, &runtime))?;
         }
 
         let ((chores, waiting), doer) = (mpsc::channel(), shared.clone());
@@ -89,6 +95,11 @@ impl Hands {
         named("log").spawn(move || write_log(log, &waiting, &events))?;
 
         Ok(Self { shared, attempts, chores, writes, data_runtime })
+    }
+
+    /// While one of these is held, one task fewer runs.
+    pub fn task_turns(&self) -> Arc<Semaphore> {
+        self.shared.task_turns.clone()
     }
 
     pub fn run(&self, plan: Arc<JobPlan>, task: Task) {
@@ -124,11 +135,12 @@ impl Hands {
 }
 
 impl Shared {
-    fn run_attempts(&self, waiting: &Mutex<Receiver<Attempt>>) {
+    fn run_attempts(&self, waiting: &Mutex<Receiver<Attempt>>, runtime: &Handle) {
         process::yield_to_control();
         let mut last_stage = None;
         let next = || waiting.lock().recv();
         while let Ok(Attempt { plan, task, cancel }) = next() {
+            let _turn = runtime.block_on(self.task_turns.acquire());
             let (job, attempt, started) = (task.job, task.attempt, Instant::now());
             if last_stage.replace((job, task.stage)) != Some((job, task.stage)) {
                 process::release_program_text();

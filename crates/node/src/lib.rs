@@ -76,7 +76,8 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     let unbound = |source| NodeError::Listen { address: config.listen, source };
     let listener = once_free(|| Listener::bind(config.listen).map_err(unbound))?;
     let me = config.member(listener.address()?)?;
-    tracing::info!(address = me.address, label = me.label, memory = %me.memory, slots = me.slots(), "starting");
+    let tls = config.credentials.is_some();
+    tracing::info!(address = me.address, tls, label = me.label, memory = %me.memory, slots = me.slots(), "starting");
 
     let data = data_runtime(me.slots())?;
     let control = runtime::Builder::new_current_thread()
@@ -135,19 +136,20 @@ async fn live(
     data: &Handle,
 ) -> Result<Ending, NodeError> {
     let memory = MemoryPlan::divide(me.memory, me.cores);
-    let dialer = Dialer::new(Identity::UNKNOWN, config.network_rate);
+    let dialer = Dialer::secured(Identity::UNKNOWN, config.network_rate, config.credentials.clone());
     let (events, told) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);
 
     // The store and the engine clear away what a crash left, which on a full disk the log needs.
     let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
-    let (runs, runtime) = (folder.runs(), data.clone());
-    let engine = EngineConfig { folder: runs, memory, store: store.clone(), dialer: dialer.clone(), runtime };
+    let (runs, runtime, allowed) = (folder.runs(), data.clone(), config.allowed.clone());
+    let engine =
+        EngineConfig { folder: runs, memory, store: store.clone(), allowed, dialer: dialer.clone(), runtime };
     let engine = Engine::new(engine).map_err(unusable)?;
     let (log, saved) = LogFile::open(&folder.log()).map_err(unusable)?;
 
     let hands = Hands::start(memory.slots, engine.clone(), store.clone(), log, data.clone(), events)?;
-    let (callers, calls) = Callers::new(me.memory, engine, store.clone(), data.clone());
+    let (callers, calls) = Callers::new(me.memory, engine, store.clone(), data.clone(), hands.task_turns());
     if let Some(address) = config.health {
         let unbound = |source| NodeError::Listen { address, source };
         let listener = once_free(|| std::net::TcpListener::bind(address).map_err(unbound))?;

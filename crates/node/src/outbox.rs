@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_control::Message;
-use tidewater_net::{Connection, Dialer, Identity, NOBODY, NetError, Service, Trouble};
+use tidewater_net::{Connection, Credentials, Dialer, Identity, NOBODY, NetError, Seldom, Service, Trouble};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -38,8 +38,8 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new() -> Self {
-        Self { queues: Arc::default(), dialer: Dialer::new(Identity::UNKNOWN, None) }
+    pub fn new(credentials: Option<Credentials>) -> Self {
+        Self { queues: Arc::default(), dialer: Dialer::secured(Identity::UNKNOWN, None, credentials) }
     }
 
     pub fn post(&self, address: &str, message: Message) {
@@ -68,6 +68,10 @@ impl Outbox {
                 Err(_) => Err(NetError { peer: NOBODY, trouble: Trouble::Silent(CONNECT_PATIENCE) }),
             };
             if let Err(error) = outcome {
+                static WARNING: Seldom = Seldom::new();
+                if error.trouble.is_mismatch() && WARNING.is_due() {
+                    tracing::warn!(%address, %error, "cannot talk to a peer");
+                }
                 tracing::debug!(%address, %error, "lost messages to a peer");
                 self.with_letters(&address, VecDeque::clear);
                 sleep(PAUSE_AFTER_FAILURE).await;
@@ -139,7 +143,7 @@ mod tests {
     #[tokio::test]
     async fn a_frozen_peer_costs_a_bounded_queue_and_is_reached_when_it_wakes() {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (address, outbox) = (listener.address().unwrap().to_string(), Outbox::new());
+        let (address, outbox) = (listener.address().unwrap().to_string(), Outbox::new(None));
         for _ in 0..10 * MOST_QUEUED {
             outbox.post(&address, knock());
             tokio::task::yield_now().await;

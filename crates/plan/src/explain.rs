@@ -66,11 +66,11 @@ pub fn explain(
     for shaped in shaped {
         lines.extend(exchange(shaped, cluster));
     }
-    let MemoryPlan { process, serving, store, runs, slots, task } =
+    let MemoryPlan { process, frames, serving, store, runs, slots, task } =
         MemoryPlan::divide(worker.memory, worker.cores);
     lines.push(format!(
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes,\n  \
-         {serving} for serving runs, {store} for table files and {process} for the program itself.\n  \
+         {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
          This job's tasks use up to {} each, and spill what does not fit.",
         worker.memory, program.task_memory,
     ));

@@ -10,6 +10,7 @@ use tidewater_model::{ByteCount, JobId, MemoryPlan, WorkerId};
 use crate::deadline::Deadline;
 use crate::local::MOST_WORKERS;
 use crate::logging::Logging;
+use crate::security::{CredentialsCommand, Door, Keys, Locks};
 use crate::terminal::rows::Format;
 
 const EXAMPLES: &str = "\
@@ -55,11 +56,11 @@ const NODE_EXAMPLES: &str = "\
 Examples:
   On each of three machines, with its own address after --listen. The cluster is founded once all three run:
     tidewater node --data /var/lib/tidewater --memory 16GB --listen 10.0.0.1:7440 \\
-        --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440
+        --credentials /etc/tidewater/keys --allow-path /data --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440
 
   A fourth joins later, and is not among its own peers:
     tidewater node --data /var/lib/tidewater --memory 16GB --listen 10.0.0.4:7440 \\
-        --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440";
+        --credentials /etc/tidewater/keys --allow-path /data --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440";
 
 /// Exact GROUP BY over Parquet and CSV, on a cluster of small machines that may fail
 #[derive(Debug, Parser)]
@@ -88,6 +89,9 @@ pub enum Command {
     /// Run one worker of a cluster
     #[command(after_help = NODE_EXAMPLES)]
     Node(Node),
+    /// Make the keys that a cluster needs beyond loopback
+    #[command(subcommand)]
+    Credentials(CredentialsCommand),
     /// Print a completion script for a shell
     #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
     Completions { shell: clap_complete::Shell },
@@ -184,6 +188,8 @@ pub struct Run {
     #[command(flatten, next_help_heading = "Cluster")]
     pub size: Size,
     #[command(flatten)]
+    pub keys: Keys,
+    #[command(flatten)]
     pub patience: Patience,
     #[command(flatten)]
     pub copies: Copies,
@@ -258,6 +264,8 @@ pub struct Target {
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
     pub cluster: String,
     #[command(flatten)]
+    pub keys: Keys,
+    #[command(flatten)]
     pub patience: Patience,
     /// Answer in JSON
     #[arg(long)]
@@ -281,6 +289,8 @@ pub enum ClusterCommand {
         folder: Folder,
         #[command(flatten)]
         size: Size,
+        #[command(flatten)]
+        locks: Locks,
     },
     /// List the workers
     Status(Target),
@@ -377,8 +387,11 @@ pub struct Serve {
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_HTTP", default_value = "127.0.0.1:7442")]
     pub http: SocketAddr,
     /// A file with the secret that clients give as a bearer token, or as a password
+    /// [default: `token` among the credentials]
     #[arg(long, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
-    pub token_file: PathBuf,
+    pub token_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub door: Door,
     /// Also offer a Parquet or CSV file, a folder of them or a glob, at a path that every worker can read
     #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
@@ -402,6 +415,8 @@ pub struct Node {
     /// The addresses of the cluster's founders. With none, this worker founds a cluster alone
     #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
     pub peers: Vec<String>,
+    #[command(flatten)]
+    pub door: Door,
     /// The cap on the whole process
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = memory_cap)]
     pub memory: ByteCount,

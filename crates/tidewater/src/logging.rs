@@ -27,10 +27,10 @@ enum LogFormat {
 
 impl Logging {
     /// Starts no thread.
-    pub fn start(self) {
+    pub fn start(&self) {
         // A log on a full disk must not end the process.
         let lines = fmt::layer().with_writer(|| QueuedStderr).log_internal_errors(false);
-        let filtered = registry().with(self.log_level);
+        let filtered = registry().with(self.log_level.clone());
         match self.log_format {
             LogFormat::Text => filtered.with(lines).init(),
             LogFormat::Json => filtered.with(lines.json().flatten_event(true).with_span_list(false)).init(),

@@ -11,6 +11,7 @@ mod error;
 mod interrupt;
 mod local;
 mod logging;
+mod security;
 mod terminal;
 
 use std::io;
@@ -34,6 +35,7 @@ fn main() -> ExitCode {
         Command::Scans(command) => as_client(commands::scans::execute(command)),
         Command::Serve(serve) => as_client(commands::serve::serve(serve)),
         Command::Node(node) => commands::node::serve(node),
+        Command::Credentials(command) => security::execute(command),
         Command::Completions { shell } => print_completions(shell),
         Command::Sweep { folder } => local::sweep(&folder),
     };

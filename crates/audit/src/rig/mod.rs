@@ -145,6 +145,8 @@ impl Rig {
             .args(["--memory", &CAP_BYTES.to_string(), "--die-with", &std::process::id().to_string()])
             .arg("--data")
             .arg(mount.join("data"))
+            // With TIDEWATER_CREDENTIALS in this process's environment, workers and clients use those instead.
+            .envs([("TIDEWATER_OPEN", "true"), ("TIDEWATER_ALLOW_PATH", "/")])
             // If this process's group were orphaned, the kernel would hang up on its paused members.
             .process_group(0)
             .stdin(Stdio::null())

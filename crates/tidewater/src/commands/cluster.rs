@@ -11,6 +11,7 @@ use super::{Place, connect};
 use crate::args::{ClusterCommand, Size, Target};
 use crate::error::Result;
 use crate::local::{LocalCluster, Slot};
+use crate::security::Locks;
 use crate::terminal::{count, duration, note, print, print_json, table};
 
 const SHARED_MACHINE: &str =
@@ -18,7 +19,7 @@ const SHARED_MACHINE: &str =
 
 pub async fn execute(command: ClusterCommand) -> Result<()> {
     match command {
-        ClusterCommand::Up { folder, size } => up(&folder.cluster, size).await?,
+        ClusterCommand::Up { folder, size, locks } => up(&folder.cluster, size, &locks).await?,
         ClusterCommand::Status(target) => status(&target).await?,
         ClusterCommand::Down(folder) => {
             let stopped = count(LocalCluster::open(&folder.cluster)?.down()? as u64, "worker");
@@ -33,9 +34,9 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
     Ok(())
 }
 
-async fn up(folder: &Path, size: Size) -> Result<()> {
+async fn up(folder: &Path, size: Size, locks: &Locks) -> Result<()> {
     let began = Instant::now();
-    let started = LocalCluster::up(folder, size, false).await?;
+    let started = LocalCluster::up(folder, size, locks, false).await?;
     note(format!(
         "The cluster in {} is up: {} of {}, of which {} started now, in {}.\n{SHARED_MACHINE}",
         folder.display(),
@@ -52,7 +53,7 @@ async fn up(folder: &Path, size: Size) -> Result<()> {
 
 async fn remove(worker: WorkerId, target: &Target) -> Result<()> {
     let place = Place::of(&target.cluster)?;
-    let client = place.connect(target.patience)?;
+    let client = place.connect(&target.keys, target.patience)?;
     let leaving = client.cluster().await?.workers.into_iter().find(|known| known.member.id == worker);
     client.remove(worker).await?;
     if let (Place::Local(local), Some(left)) = (place, leaving) {
@@ -106,7 +107,7 @@ async fn status(target: &Target) -> Result<()> {
     let place = Place::of(&target.cluster)?;
     let answer = match &place {
         Place::Local(local) if local.is_stopped() => Ok(None),
-        _ => place.connect(target.patience)?.cluster().await.map(Some),
+        _ => place.connect(&target.keys, target.patience)?.cluster().await.map(Some),
     };
     let slots = match (&place, &answer) {
         (Place::Local(local), _) => local.slots(),

@@ -18,6 +18,7 @@ use tidewater_client::{Client, OutputFolder, Snapshot};
 use crate::args::{Patience, Target};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
+use crate::security::Keys;
 use crate::terminal::rows::{Format, Printer};
 use crate::terminal::{note, progress};
 
@@ -38,20 +39,20 @@ impl Place {
         LocalCluster::open(Path::new(cluster)).map(Self::Local)
     }
 
-    fn connect(&self, Patience { patience }: Patience) -> Result<Client> {
+    fn connect(&self, keys: &Keys, Patience { patience }: Patience) -> Result<Client> {
         match self {
             Self::Local(local) if local.is_stopped() => Err(Error::Unknown(
                 "no majority can be reached, as no worker is running: `tidewater cluster up` starts them"
                     .into(),
             )),
-            Self::Local(local) => Ok(Client::new(local.addresses(), patience)),
-            Self::Addresses(addresses) => Ok(Client::new(addresses.clone(), patience)),
+            Self::Local(local) => local.connect(keys, patience),
+            Self::Addresses(addresses) => Ok(Client::secured(addresses.clone(), patience, keys.of_client()?)),
         }
     }
 }
 
 fn connect(target: &Target) -> Result<Client> {
-    Place::of(&target.cluster)?.connect(target.patience)
+    Place::of(&target.cluster)?.connect(&target.keys, target.patience)
 }
 
 /// A cluster of one worker can make only one copy, and that must not pass for safe.

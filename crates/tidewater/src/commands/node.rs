@@ -1,11 +1,13 @@
 //! `tidewater node`: one worker.
 
 use tidewater_model::{Failure, FailureKind};
+use tidewater_net::credentials::NODE_FILE;
 use tidewater_node::Config;
 
 use crate::args::Node;
 use crate::error::{Result, unusable};
 use crate::local;
+use crate::security::is_loopback;
 
 /// Starts no thread before the worker does, which must first set up the allocator.
 pub fn serve(node: Node) -> Result<()> {
@@ -14,7 +16,13 @@ pub fn serve(node: Node) -> Result<()> {
     }
     let _held = node.hold.map(|lock| local::hold(&lock).map_err(unusable(&lock))).transpose()?;
     node.logging.start();
+    let credentials = node.door.locks.keys.of_worker()?;
+    if credentials.is_none() {
+        node.door.check_plain(node.listen, NODE_FILE)?;
+    }
     let config = Config {
+        credentials,
+        allowed: node.door.locks.allowed(is_loopback(node.listen))?,
         data: node.data,
         listen: node.listen,
         health: node.health,

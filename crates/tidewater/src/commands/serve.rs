@@ -1,23 +1,30 @@
 //! `tidewater serve`: the gateway, in front of a running cluster.
 
 use std::io::Write;
+use std::net::SocketAddr;
 
 use tidewater_gateway::{Gateway, Listener, Token};
+use tidewater_model::Failure;
+use tidewater_net::credentials::{self, GATEWAY_FILE, TOKEN_FILE};
 use tidewater_node::QueuedStderr;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::Place;
 use crate::args::Serve;
 use crate::error::Result;
+use crate::security::is_loopback;
 use crate::terminal::print;
 
 pub async fn serve(args: Serve) -> Result<()> {
     args.logging.start();
-    let token = Token::read(&args.token_file)?;
-    let client = Place::of(&args.cluster)?.connect(args.patience)?;
-    let (flight, http) = (Listener::bind(args.flight).await?, Listener::bind(args.http).await?);
+    let token = read_token(&args)?;
+    let client = Place::of(&args.cluster)?.connect(&args.door.locks.keys, args.patience)?;
+    let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
+    // It reads only the tables that its operator has named, wherever those are.
+    let allowed = args.door.locks.allowed(true)?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    print(format!("flight grpc://{}\nhttp http://{}", flight.address(), http.address()))?;
+    let (grpc, web) = if flight.is_encrypted() { ("grpc+tls", "https") } else { ("grpc", "http") };
+    print(format!("flight {grpc}://{}\nhttp {web}://{}", flight.address(), http.address()))?;
     let stop = async {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -25,6 +32,30 @@ pub async fn serve(args: Serve) -> Result<()> {
         }
         tracing::info!("stopping");
     };
-    Gateway { client, token, tables: args.tables }.serve(flight, http, stop).await;
+    Gateway { client, token, tables: args.tables, allowed }.serve(flight, http, stop).await;
     Ok(QueuedStderr.flush()?)
+}
+
+fn read_token(args: &Serve) -> Result<Token, Failure> {
+    let usual = args.door.locks.keys.credentials.as_ref().map(|folder| folder.join(TOKEN_FILE));
+    let path = args.token_file.clone().or(usual);
+    let path = path.ok_or_else(|| Failure::invalid("give --token-file, or --credentials with a token"))?;
+    let token = Token::read(&path)?;
+    if !is_loopback(args.flight) || !is_loopback(args.http) {
+        credentials::read_secret(&path)?;
+    }
+    Ok(token)
+}
+
+/// With TLS if the credentials have a certificate for it. A mere client's serve on loopback.
+async fn listen(args: &Serve, address: SocketAddr) -> Result<Listener, Failure> {
+    let folder = args.door.locks.keys.credentials.as_deref();
+    let tls = folder
+        .filter(|folder| folder.join(GATEWAY_FILE).exists())
+        .map(credentials::of_gateway)
+        .transpose()?;
+    if tls.is_none() {
+        args.door.check_plain(address, GATEWAY_FILE)?;
+    }
+    Listener::bind(address, tls).await
 }

@@ -1,7 +1,7 @@
 //! A cluster on one machine: a real worker process for each, with its own port, folder and label.
 //!
 //! ```text
-//! DIR/cluster.json   the workers' addresses, and their cap
+//! DIR/cluster.json   the workers' addresses, their cap, and where their credentials are
 //! DIR/workers/3/     the data folder of the third
 //! DIR/logs/3.log
 //! DIR/locks/3        locked for as long as its process lives
@@ -24,6 +24,8 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
+use tidewater_client::Client;
+use tidewater_format::Allowed;
 use tidewater_model::{ByteCount, Failure, FailureKind, Member, WorkerId};
 use tidewater_node::departure_mark;
 
@@ -33,6 +35,7 @@ pub use temporary::{Temporary, sweep};
 
 use crate::args::Size;
 use crate::error::{Result, unusable};
+use crate::security::{Keys, Locks};
 
 pub const MOST_WORKERS: u32 = 4096;
 const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
@@ -53,6 +56,9 @@ struct Roster {
     /// The first this many founded the cluster, and the rest joined it.
     founders: usize,
     addresses: Vec<SocketAddr>,
+    credentials: Option<PathBuf>,
+    #[serde(default)]
+    allow_paths: Vec<String>,
 }
 
 pub struct Slot {
@@ -94,15 +100,16 @@ impl LocalCluster {
     }
 
     /// Makes the cluster's folder, or adds slots to it. It starts no process.
-    fn lay_out(folder: &Path, size: Size) -> Result<Self> {
+    fn lay_out(folder: &Path, size: Size, locks: &Locks) -> Result<Self> {
         let mut cluster = match Self::find(folder)? {
             Some(cluster) => cluster,
             None => {
                 let founders = size.workers.map_or_else(default_workers, |workers| workers as usize);
-                let roster = Roster { memory: DEFAULT_MEMORY, founders, addresses: Vec::new() };
+                let roster = Roster { memory: DEFAULT_MEMORY, founders, ..Roster::default() };
                 Self { folder: path::absolute(folder)?, roster }
             }
         };
+        cluster.change_locks(locks)?;
         let (empty, filled): (Vec<_>, Vec<_>) = cluster.slots().into_iter().partition(Slot::is_empty);
         let (roster, present) = (&mut cluster.roster, filled.len());
         let usual = if present == 0 { roster.founders } else { present };
@@ -121,6 +128,34 @@ impl LocalCluster {
         }
         cluster.save().map_err(unusable(folder))?;
         Ok(cluster)
+    }
+
+    /// What is not given stays as it was. All the workers must agree, so none may be running at a change.
+    fn change_locks(&mut self, Locks { keys, allow_paths }: &Locks) -> Result<()> {
+        keys.of_worker()?;
+        Allowed::only(allow_paths)?;
+        let absolute = |prefix: &String| match prefix.contains("://") {
+            true => Ok(prefix.clone()),
+            false => path::absolute(prefix).map(|folder| folder.to_string_lossy().into_owned()),
+        };
+        let credentials = keys.credentials.as_deref().map(path::absolute).transpose()?;
+        let credentials = credentials.or(self.roster.credentials.clone());
+        let given = if allow_paths.is_empty() { &self.roster.allow_paths } else { allow_paths };
+        let allow_paths: Vec<_> = given.iter().map(absolute).collect::<Result<_, _>>()?;
+        if (&credentials, &allow_paths) != (&self.roster.credentials, &self.roster.allow_paths)
+            && !self.is_stopped()
+        {
+            let advice = "--credentials and --allow-path cannot change while workers run: see `cluster down`";
+            return Err(Failure::invalid(advice).into());
+        }
+        (self.roster.credentials, self.roster.allow_paths) = (credentials, allow_paths);
+        Ok(())
+    }
+
+    /// The cluster's own credentials serve unless others are given. One that has none is reached without.
+    pub fn connect(&self, given: &Keys, patience: Duration) -> Result<Client> {
+        let credentials = self.roster.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
+        Ok(Client::secured(self.addresses(), patience, Keys { credentials }.of_client()?))
     }
 
     fn save(&self) -> std::io::Result<()> {

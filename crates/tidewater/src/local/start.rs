@@ -7,13 +7,14 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use tidewater_client::{Client, WorkerState};
+use tidewater_client::WorkerState;
 use tidewater_model::{Failure, FailureKind};
 use tokio::time::{Instant, sleep};
 
 use super::{LocalCluster, Slot, cores_each, kill, label, process, take_turn};
 use crate::args::Size;
 use crate::error::{Error, Result, unusable};
+use crate::security::{Keys, Locks};
 
 /// How long a cluster may take to be ready: this much, and as much again for each 250 workers.
 const STARTING: Duration = Duration::from_secs(45);
@@ -35,9 +36,9 @@ pub struct Started {
 
 impl LocalCluster {
     /// Starts every worker that is not running, and returns when all are up.
-    pub async fn up(folder: &Path, size: Size, tied: bool) -> Result<Started> {
+    pub async fn up(folder: &Path, size: Size, locks: &Locks, tied: bool) -> Result<Started> {
         let _turn = take_turn(folder)?;
-        let cluster = Self::lay_out(folder, size)?;
+        let cluster = Self::lay_out(folder, size, locks)?;
         let was_stopped = cluster.is_stopped();
         let mut started = Started { cluster, children: HashMap::new(), frozen: Vec::new(), tied };
         match started.bring_up().await {
@@ -61,7 +62,7 @@ impl Started {
     }
 
     async fn bring_up(&mut self) -> Result<()> {
-        let client = Client::new(self.cluster.addresses(), LOOK);
+        let client = self.cluster.connect(&Keys::default(), LOOK)?;
         let limit = STARTING * (1 + self.cluster.roster.addresses.len() as u32 / 250);
         let began = Instant::now();
         loop {
@@ -134,6 +135,11 @@ impl Started {
         ]);
         command.args(["--memory", &roster.memory.0.to_string()]);
         command.args(["--cores", &cores_each(roster.addresses.len()).to_string()]);
+        command.env_remove("TIDEWATER_CREDENTIALS").env_remove("TIDEWATER_ALLOW_PATH");
+        if let Some(folder) = &roster.credentials {
+            command.arg("--credentials").arg(folder);
+        }
+        command.args(roster.allow_paths.iter().flat_map(|prefix| ["--allow-path", prefix]));
         if self.tied {
             command.args(["--die-with", &std::process::id().to_string()]);
         }

@@ -11,6 +11,7 @@ use std::{env, fs, io};
 use super::{LocalCluster, Started};
 use crate::args::Size;
 use crate::error::{Result, unusable};
+use crate::security::Locks;
 
 const PREFIX: &str = "tidewater-temporary-";
 const CLUSTER: &str = "cluster";
@@ -40,7 +41,7 @@ impl Temporary {
 
     /// Await it on the main thread: the kernel ties a worker to the thread that started it.
     pub async fn start(&mut self, size: Size) -> Result<&LocalCluster> {
-        let started = LocalCluster::up(&self.folder.join(CLUSTER), size, true).await?;
+        let started = LocalCluster::up(&self.folder.join(CLUSTER), size, &Locks::default(), true).await?;
         Ok(&self.started.insert(started).cluster)
     }
 }

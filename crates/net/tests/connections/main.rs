@@ -1,12 +1,14 @@
 //! Connections over loopback, with callers that behave and callers that do not.
 
+mod secured;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_model::{ByteCount, WorkerId};
-use tidewater_net::{ClusterId, Connection, Dialer, Identity, Listener, NetError, Service, Trouble};
+use tidewater_net::{ClusterId, Connection, Dialer, Identity, Listener, NetError, Seats, Service, Trouble};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -49,8 +51,11 @@ fn trouble<T>(outcome: Result<T, NetError>) -> Trouble {
 #[tokio::test]
 async fn frames_of_any_size_arrive_whole() {
     let (caller, _) = start(dialer(7, 1, None), echo);
-    let mut connection = caller.connect(SERVER, Service::Shuffle).await.unwrap();
-    for size in [0, 1, 123, 124, 125, 4096, 300_000, 5_000_000] {
+    check_frames(caller.connect(SERVER, Service::Shuffle).await.unwrap()).await;
+}
+
+async fn check_frames(mut connection: Connection) {
+    for size in [0, 1, 123, 124, 125, 2044, 2045, 4096, 16_380, 16_381, 300_000, 5_000_000] {
         let frame: Vec<u8> = (0..size).map(|n| (n % 251) as u8).collect();
         connection.send(&[&frame]).await.unwrap();
         let mut buffer = vec![0; size + 10];
@@ -130,6 +135,42 @@ async fn a_byte_at_a_time_is_not_progress() {
     let mut connection = caller.connect(SERVER, Service::Client).await.unwrap();
     connection.set_patience(Duration::from_millis(200));
     assert!(matches!(trouble(connection.receive(LIMIT).await), Trouble::Silent(_)));
+}
+
+#[tokio::test]
+async fn a_slow_sender_loses_its_room_to_one_who_waits() {
+    static ROOM: Semaphore = Semaphore::const_new(100_000);
+    let (caller, _) = start(dialer(7, 1, None), async |mut connection: Connection| {
+        connection.set_patience(Duration::from_secs(3600));
+        if let Ok(Some(_)) = connection.next_frame(100_000, &ROOM).await {
+            connection.send(&[]).await.unwrap();
+        }
+    });
+    let mut slow = caller.connect(SERVER, Service::Client).await.unwrap();
+    slow.send_some(&90_000u32.to_le_bytes(), Duration::from_secs(10)).await.unwrap();
+    while ROOM.available_permits() > 10_000 {
+        tokio::task::yield_now().await;
+    }
+    caller.call(SERVER, Service::Client, &vec![0u8; 50_000]).await.unwrap();
+    assert!(matches!(trouble(slow.receive(0).await), Trouble::Closed));
+}
+
+#[tokio::test]
+async fn the_quietest_caller_gives_up_its_seat() {
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (caller, seats) = (dialer(7, 2, None), Seats::new(2));
+    caller.set_address(SERVER, &listener.address().unwrap().to_string());
+    let admit = move |arrival| seats.admit(arrival, &tokio::runtime::Handle::current(), echo);
+    tokio::spawn(listener.serve(dialer(7, 1, None), admit));
+    let mut busy = caller.connect(SERVER, Service::Client).await.unwrap();
+    let mut quiet = caller.connect(SERVER, Service::Client).await.unwrap();
+    for _ in 0..10 {
+        busy.send(&[]).await.unwrap();
+        busy.receive(0).await.unwrap();
+        let newcomer = caller.connect(SERVER, Service::Client).await.unwrap();
+        assert!(matches!(trouble(quiet.receive(0).await), Trouble::Closed));
+        quiet = newcomer;
+    }
 }
 
 #[tokio::test]

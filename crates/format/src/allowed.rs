@@ -1,0 +1,155 @@
+//! The paths that a job may read.
+//!
+//! A plan names its input, and comes from a client. So each worker decides for itself, each time that it
+//! opens a file, and by where the file really is: the path is resolved first, with no side effect, and
+//! what was found there is judged and then read. No link or `..` leads out, even one that is changed meanwhile.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{self, Component, Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_model::{Failure, InputFile, Location, TaskError};
+
+use crate::open::{open_pinned, unreadable};
+use crate::{Open, ReadAt};
+
+const S3: &str = "s3://";
+
+#[derive(Clone, Debug)]
+pub struct Allowed {
+    /// With none, anything goes that is not `barred`.
+    prefixes: Option<Vec<Prefix>>,
+    barred: Vec<PathBuf>,
+}
+
+#[derive(Clone, Debug)]
+enum Prefix {
+    Folder {
+        named: PathBuf,
+        real: PathBuf,
+    },
+    /// A bucket, and perhaps the first segments of a key.
+    Objects(PathBuf),
+}
+
+impl Allowed {
+    pub fn anything() -> Self {
+        Self { prefixes: None, barred: Vec::new() }
+    }
+
+    /// Each prefix is a folder or an `s3://` URL, and matches whole names: `/data` does not allow `/database`.
+    pub fn only(prefixes: &[String]) -> Result<Self, Failure> {
+        let parse = |prefix: &String| match prefix.strip_prefix(S3).map(Path::new) {
+            Some(key) if key.file_name().is_some() && is_plain(key) => Ok(Prefix::Objects(key.into())),
+            None if !prefix.contains("://") && !prefix.is_empty() => {
+                let (named, real) = resolve(Path::new(prefix));
+                Ok(Prefix::Folder { named, real })
+            }
+            _ => {
+                Err(Failure::invalid(format!("--allow-path {prefix}: give a folder, or s3://bucket/prefix")))
+            }
+        };
+        Ok(Self { prefixes: Some(prefixes.iter().map(parse).collect::<Result<_, _>>()?), barred: Vec::new() })
+    }
+
+    /// Bars a folder, whatever prefix it is under.
+    pub fn except(mut self, folder: &Path) -> Self {
+        self.barred.push(resolve(folder).1);
+        self
+    }
+
+    /// For a file that is read at once, by the one who named it.
+    pub fn check(&self, file: &InputFile) -> Result<(), TaskError> {
+        self.admit(file).map(drop)
+    }
+
+    /// Opens paths itself, and leaves to `others` the rest of what is allowed.
+    pub fn guard(self, others: Arc<dyn Open>) -> Arc<dyn Open> {
+        Arc::new(Guard { allowed: self, others })
+    }
+
+    /// For a path, gives a handle on the file that was judged.
+    fn admit(&self, file: &InputFile) -> Result<Option<File>, TaskError> {
+        match &file.location {
+            Location::Stored { .. } => Ok(None),
+            Location::Path { path, .. } if path.starts_with(S3) && self.has_object(path) => Ok(None),
+            Location::Path { path, .. } => self.find(path).map(Some),
+        }
+    }
+
+    fn find(&self, path: &str) -> Result<File, TaskError> {
+        let finding = File::options().read(true).custom_flags(libc::O_PATH).open(path).and_then(|handle| {
+            let (real, is_file) = (fs::read_link(through(&handle))?, handle.metadata()?.is_file());
+            Ok((handle, real, is_file))
+        });
+        match finding {
+            Ok((_, real, _)) if !self.has_file(&real, false) => Err(refusal(path)),
+            Ok((handle, _, true)) => Ok(handle),
+            // Opening a pipe would wait for ever.
+            Ok(_) => Err(Failure::data(format!("{path} is not a file")).into()),
+            // Whether something exists elsewhere is not given away.
+            Err(error) if self.may_explain(path, &error) => Err(unreadable(path, &error)),
+            Err(_) => Err(refusal(path)),
+        }
+    }
+
+    fn may_explain(&self, path: &str, error: &io::Error) -> bool {
+        let is_of_this_machine = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+        is_of_this_machine || self.prefixes.is_none() || self.has_file(Path::new(path), true)
+    }
+
+    fn has_file(&self, path: &Path, as_named: bool) -> bool {
+        let holds = |prefix: &Prefix| match prefix {
+            Prefix::Folder { named, real } => path.starts_with(real) || as_named && path.starts_with(named),
+            Prefix::Objects(_) => false,
+        };
+        let is_barred = self.barred.iter().any(|folder| path.starts_with(folder));
+        !is_barred && self.prefixes.as_ref().is_none_or(|all| is_plain(path) && all.iter().any(holds))
+    }
+
+    fn has_object(&self, url: &str) -> bool {
+        let Some(prefixes) = &self.prefixes else { return true };
+        let key = url.strip_prefix(S3).unwrap_or_default();
+        let holds =
+            |prefix: &Prefix| matches!(prefix, Prefix::Objects(start) if Path::new(key).starts_with(start));
+        // A server may take any of these for a step up, or for none, and `Path` passes over some of them.
+        key.split(['/', '\\']).all(|segment| !matches!(segment, "" | "." | ".."))
+            && prefixes.iter().any(holds)
+    }
+}
+
+struct Guard {
+    allowed: Allowed,
+    others: Arc<dyn Open>,
+}
+
+impl Open for Guard {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        match self.allowed.admit(file)? {
+            Some(handle) => open_pinned(file, &through(&handle)),
+            None => self.others.open(file),
+        }
+    }
+}
+
+/// A path to the very file that the handle is on.
+fn through(handle: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", handle.as_raw_fd()).into()
+}
+
+/// A folder as it was named, and as it really is. It may not have been mounted yet.
+fn resolve(folder: &Path) -> (PathBuf, PathBuf) {
+    let named = path::absolute(folder).unwrap_or_else(|_| folder.into());
+    (named.clone(), named.canonicalize().unwrap_or(named))
+}
+
+fn is_plain(path: &Path) -> bool {
+    path.components().all(|component| component != Component::ParentDir)
+}
+
+fn refusal(path: &str) -> TaskError {
+    Failure::data(format!("{path} may not be read: it is not under a path given to --allow-path")).into()
+}
