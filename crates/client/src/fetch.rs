@@ -71,7 +71,7 @@ impl Snapshot {
         let remote = self.client.remote.clone();
         files.into_iter().flat_map(move |file| {
             let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
-            let input = Input { format, split_size: file.size, files: vec![file] };
+            let input = Input { format, split_size: file.size, files: [file].into_iter().collect() };
             let schema = schema.clone();
             scan(&input, whole, schema.clone(), READER_MEMORY, remote.clone())
                 .spilling_to(&std::env::temp_dir())

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_control::protocol::{Cluster, MOST_MESSAGE_BYTES, Reply, Request, WATCH_WAIT, WorkerState};
-use tidewater_model::Failure;
+use tidewater_model::{ByteCount, Failure, FailureKind};
 use tidewater_net::{Connection, Credentials, Dialer, Identity, NetError, Service};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -51,6 +51,21 @@ struct Known {
     /// Until some worker has let this client in, no request can have had an effect.
     was_let_in: bool,
     refused_by: HashSet<String>,
+    /// A worker whose last word was that it has restarted and may not vote yet.
+    unproven: Option<String>,
+}
+
+impl Known {
+    fn explain(&mut self) -> String {
+        match &self.unproven {
+            Some(address) => format!(
+                "{address} has restarted, and may not vote until more workers have compared logs with it: start \
+                 a worker that is down, with its data folder or an empty one, or if the folder of {address} \
+                 is surely not an old copy, restart that worker once with --trust-disk"
+            ),
+            None => self.trouble.take().unwrap_or_else(|| "no worker answered".into()),
+        }
+    }
 }
 
 impl Leader {
@@ -62,6 +77,13 @@ impl Leader {
 
     /// Gives the leader's reply. A refusal is an error.
     pub async fn ask(&self, request: &Request) -> Result<Reply> {
+        let size = postcard::experimental::serialized_size(request).unwrap_or_default();
+        if size > MOST_MESSAGE_BYTES {
+            let (size, most) = (ByteCount(size as u64), ByteCount(MOST_MESSAGE_BYTES as u64));
+            let message =
+                format!("the list of files takes {size}, and {most} is the most: use fewer, larger files");
+            return Err(Failure::new(FailureKind::Refused, message).into());
+        }
         let mut shut_out = self.shut_out.subscribe();
         let outcome = tokio::select! {
             outcome = timeout(self.patience, self.insist(request)) => outcome,
@@ -70,10 +92,7 @@ impl Leader {
         match outcome {
             Ok(Reply::Refused(failure)) => Err(failure.into()),
             Ok(reply) => Ok(reply),
-            Err(_) => {
-                let detail = self.known.lock().trouble.take().unwrap_or_else(|| "no worker answered".into());
-                Err(Error::NoMajority { patience: self.patience, detail })
-            }
+            Err(_) => Err(Error::NoMajority { patience: self.patience, detail: self.known.lock().explain() }),
         }
     }
 
@@ -152,7 +171,7 @@ impl Leader {
                         self.known.lock().leader = Some(address.clone());
                         return (address, cluster);
                     }
-                    Ok(Reply::NotLeader { leader }) => wanted.extend(leader),
+                    Ok(Reply::NotLeader { leader, .. }) => wanted.extend(leader),
                     _ => {}
                 }
             }
@@ -169,7 +188,9 @@ impl Leader {
     /// One request to one worker, noting whatever its answer teaches.
     async fn exchange(&self, address: &str, request: &Request) -> Result<Reply, NetError> {
         let answer = self.send(address, request).await;
+        self.known.lock().unproven.take_if(|unproven| unproven == address);
         match &answer {
+            Ok(Reply::NotLeader { unproven: true, .. }) => self.known.lock().unproven = Some(address.into()),
             Ok(Reply::Cluster(cluster)) => self.learn(cluster),
             Ok(Reply::NotLeader { .. }) => {
                 self.known.lock().trouble = Some(format!("{address} is not leading"))

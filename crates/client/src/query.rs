@@ -172,7 +172,7 @@ impl Client {
         let Prepared { mut planned, label, as_of, input, .. } = prepared;
         let reads = input.as_ref().map(|snapshot| snapshot.version);
         if reads.is_some() {
-            planned.plan.input.files = Vec::new();
+            planned.plan.input.files = Default::default();
         }
         let label = JobLabel { submitted_ms: unix_ms(SystemTime::now()), ..label };
         let submission =

@@ -126,7 +126,7 @@ impl Uploading {
     fn check(&self, split: Split) -> Result<Checked> {
         let whole = match &split[..] {
             [slice] if self.input.format == Format::Parquet => {
-                Some(&self.input.files[slice.file as usize]).filter(|file| slice.bytes == (0..file.size.0))
+                Some(self.input.files.get(slice.file)).filter(|file| slice.bytes == (0..file.size.0))
             }
             _ => None,
         };
@@ -139,7 +139,7 @@ impl Uploading {
         let origin = match whole {
             Some(file) => {
                 batches.try_for_each(|batch| batch.map(drop))?;
-                Origin::Given(file.clone())
+                Origin::Given(file)
             }
             None => {
                 let file = tempfile::tempfile().map_err(|error| Error::local(&temp_dir(), error))?;

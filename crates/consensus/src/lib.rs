@@ -7,6 +7,7 @@
 //! - `replica::election`: elections that stay quick and quiet at any size.
 //! - `replica::survey`: a restarted worker finds out what its disk may have forgotten.
 //! - `replica::leader`: proposals, confirmed reads, and when a leader must give way.
+//! - `replica::pace`: large entries leave a few at a time, so that heartbeats do not wait behind them.
 //!
 //! There is no I/O and no clock. Messages, time and finished writes go in through `handle_*`;
 //! messages, writes and events come out through `poll_*`. The same inputs give the same outputs.
@@ -217,6 +218,11 @@ impl Consensus {
     /// Whether this worker has heard from a leader, and holds all that its disk may have forgotten.
     pub fn is_caught_up(&self) -> bool {
         self.replica().is_some_and(Replica::is_caught_up)
+    }
+
+    /// Whether it has restarted, and too few have answered for it to know what its disk may have forgotten.
+    pub fn is_unproven(&self) -> bool {
+        self.replica().is_some_and(Replica::is_unproven)
     }
 
     /// Whether a write has been waiting so long that this worker has stopped following the log.

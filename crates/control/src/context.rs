@@ -68,7 +68,7 @@ impl Context {
     pub fn redirect(&mut self, ticket: Ticket) {
         let other = self.leader.filter(|&leader| leader != self.me);
         let leader = other.and_then(|id| self.catalog.members.get(id)).map(|member| member.address.clone());
-        self.reply(ticket, Reply::NotLeader { leader });
+        self.reply(ticket, Reply::NotLeader { leader, unproven: self.consensus.is_unproven() });
     }
 
     pub fn send(&mut self, to: WorkerId, body: Body) {

@@ -77,6 +77,8 @@ pub enum Action {
     /// Run an attempt now. No more are under way at once than the worker has slots.
     Start {
         plan: Arc<JobPlan>,
+        /// The size of all the plans that this worker holds, for which the attempt must leave room.
+        plans: ByteCount,
         task: Task,
     },
     Cancel {

@@ -253,8 +253,10 @@ impl Control {
 }
 
 fn encode(value: &impl Serialize) -> Bytes {
-    let encoded = postcard::to_stdvec(value).expect("plain data of known length can be encoded");
-    encoded.into_boxed_slice().into()
+    // Measured first, since a buffer that grew by doubling would briefly take three times the memory.
+    let encoded = postcard::experimental::serialized_size(value)
+        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
+    encoded.expect("plain data of known length can be encoded").into()
 }
 
 /// The log is checksummed and written only by this code. To skip an entry would be to part ways with

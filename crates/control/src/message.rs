@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{AttemptId, FileId, JobId, Sealed, Task, TaskError, WorkerId};
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Sealed, Task, TaskError, WorkerId};
 
 use crate::channel::Batch;
 use crate::event::Vitals;
@@ -104,6 +104,8 @@ pub(crate) enum Order {
     Run {
         task: Arc<Task>,
         accepted: Version,
+        /// How much input all the job's attempts so far were given. Workers keep it for the next leader.
+        begun: ByteCount,
     },
     Cancel(JobId, AttemptId),
     Drop(JobId, AttemptId),
@@ -131,6 +133,8 @@ pub(crate) enum News {
         accepted: Version,
         sealed: Arc<Sealed>,
     },
+    /// The latest such figure in an [`Order::Run`] of this job. It follows the job's [`News::Holds`].
+    Begun(JobId, ByteCount),
     /// Everything has been told. The attempts listed were called off but still fill slots.
     Ready {
         stopping: Vec<(JobId, AttemptId)>,

@@ -80,6 +80,8 @@ pub enum Reply {
     /// Ask this address, or with none, ask anyone again in a moment.
     NotLeader {
         leader: Option<String>,
+        /// This worker has restarted, and may not vote until more workers have compared logs with it.
+        unproven: bool,
     },
     /// Nothing was changed.
     Refused(Failure),

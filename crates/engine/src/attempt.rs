@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_aggregate::Grouping;
 use tidewater_machine::Cancel;
 use tidewater_model::{
-    ByteCount, Coverage, JobPlan, Ranges, Splits, Stage, StoredFile, Task, TaskError, TaskStats,
+    ByteCount, Coverage, JobPlan, MemoryPlan, Ranges, Splits, Stage, StoredFile, Task, TaskError, TaskStats,
 };
 use tidewater_plan::{Program, Shares};
 use tidewater_run::{Buckets, Partitioner, Run, RunWriter, Seal};
@@ -25,10 +25,11 @@ pub struct Job {
 }
 
 impl Job {
-    /// A worker that joined after the plan was made may have less memory than it counted on.
-    pub fn prepare(plan: Arc<JobPlan>, mut program: Program, task_memory: ByteCount) -> Self {
+    /// A worker that joined after the plan was made may have less memory than it counted on, and so may
+    /// one that holds other jobs' long plans.
+    pub fn prepare(plan: Arc<JobPlan>, mut program: Program, memory: MemoryPlan) -> Self {
         let longest_block = 4 * Shares::record(&program) + (256 << 10);
-        program.task_memory = program.task_memory.min(task_memory);
+        program.task_memory = program.task_memory.min(tidewater_plan::task_memory(memory, &program.query));
         Self { grouping: program.grouping(), splits: Splits::of(&plan.input), plan, program, longest_block }
     }
 

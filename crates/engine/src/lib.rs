@@ -61,7 +61,8 @@ pub struct Engine {
     jobs: Mutex<Jobs>,
 }
 
-type Jobs = HashMap<JobId, Arc<Prepared>>;
+/// Each with the memory that it was prepared for.
+type Jobs = HashMap<JobId, (MemoryPlan, Arc<Prepared>)>;
 
 enum Prepared {
     Query(Box<Job>),
@@ -81,10 +82,17 @@ impl Engine {
         Ok(Arc::new(Self { folder, memory, run_memory, store, inputs, shuffle, jobs: Mutex::default() }))
     }
 
-    /// Runs one attempt on this thread. Its run is served from then on, until it is dropped.
-    pub fn run(&self, plan: &Arc<JobPlan>, task: &Task, cancel: &Cancel) -> Result<Sealed, TaskError> {
+    /// Runs one attempt on this thread. Its run is served from then on, until it is dropped. `plans` is
+    /// the size of all the plans that this worker holds.
+    pub fn run(
+        &self,
+        plan: &Arc<JobPlan>,
+        plans: ByteCount,
+        task: &Task,
+        cancel: &Cancel,
+    ) -> Result<Sealed, TaskError> {
         let stage = plan.stage(task.stage);
-        let made = match &*self.prepare(task.job, plan, cancel)? {
+        let made = match &*self.prepare(task.job, plan, self.memory.beside_plans(plans), cancel)? {
             Prepared::Query(job) => Attempt::new(self, job, task, cancel).run(stage),
             Prepared::Scans(night) => scans::run(night, task, &self.store, cancel),
         };
@@ -109,18 +117,22 @@ impl Engine {
         if cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(jobs) }
     }
 
-    fn prepare(&self, id: JobId, plan: &Arc<JobPlan>, cancel: &Cancel) -> Result<Arc<Prepared>, TaskError> {
+    fn prepare(
+        &self,
+        id: JobId,
+        plan: &Arc<JobPlan>,
+        memory: MemoryPlan,
+        cancel: &Cancel,
+    ) -> Result<Arc<Prepared>, TaskError> {
         let mut jobs = self.lock_jobs(cancel)?;
-        if let Some(prepared) = jobs.get(&id) {
+        if let Some((_, prepared)) = jobs.get(&id).filter(|(then, _)| *then == memory) {
             return Ok(prepared.clone());
         }
         let prepared = Arc::new(match Work::from_bytes(&plan.program)? {
-            Work::Query(program) => {
-                Prepared::Query(Job::prepare(plan.clone(), *program, self.memory.task).into())
-            }
+            Work::Query(program) => Prepared::Query(Job::prepare(plan.clone(), *program, memory).into()),
             Work::Scans(night) => Prepared::Scans(night),
         });
-        jobs.insert(id, prepared.clone());
+        jobs.insert(id, (memory, prepared.clone()));
         Ok(prepared)
     }
 

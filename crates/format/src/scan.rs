@@ -21,7 +21,7 @@ use crate::trouble::Result;
 /// as `Dictionary(Int32, _)`, with the same values from batch to batch, or as `Decimal32` or
 /// `Decimal64`. The form can change from one batch to the next. After an error there is nothing.
 pub fn scan(input: &Input, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn Open>) -> Scan {
-    let slices = split.into_iter().map(|slice| (input.files[slice.file as usize].clone(), slice.bytes));
+    let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
     Scan { slices: Slices::new(input.format, slices.collect(), columns, Budget::new(memory)), open }
 }
 

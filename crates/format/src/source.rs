@@ -64,7 +64,7 @@ pub fn cut(source: &Source, split_size: ByteCount, open: &dyn Open) -> Result<In
         let cuts = each_file(&pinned, open, |file, budget| csv::find_cuts(&file, spacing, budget))?;
         large.iter_mut().zip(cuts).for_each(|(file, cuts)| file.cuts = cuts);
     }
-    Ok(Input { format: source.format, files, split_size })
+    Ok(Input { format: source.format, files: files.into_iter().collect(), split_size })
 }
 
 fn list(given: &str) -> Result<Vec<(Format, InputFile)>, Failure> {

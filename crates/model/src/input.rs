@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, FileId, WorkerId};
+use crate::{ByteCount, FileId, FileList, WorkerId};
 
 /// The files that a job reads, as they were when it was submitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {
     pub format: Format,
-    pub files: Vec<InputFile>,
+    pub files: FileList,
     /// About how much of the input one map task reads.
     pub split_size: ByteCount,
 }
@@ -89,17 +89,15 @@ impl Splits {
     pub fn of(input: &Input) -> Self {
         let target = input.split_size.0.max(1);
         let mut groups: Vec<Group> = Vec::new();
-        let (mut count, mut filled) = (0, 0);
-        for (index, file) in (0..).zip(&input.files) {
+        let (mut count, mut filled, mut holders) = (0, 0, Vec::new());
+        for (index, file) in (0..).zip(input.files.iter()) {
             let splits = match input.format {
                 Format::Parquet => ((file.size.0 + target / 2) / target).max(1) as u32,
                 Format::Csv => file.cuts.len() as u32 + 1,
             };
             let cost = file.size.0 + OPEN_COST_BYTES;
             let joins = |group: &&mut Group| {
-                (splits, group.splits) == (1, 1)
-                    && filled + cost <= target
-                    && input.files[group.files.start as usize].holders() == file.holders()
+                (splits, group.splits) == (1, 1) && filled + cost <= target && holders == file.holders()
             };
             if let Some(group) = groups.last_mut().filter(joins) {
                 group.files.end += 1;
@@ -108,6 +106,7 @@ impl Splits {
                 groups.push(Group { first_split: count, splits, files: index..index + 1 });
                 count += splits;
                 filled = cost;
+                file.holders().clone_into(&mut holders);
             }
         }
         if groups.is_empty() {
@@ -121,13 +120,22 @@ impl Splits {
         self.count
     }
 
+    /// The first split of each file, or of each group of small files, with that file or the group's first.
+    pub fn starts(&self, input: &Input) -> impl Iterator<Item = (u32, Option<InputFile>)> {
+        let mut files = input.files.iter();
+        self.groups.iter().map(move |group| {
+            let first = files.next();
+            files.by_ref().take(group.files.len().saturating_sub(1)).for_each(drop);
+            (group.first_split, first)
+        })
+    }
+
     /// The slices of one split. `input` is the one that these splits were made from.
     pub fn get(&self, input: &Input, split: u32) -> Split {
         assert!(split < self.count, "split {split} of {}", self.count);
         let group = &self.groups[self.groups.partition_point(|group| group.first_split <= split) - 1];
         let part = split - group.first_split;
-        let slice = |index: u32| {
-            let file = &input.files[index as usize];
+        let slice = |(index, file): (u32, InputFile)| {
             let cut = |part: u32| match input.format {
                 _ if part == 0 => 0,
                 _ if part == group.splits => file.size.0,
@@ -138,13 +146,13 @@ impl Splits {
             };
             Slice { file: index, bytes: cut(part)..cut(part + 1) }
         };
-        group.files.clone().map(slice).collect()
+        group.files.clone().zip(input.files.starting_at(group.files.start)).map(slice).collect()
     }
 }
 
 impl Input {
     pub fn size(&self) -> ByteCount {
-        self.files.iter().map(|file| file.size).sum()
+        self.files.size()
     }
 }
 

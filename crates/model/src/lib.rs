@@ -9,6 +9,7 @@
 
 mod coverage;
 mod error;
+mod file_list;
 mod function;
 mod hottest;
 mod ids;
@@ -22,6 +23,7 @@ mod units;
 
 pub use coverage::{Coverage, Overlap};
 pub use error::{Failure, FailureKind, TaskError};
+pub use file_list::FileList;
 pub use function::{Aggregate, Function};
 pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};

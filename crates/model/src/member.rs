@@ -72,6 +72,24 @@ impl MemoryPlan {
         ByteCount(cap.0 / 24)
     }
 
+    /// The largest plan that a job may have: about 80,000 files at 64 MiB.
+    pub fn largest_plan(cap: ByteCount) -> ByteCount {
+        ByteCount(cap.0 / 32).min(Self::CLIENT_FRAMES)
+    }
+
+    /// Takes from the tasks what the open jobs' plans need, which are long when they list many files.
+    pub fn beside_plans(self, plans: ByteCount) -> Self {
+        /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
+        const COPIES: u64 = 5;
+        /// `process` has this much room for them. They are charged in steps, so that few changes count.
+        const ROOM: u64 = 1 << 20;
+        const STEP: u64 = 256 << 10;
+        let taken = (COPIES * plans.0).saturating_sub(ROOM).next_multiple_of(STEP) / u64::from(self.slots);
+        let taken = taken.min(self.task.0 / 3 * 2);
+        let process = ByteCount(self.process.0 + taken * u64::from(self.slots));
+        Self { process, task: ByteCount(self.task.0 - taken), ..self }
+    }
+
     pub fn divide(cap: ByteCount, cores: u32) -> Self {
         let cap = cap.max(Self::SMALLEST_CAP).0;
         let process = (8 << 20) + cap / 48;

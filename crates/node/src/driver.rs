@@ -126,7 +126,7 @@ impl Driver {
             Action::Send { to, message } => self.outbox.post(&to, message),
             Action::Reply { ticket, reply } => drop(self.replies.remove(&ticket)?.send(reply)),
             Action::Write(write) => self.hands.write(write),
-            Action::Start { plan, task } => self.hands.run(plan, task),
+            Action::Start { plan, plans, task } => self.hands.run(plan, plans, task),
             Action::Cancel { job, attempt } => self.hands.cancel(job, attempt),
             Action::DropRun { job, attempt } => self.hands.chore(Chore::DropRun(job, attempt)),
             Action::DropJob(job) => self.hands.chore(Chore::DropJob(job)),

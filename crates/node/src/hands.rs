@@ -44,6 +44,7 @@ pub(crate) enum Chore {
 
 struct Attempt {
     plan: Arc<JobPlan>,
+    plans: ByteCount,
     task: Task,
     cancel: Cancel,
 }
@@ -102,10 +103,10 @@ impl Hands {
         self.shared.task_turns.clone()
     }
 
-    pub fn run(&self, plan: Arc<JobPlan>, task: Task) {
+    pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, task: Task) {
         let cancel = Cancel::default();
         self.shared.running.lock().insert((task.job, task.attempt), cancel.clone());
-        self.attempts.send(Attempt { plan, task, cancel }).expect("task threads outlive their queue");
+        self.attempts.send(Attempt { plan, plans, task, cancel }).expect("task threads outlive their queue");
     }
 
     pub fn cancel(&self, job: JobId, attempt: AttemptId) {
@@ -139,13 +140,13 @@ impl Shared {
         process::yield_to_control();
         let mut last_stage = None;
         let next = || waiting.lock().recv();
-        while let Ok(Attempt { plan, task, cancel }) = next() {
+        while let Ok(Attempt { plan, plans, task, cancel }) = next() {
             let _turn = runtime.block_on(self.task_turns.acquire());
             let (job, attempt, started) = (task.job, task.attempt, Instant::now());
             if last_stage.replace((job, task.stage)) != Some((job, task.stage)) {
                 process::release_program_text();
             }
-            let result = self.engine.run(&plan, &task, &cancel);
+            let result = self.engine.run(&plan, plans, &task, &cancel);
             match &result {
                 Ok(_) => {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")

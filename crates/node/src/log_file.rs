@@ -58,9 +58,10 @@ impl LogFile {
 
     /// Returns once the write is durable. After an error, only the same write may be tried again.
     pub fn write(&mut self, write: &Write) -> io::Result<()> {
-        let mut record =
-            postcard::to_extend(write, vec![0; HEADER_BYTES as usize]).map_err(io::Error::other)?;
+        let size = postcard::experimental::serialized_size(write).map_err(io::Error::other)?;
+        let mut record = vec![0; HEADER_BYTES as usize + size];
         let (header, body) = record.split_at_mut(HEADER_BYTES as usize);
+        postcard::to_slice(write, body).map_err(io::Error::other)?;
         header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
         header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
         let result = if write.replaces_all() { self.replace(&record) } else { self.append(&record) };

@@ -15,7 +15,8 @@ mod strategy;
 
 use tidewater_format::{Open, Source};
 use tidewater_model::{
-    ByteCount, Destination, Expected, Failure, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan, Splits,
+    ByteCount, Destination, Expected, Failure, FileList, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan,
+    Splits,
 };
 use tidewater_sql::Query;
 
@@ -63,7 +64,8 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     overrides.check()?;
     let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
-    let task_memory = task_memory(memory_of(smallest), &query, source)
+    let list = source.files.iter().cloned().collect::<FileList>().packed_size();
+    let task_memory = task_memory(memory_of(smallest).beside_plans(list), &query)
         .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
     let cluster = Cluster { workers: working.len() as u32, slots: working.iter().map(Member::slots).sum() };
@@ -96,16 +98,10 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     Ok(Planned { plan, explanation })
 }
 
-/// What is left for a task, once the job's own code and its list of files are in the process.
-fn task_memory(memory: MemoryPlan, query: &Query, source: &Source) -> ByteCount {
-    /// A list is held in the log, in the catalog and decoded, and twice more on its way in.
-    const COPIES: usize = 5;
-    /// [`MemoryPlan::process`] has this much room for lists.
-    const ROOM: usize = 1 << 20;
+/// What is left for a task, once the job's own code is in the process.
+pub fn task_memory(memory: MemoryPlan, query: &Query) -> ByteCount {
     let text = if query.computes() { EXPRESSION_TEXT.0 } else { 0 };
-    let list = postcard::experimental::serialized_size(&source.files).expect("plain data");
-    let taken = text + (COPIES * list).saturating_sub(ROOM) as u64;
-    ByteCount(memory.task.0 - taken.min(memory.task.0 / 4 * 3))
+    ByteCount(memory.task.0 - text.min(memory.task.0 / 2))
 }
 
 fn memory_of(worker: &Member) -> MemoryPlan {

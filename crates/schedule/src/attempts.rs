@@ -142,7 +142,7 @@ impl Schedule {
             }
             let turns = if attempt.queued { 2 } else { 1 };
             let slow = self.usual_time(task) * STRAGGLER_FACTOR * turns + STRAGGLER_MARGIN;
-            if elapsed > self.deadline(task) * turns {
+            if elapsed > LEAST_DEADLINE && elapsed > self.deadline(task) * turns {
                 overdue.push((task, who, elapsed));
             } else if elapsed > slow * (1 << attempt.backups.min(16)) {
                 stragglers.push((task, who));

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_model::{FileId, Location, WorkerId};
+use tidewater_model::{FileId, InputFile, Location, WorkerId};
 
 use crate::Schedule;
 use crate::compact::{Bits, Queue, mix};
@@ -54,15 +54,10 @@ impl Schedule {
     }
 
     fn lay_out_input(&mut self, now: Duration) {
-        let plan = self.plan.clone();
-        let mut last_file = None;
-        for split in self.stages[0].tasks() {
-            let file = self.splits.get(&plan.input, split).first().map(|slice| slice.file);
-            if split == 0 || file != last_file {
-                let crew = self.map_crew(file.map_or(&[], |at| plan.input.files[at as usize].holders()), now);
-                self.stages[0].homes.push((split, crew));
-            }
-            last_file = file;
+        let (plan, splits) = (self.plan.clone(), self.splits.clone());
+        for (split, file) in splits.starts(&plan.input) {
+            let crew = self.map_crew(file.as_ref().map_or(&[], InputFile::holders), now);
+            self.stages[0].homes.push((split, crew));
         }
         self.stages[0].homes.shrink_to_fit();
         self.stages[0].crews.shrink_to_fit();
@@ -183,9 +178,8 @@ impl Schedule {
     /// Gives a file's splits to the crew of its new holders.
     pub(crate) fn rehome(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {
         if self.directory.homes.is_empty() {
-            let files = (0..).zip(&self.stages[0].homes).filter_map(|(home, &(split, _))| {
-                let slice = self.splits.get(&self.plan.input, split).into_iter().next()?;
-                match self.plan.input.files[slice.file as usize].location {
+            let files = (0..).zip(self.splits.starts(&self.plan.input)).filter_map(|(home, (_, file))| {
+                match file?.location {
                     Location::Stored { id, .. } => Some((id, home)),
                     Location::Path { .. } => None,
                 }

@@ -41,6 +41,8 @@ pub struct Totals {
     pub grouped_rows: u64,
     input_rows: u64,
     hottest: Hottest,
+    /// The input of every map attempt that this schedule has begun.
+    input_begun: ByteCount,
     redone: RedoneReport,
     /// How many transfers there were of each size.
     transfers: BTreeMap<ByteCount, u64>,
@@ -86,7 +88,7 @@ impl Schedule {
         let stage = &self.stages[task.stage];
         let slices = stage.is_map().then(|| self.splits.get(&self.plan.input, task.index));
         let subject = match slices.iter().flatten().next() {
-            Some(slice) => self.plan.input.files[slice.file as usize].name(),
+            Some(slice) => self.plan.input.files.get(slice.file).name(),
             None => stage.ranges_of(task.index).to_string(),
         };
         format!("the {} task for {subject}", self.plan.stage_name(stage.kind))
@@ -95,13 +97,14 @@ impl Schedule {
     pub(crate) fn count_start(&mut self, task: TaskId, now: Duration) {
         let is_backup = self.state(task) == State::Running;
         self.disturbed |= is_backup;
+        let bytes = ByteCount(if task.stage == 0 { self.split_bytes(task.index) } else { 0 });
+        self.totals.input_begun += bytes;
         let stage = &mut self.stages[task.stage];
         stage.tally.started.get_or_insert(now);
         if !stage.tried.insert(task.index) {
             stage.tally.redone += u32::from(!is_backup);
-            let bytes = if task.stage == 0 { self.split_bytes(task.index) } else { 0 };
             let redone = &mut self.totals.redone;
-            redone.input_bytes += ByteCount(bytes);
+            redone.input_bytes += bytes;
             redone.tasks += u64::from(!is_backup);
             redone.backup_attempts += u64::from(is_backup);
         }
@@ -170,6 +173,11 @@ impl Schedule {
     /// From 0 to 1, roughly in step with time. It never falls, and is 1 only for a job that succeeded.
     pub fn progress(&self) -> f64 {
         if matches!(self.outcome, Some(Ok(_))) { 1.0 } else { self.progress }
+    }
+
+    /// The input of every map attempt that this schedule has begun, first or not.
+    pub fn input_begun(&self) -> ByteCount {
+        self.totals.input_begun
     }
 
     pub fn redone(&self) -> RedoneReport {

@@ -70,7 +70,7 @@ impl Client {
             let reply = self.sim.wait_for(PATIENCE, |world| world.calls.get_mut(&call)?.take()).await;
             self.sim.world().calls.remove(&call);
             match reply {
-                Some(Reply::NotLeader { leader }) => {
+                Some(Reply::NotLeader { leader, .. }) => {
                     self.leader = leader.map(|address| address.parse().expect("an address"));
                     self.sim.sleep_ms(1..100).await;
                 }
@@ -126,7 +126,7 @@ impl Client {
             let is_lost = world.has_bug(Bug::RequestIdLost) && world.ledger.jobs.contains_key(&id);
             let (id, reads) = (JobId(id.0 ^ u64::from(is_lost)), input.as_ref().map(|it| it.version));
             if reads.is_some() {
-                plan.input.files.clear();
+                plan.input.files = Default::default();
             }
             (change, Submission { id, named: true, as_of, reads, plan, label: Default::default() })
         };

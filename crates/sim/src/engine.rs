@@ -195,7 +195,7 @@ impl Hand {
         let split = task.covers.iter().next().expect("a map task has a split");
         let slices = Splits::of(&plan.input).get(&plan.input, split);
         for slice in &slices {
-            let Location::Stored { id, holders } = &plan.input.files[slice.file as usize].location else {
+            let Location::Stored { id, holders } = &plan.input.files.get(slice.file).location else {
                 continue;
             };
             self.use_disk().await;

@@ -281,7 +281,7 @@ impl World {
                 let (call, _) = process.tickets.remove(&ticket).expect("one reply to a request");
                 self.carry(pid.at, || Happening::Reply { call, reply: Box::new(reply.clone()) });
             }
-            Action::Start { plan, task } => {
+            Action::Start { plan, task, .. } => {
                 let cancel = Rc::<Cell<bool>>::default();
                 let is_new = process.attempts.insert((task.job, task.attempt), cancel.clone()).is_none();
                 let count = process.attempts.len();

@@ -13,6 +13,7 @@ use rand::seq::IteratorRandom;
 use tidewater_model::WorkerId;
 
 use super::membership::Wishes;
+use super::pace::Pace;
 use super::{EXPIRY, Replica, TICK};
 use crate::{Event, MAX_COMMAND, ReadId, Refusal};
 
@@ -29,6 +30,7 @@ pub(super) struct Leadership {
     uncommitted: VecDeque<(u64, Duration)>,
     reads: Reads,
     pub wishes: Wishes,
+    pub pace: Pace,
 }
 
 /// One confirmation is under way at a time, and serves every read that came before it began.
@@ -75,6 +77,7 @@ impl Replica {
                 uncommitted: VecDeque::new(),
                 reads: Reads { asked: first, begun: first, answered: first, ..Reads::default() },
                 wishes: Wishes::default(),
+                pace: Pace::default(),
             });
             self.welcome_joiners();
         }

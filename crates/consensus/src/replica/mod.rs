@@ -7,6 +7,7 @@ mod disk;
 mod election;
 mod leader;
 mod membership;
+mod pace;
 mod survey;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use tidewater_model::WorkerId;
 use self::disk::Disk;
 use self::election::Election;
 use self::leader::Leadership;
+use self::pace::Load;
 use self::survey::{Surveys, Trust};
 use crate::log::{self, Log};
 use crate::message::{Body, Message, RaftMessage, Says, Transmit};
@@ -245,6 +247,9 @@ impl Replica {
         if kind == MessageType::MsgRequestPreVoteResponse && message.reject {
             self.note_refusal(from);
         }
+        if let (MessageType::MsgAppendResponse, Some(leadership)) = (kind, &mut self.leadership) {
+            leadership.pace.answered(from, message.index);
+        }
         // Raft refuses only answers from workers that it does not know.
         let _ = self.node.step(message);
         if from_leader {
@@ -274,6 +279,8 @@ impl Replica {
             }
             self.take_ready();
         }
+        let released = self.leadership.as_mut().map(|leadership| leadership.pace.release(self.now));
+        released.into_iter().flatten().for_each(|transmit| self.post(transmit, false));
         self.note_applied();
         self.announce_leader();
         self.announce_reads();
@@ -393,8 +400,13 @@ impl Replica {
         }
         self.note_vote(&message);
         self.withhold_support_if_unproven(&mut message);
+        let load = Load::of(&message);
         let says = RaftMessage::from_raft(message).map(Says::Raft);
-        let Some(transmit) = says.and_then(|says| self.address(to, says)) else { return };
+        let mut transmit = says.and_then(|says| self.address(to, says));
+        if let (Some(load), Some(leadership)) = (load, &mut self.leadership) {
+            transmit = transmit.and_then(|transmit| leadership.pace.admit(load, transmit));
+        }
+        let Some(transmit) = transmit else { return };
         // An answer to a heartbeat speaks only of the term, so a slow disk need not look like a death.
         let is_prompt = kind == MessageType::MsgHeartbeatResponse && !self.is_disk_stalled(self.now);
         self.post(transmit, is_prompt);

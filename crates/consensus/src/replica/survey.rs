@@ -96,9 +96,13 @@ impl Replica {
     }
 
     pub(super) fn ask_if_unproven(&mut self, leader: WorkerId) {
-        if matches!(self.trust, Trust::Unproven { .. }) {
+        if self.is_unproven() {
             self.ask(leader);
         }
+    }
+
+    pub fn is_unproven(&self) -> bool {
+        matches!(self.trust, Trust::Unproven { .. })
     }
 
     /// A worker with a floor asks too, if it keeps an election from being won: the floor may be an

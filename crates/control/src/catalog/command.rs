@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobLabel, JobPlan, Location, Manifest,
-    RedoneReport, StoredFile, WorkerId,
+    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobLabel, JobPlan, Location, RedoneReport,
+    WorkerId,
 };
 
 use super::{File, Move, Table};
@@ -14,11 +14,12 @@ use crate::protocol::Version;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Drain(WorkerId),
-    Accept(NewJob),
-    /// Part of the list of a job's result files, ahead of its end.
-    List {
+    /// The job's own `plan` is empty, and the instalment completes it.
+    Accept(NewJob, Instalment),
+    /// Part of a long plan or list of files, ahead of the entry that uses it.
+    Ahead {
         id: JobId,
-        files: Instalment,
+        part: Instalment,
     },
     End {
         id: JobId,
@@ -32,8 +33,10 @@ pub(crate) enum Command {
     Publish {
         id: JobId,
         name: String,
-        manifest: Manifest,
+        schema: Bytes,
+        files: Instalment,
     },
+    /// Gives up an upload, or a plan that has only partly arrived.
     Abandon(JobId),
     Drop {
         id: JobId,
@@ -65,7 +68,7 @@ pub(crate) struct NewJob {
     pub label: JobLabel,
     pub destination: Destination,
     pub disk: ByteCount,
-    /// Left encoded, which is several times smaller, until a worker has a task of it.
+    /// Left encoded until a worker has a task of it.
     pub plan: Bytes,
 }
 
@@ -88,7 +91,7 @@ impl NewJob {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ending {
-    /// The result's schema, and the last of its files.
+    /// The result's schema, and the rest of its packed list of files.
     pub result: Result<(Bytes, Instalment), FailureKind>,
     pub progress: f64,
     pub seconds: f64,
@@ -98,20 +101,20 @@ pub(crate) struct Ending {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Instalment {
-    /// How many of the files listed so far still stand.
+    /// How many of the bytes sent so far still stand.
     pub kept: u32,
-    pub more: Vec<StoredFile>,
+    pub more: Bytes,
 }
 
 impl Instalment {
-    pub(super) fn add_to(self, listed: &mut Vec<StoredFile>) {
-        listed.truncate(self.kept as usize);
-        listed.extend(self.more);
+    /// Gives nothing if what it follows on from has been given up meanwhile.
+    pub(super) fn add_to(self, ahead: Option<Bytes>) -> Option<Bytes> {
+        Some([ahead.unwrap_or_default().get(..self.kept as usize)?, &self.more].concat().into())
     }
 }
 
 impl Command {
     pub(super) fn touches_files(&self) -> bool {
-        !matches!(self, Self::Accept(_) | Self::BeginUpload { .. } | Self::Recap { .. } | Self::List { .. })
+        !matches!(self, Self::Accept(..) | Self::BeginUpload { .. } | Self::Recap { .. } | Self::Ahead { .. })
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Failure, FailureKind, JobId, JobLabel, JobPlan, RedoneReport, StoredFile};
+use tidewater_model::{ByteCount, Failure, FailureKind, JobId, JobLabel, JobPlan, RedoneReport};
 
 use super::{Ending, Instalment, NewJob, refusal};
 use crate::protocol::{LEASE, MOST_MESSAGE_BYTES, Version};
@@ -30,6 +30,8 @@ pub(crate) type Outcome = Result<(), FailureKind>;
 pub(crate) struct Jobs {
     open: BTreeMap<JobId, OpenJob>,
     uploads: BTreeMap<JobId, OpenUpload>,
+    /// What has come in instalments: the plan of a job that is not known yet, or else a list of files.
+    ahead: BTreeMap<JobId, Bytes>,
     /// Oldest first, as are the two below.
     reports: VecDeque<EndedJob>,
     named: VecDeque<Remembered>,
@@ -43,8 +45,6 @@ pub(crate) struct OpenJob {
     pub accepted: Version,
     pub job: NewJob,
     pub redone: RedoneReport,
-    /// The first of its result's files, if they are too many for one entry.
-    pub listed: Vec<StoredFile>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -87,8 +87,34 @@ impl Jobs {
         self.open.values()
     }
 
-    pub fn uploads(&self) -> impl Iterator<Item = JobId> {
-        self.uploads.keys().copied()
+    /// All that is given up if its client falls silent: uploads, and plans that have partly arrived.
+    pub fn unfinished(&self) -> impl Iterator<Item = JobId> {
+        self.uploads.keys().copied().chain(self.arriving_plans().map(|(id, _)| id))
+    }
+
+    pub fn ahead(&self, id: JobId) -> &[u8] {
+        self.ahead.get(&id).map_or(&[], |bytes| bytes)
+    }
+
+    fn arriving_plans(&self) -> impl Iterator<Item = (JobId, &Bytes)> {
+        self.ahead.iter().map(|(&id, plan)| (id, plan)).filter(|&(id, _)| !self.is_open(id))
+    }
+
+    pub fn plan_bytes(&self) -> ByteCount {
+        let open = self.open.values().map(|open| &open.job.plan);
+        open.chain(self.arriving_plans().map(|(_, plan)| plan)).map(|plan| ByteCount(plan.len() as u64)).sum()
+    }
+
+    /// Refuses a job that is not open, if there is no room for it or for a plan of this size.
+    pub fn check_queue(&self, id: JobId, plan_bytes: usize) -> Result<(), Failure> {
+        let others = self.plan_bytes().as_usize() - self.ahead(id).len();
+        if self.open.len() >= MOST_OPEN_JOBS || others + plan_bytes > MOST_OPEN_PLAN_BYTES {
+            let (count, size) = (self.open.len(), ByteCount(others as u64));
+            return Err(refusal(format!(
+                "the queue is full, with {count} jobs whose plans take {size}: try again when some have ended"
+            )));
+        }
+        Ok(())
     }
 
     /// The copies wanted by an upload that is open.
@@ -103,6 +129,11 @@ impl Jobs {
     pub fn outcome(&self, id: JobId) -> Option<Outcome> {
         let mut remembered = self.others.iter().rev().chain(self.named.iter().rev());
         remembered.find(|entry| entry.id == id).map(|entry| entry.outcome)
+    }
+
+    /// What became of an upload that is not open.
+    pub fn published(&self, id: JobId) -> Result<(), Failure> {
+        if self.outcome(id) == Some(Ok(())) { Ok(()) } else { Err(upload_ended(id)) }
     }
 
     /// Whether this job or upload may yet publish files.
@@ -136,31 +167,29 @@ impl Jobs {
 
     pub(super) fn accept(&mut self, job: NewJob, at: Version) -> Result<(), Failure> {
         self.check_memory(job.id, job.as_of)?;
-        let plan_bytes: usize = self.open.values().map(|open| open.job.plan.len()).sum();
-        if self.open.len() >= MOST_OPEN_JOBS || plan_bytes + job.plan.len() > MOST_OPEN_PLAN_BYTES {
-            let count = self.open.len();
-            return Err(refusal(format!(
-                "the queue is full, with {count} jobs: try again when some have ended"
-            )));
-        }
-        self.open.insert(
-            job.id,
-            OpenJob { accepted: at, job, redone: RedoneReport::default(), listed: Vec::new() },
-        );
+        self.check_queue(job.id, job.plan.len())?;
+        self.open.insert(job.id, OpenJob { accepted: at, job, redone: RedoneReport::default() });
         Ok(())
     }
 
-    pub(super) fn list(&mut self, id: JobId, files: Instalment) {
-        self.open.entry(id).and_modify(|open| files.add_to(&mut open.listed));
+    pub(super) fn add_ahead(&mut self, id: JobId, part: Instalment) {
+        if let Some(bytes) = self.complete(id, part).filter(|_| self.outcome(id).is_none()) {
+            self.ahead.insert(id, bytes);
+        }
+    }
+
+    /// Takes what was sent ahead, and adds an instalment to it.
+    pub(super) fn complete(&mut self, id: JobId, last: Instalment) -> Option<Bytes> {
+        last.add_to(self.ahead.remove(&id))
     }
 
     pub(super) fn recap(&mut self, id: JobId, redone: RedoneReport) {
         self.open.entry(id).and_modify(|open| open.redone = redone);
     }
 
-    /// Gives the job and the files listed for it, if it was open.
-    pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<(NewJob, Vec<StoredFile>)> {
-        let OpenJob { accepted, job, listed, .. } = self.open.remove(&id)?;
+    /// Gives the job, if it was open.
+    pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
+        let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
         self.remember(id, job.named, accepted, outcome);
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
@@ -170,7 +199,7 @@ impl Jobs {
         while self.reports.len() > MOST_REPORTS || (bytes > MOST_REPORT_BYTES && self.reports.len() > 1) {
             bytes -= self.reports.pop_front().map_or(0, |oldest| oldest.report.len());
         }
-        Some((job, listed))
+        Some(job)
     }
 
     pub(super) fn begin_upload(
@@ -195,12 +224,16 @@ impl Jobs {
     }
 
     pub(super) fn end_upload(&mut self, id: JobId, outcome: Outcome) {
+        if !self.open.contains_key(&id) {
+            self.ahead.remove(&id);
+        }
         if let Some(upload) = self.uploads.remove(&id) {
             self.remember(id, false, upload.accepted, outcome);
         }
     }
 
     pub(super) fn remember(&mut self, id: JobId, named: bool, accepted: Version, outcome: Outcome) {
+        self.ahead.remove(&id);
         let (entries, limit) =
             if named { (&mut self.named, NAMED_REMEMBERED) } else { (&mut self.others, OTHERS_REMEMBERED) };
         if entries.len() == limit
@@ -212,7 +245,7 @@ impl Jobs {
     }
 }
 
-pub(super) fn upload_ended(id: JobId) -> Failure {
+fn upload_ended(id: JobId) -> Failure {
     let message = format!(
         "upload {id} has ended unpublished, because its client was silent for {LEASE:?} or the holders of a \
          file died: start it again"

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Roster;
-use tidewater_model::{Failure, FailureKind, Member, StoredFile, WorkerId};
+use tidewater_model::{ByteCount, Failure, FailureKind, Member, StoredFile, WorkerId};
 
 use super::refusal;
 use crate::protocol::Version;
@@ -32,6 +32,10 @@ impl Members {
         self.roster.as_ref().map_or(0, |roster| roster.len())
     }
 
+    pub fn smallest_cap(&self) -> ByteCount {
+        self.iter().map(|member| member.memory).min().unwrap_or_default()
+    }
+
     pub fn is_draining(&self, id: WorkerId) -> bool {
         self.draining.contains_key(&id)
     }
@@ -55,15 +59,15 @@ impl Members {
     }
 
     /// Checks that each file is on members in two failure domains, unless there is only one worker.
-    pub fn check_copies(&self, files: &[StoredFile]) -> Result<(), Failure> {
+    pub fn check_copies(&self, mut files: impl Iterator<Item = StoredFile>) -> Result<(), Failure> {
         self.check_labels()?;
         let needed = domains(self.staying()).clamp(1, 2);
         let reached = |file: &StoredFile| domains(file.holders.iter().filter_map(|&id| self.get(id)));
-        let Some(file) = files.iter().find(|file| reached(file) < needed) else { return Ok(()) };
+        let Some(file) = files.find(|file| reached(file) < needed) else { return Ok(()) };
         let message = format!(
             "file {} has copies in {} failure domains, and is not saved with fewer than {needed}",
             file.id,
-            reached(file)
+            reached(&file)
         );
         Err(Failure::new(FailureKind::Faults, message))
     }

@@ -7,15 +7,17 @@
 
 mod command;
 mod jobs;
+pub(crate) mod listing;
 mod members;
 mod tables;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_consensus::Roster;
 use tidewater_model::{
-    Failure, FailureKind, FileId, InputFile, JobId, JobPlan, Location, Manifest, MemoryPlan, WorkerId,
+    ByteCount, Failure, FailureKind, FileId, InputFile, JobId, JobPlan, Location, MemoryPlan, WorkerId,
 };
 
 pub(crate) use self::command::{Command, Ending, Instalment, NewJob};
@@ -56,13 +58,13 @@ impl Catalog {
         }
         let applied = match command {
             Command::Drain(id) => self.members.drain(id, at).map(|()| changes.push(Change::Draining(id))),
-            Command::Accept(job) => self.accept(job, changes),
+            Command::Accept(job, plan) => self.accept(job, plan, changes),
             Command::End { id, ending } => {
                 self.end(id, ending, changes);
                 Ok(())
             }
-            Command::List { id, files } => {
-                self.jobs.list(id, files);
+            Command::Ahead { id, part } => {
+                self.jobs.add_ahead(id, part);
                 Ok(())
             }
             Command::Recap { id, redone } => {
@@ -70,7 +72,7 @@ impl Catalog {
                 Ok(())
             }
             Command::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),
-            Command::Publish { id, name, manifest } => self.publish(id, name, manifest),
+            Command::Publish { id, name, schema, files } => self.publish(id, name, schema, files),
             Command::Abandon(id) => {
                 self.jobs.end_upload(id, Err(FailureKind::Cancelled));
                 Ok(())
@@ -117,7 +119,7 @@ impl Catalog {
         };
         let mut files: Vec<&File> = table.files.iter().collect();
         files.sort_unstable_by_key(|file| file.id);
-        let moved = |input: &InputFile| {
+        let moved = |input: InputFile| {
             let Location::Stored { id, holders } = &input.location else { return None };
             let file = files[files.binary_search_by_key(id, |file| file.id).ok()?];
             file.holders().any(|holder| !holders.contains(&holder)).then(|| (*id, file.holders().collect()))
@@ -127,7 +129,7 @@ impl Catalog {
 
     /// Refuses when the tables have used up their share of the smallest worker's memory.
     pub fn check_room(&self, more_files: usize) -> Result<(), Failure> {
-        let cap = self.members.iter().map(|member| member.memory).min().unwrap_or_default();
+        let cap = self.members.smallest_cap();
         let room = MemoryPlan::tables(cap);
         if self.tables.footprint(more_files) > room {
             return Err(refusal(format!(
@@ -138,15 +140,36 @@ impl Catalog {
         Ok(())
     }
 
-    fn accept(&mut self, mut job: NewJob, changes: &mut Vec<Change>) -> Result<(), Failure> {
+    /// Refuses a plan that would leave the smallest worker's tasks too little.
+    pub fn check_plan(&self, plan: &[u8]) -> Result<(), Failure> {
+        let (size, cap) = (ByteCount(plan.len() as u64), self.members.smallest_cap());
+        let most = MemoryPlan::largest_plan(cap);
+        if size > most {
+            return Err(refusal(format!(
+                "the job's plan and list of files take {size}, and a worker of {cap} has room for {most}: \
+                 read fewer, larger files"
+            )));
+        }
+        Ok(())
+    }
+
+    fn accept(
+        &mut self,
+        mut job: NewJob,
+        plan: Instalment,
+        changes: &mut Vec<Change>,
+    ) -> Result<(), Failure> {
         if self.jobs.knows(job.id) {
             return Ok(());
         }
+        let expired = || refusal("the job's plan took too long to reach the workers: run it again");
+        job.plan = self.jobs.complete(job.id, plan).ok_or_else(expired)?;
         if let Some(version) = job.reads {
             let gone =
                 || refusal("the table was dropped or replaced while the job was planned: run it again");
             job.list_files(self.tables.get(version).ok_or_else(gone)?);
         }
+        self.check_plan(&job.plan)?;
         let id = job.id;
         self.jobs.accept(job, self.version)?;
         changes.push(Change::JobAccepted(id));
@@ -155,25 +178,23 @@ impl Catalog {
 
     /// The first ending of a job is its only one, so nothing is published twice, or after a cancel.
     fn end(&mut self, id: JobId, ending: Ending, changes: &mut Vec<Change>) {
-        let Some((job, mut files)) = self.jobs.end(id, &ending) else { return };
-        if let Ok((schema, last)) = ending.result {
-            last.add_to(&mut files);
-            let manifest = Manifest { schema, files };
-            let table = Table::new(id, job.destination.copies, manifest, &self.members);
+        let result = ending.result.clone().ok().map(|(schema, last)| (schema, self.jobs.complete(id, last)));
+        let Some(job) = self.jobs.end(id, &ending) else { return };
+        if let Some((schema, files)) = result {
+            let files = files.expect("what went ahead of an open job's end is never given up");
+            let table = Table::new(id, job.destination.copies, schema, &files, &self.members);
             self.tables.publish(self.version, job.destination.table, table);
         }
         changes.push(Change::JobEnded(id));
     }
 
-    fn publish(&mut self, id: JobId, name: String, manifest: Manifest) -> Result<(), Failure> {
-        if self.jobs.outcome(id) == Some(Ok(())) {
-            return Ok(());
-        }
-        let Some(copies) = self.jobs.upload_copies(id) else { return Err(jobs::upload_ended(id)) };
-        self.check_room(manifest.files.len())?;
-        self.members.check_copies(&manifest.files)?;
+    fn publish(&mut self, id: JobId, name: String, schema: Bytes, last: Instalment) -> Result<(), Failure> {
+        let Some(copies) = self.jobs.upload_copies(id) else { return self.jobs.published(id) };
+        let files = self.jobs.complete(id, last).ok_or_else(|| refusal("the list of files is incomplete"))?;
+        self.check_room(listing::unpack(&files).count())?;
+        self.members.check_copies(listing::unpack(&files))?;
         self.jobs.end_upload(id, Ok(()));
-        self.tables.publish(self.version, Some(name), Table::new(id, copies, manifest, &self.members));
+        self.tables.publish(self.version, Some(name), Table::new(id, copies, schema, &files, &self.members));
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{ByteCount, FileId, JobId, Manifest, StoredFile, WorkerId};
 
-use super::Members;
+use super::{Members, listing};
 use crate::protocol::Version;
 
 pub(crate) const MOST_COPIES: usize = 4;
@@ -89,8 +89,8 @@ impl File {
 }
 
 impl Table {
-    pub(super) fn new(made_by: JobId, copies: u8, manifest: Manifest, members: &Members) -> Self {
-        let pack = |stored: &StoredFile| {
+    pub(super) fn new(made_by: JobId, copies: u8, schema: Bytes, listing: &[u8], members: &Members) -> Self {
+        let pack = |stored: StoredFile| {
             let mut file =
                 File { id: stored.id, size: stored.size, rows: stored.rows, holders: [0; MOST_COPIES] };
             let holders = stored.holders.iter().enumerate().filter(|&(at, holder)| {
@@ -99,8 +99,8 @@ impl Table {
             file.set_holders(holders.map(|(_, &holder)| holder));
             file
         };
-        let files = manifest.files.iter().map(pack).collect();
-        Self { made_by, standing: Standing::Unnamed, copies, schema: manifest.schema, files }
+        let files = listing::unpack(listing).map(pack).collect();
+        Self { made_by, standing: Standing::Unnamed, copies, schema, files }
     }
 
     pub fn manifest(&self) -> Manifest {

@@ -1,49 +1,36 @@
-//! Putting a long list of result files into the log a part at a time.
+//! Putting a long list into the log a part at a time: a plan, an upload's files or a result's.
 //!
-//! Every entry leaves by the leader's one link, once for each worker, and heartbeats queue behind it.
-//! One that took seconds to send would cost the leader its place. So the list goes ahead of the job's
-//! end in instalments, each after the one before has been committed. They publish nothing. A fault can
-//! still change the result, so each instalment, and the end, says how much of the list so far stands.
+//! Every entry leaves by the leader's one link, once for each worker, and one that took many seconds to
+//! commit would cost the leader its place. So a long list goes ahead of the entry that uses it, in
+//! instalments, each after the one before has been committed. They change nothing else. A fault can still
+//! change a result, or a client send another plan, so each says how much of what went before it stands.
 
-use tidewater_model::{JobId, StoredFile};
+use tidewater_model::JobId;
 
 use crate::catalog::{Command, Instalment};
 use crate::context::Context;
-use crate::protocol::Version;
 
-/// An entry's files times the workers. At 24 bytes a file, this is half a second of a gigabit link.
-const MOST_FILES_SENT: usize = 2_400_000;
-const MOST_FILES_IN_ENTRY: usize = 4096;
+/// To a thousand workers, this is half a second of a gigabit link.
+const MOST_BYTES: usize = 48 << 10;
 
-#[derive(Default)]
-pub(super) struct Instalments {
-    latest: Version,
+/// The entry that must go next, unless what is left of `list` can go in the one that uses it.
+pub(super) fn next(cx: &Context, id: JobId, list: &[u8]) -> Option<Command> {
+    let kept = sent_already(cx, id, list);
+    let more = list[kept..].get(..=MOST_BYTES)?[..MOST_BYTES].to_vec().into();
+    Some(Command::Ahead { id, part: Instalment { kept: kept as u32, more } })
 }
 
-impl Instalments {
-    /// Proposes the next if it is due. Says whether what is left can go with the job's end.
-    pub fn are_through(&mut self, cx: &mut Context, id: JobId, files: &[StoredFile]) -> bool {
-        if cx.catalog.version < self.latest {
-            return false;
-        }
-        let kept = listed_already(cx, id, files);
-        let most = (MOST_FILES_SENT / cx.catalog.members.count().max(1)).clamp(1, MOST_FILES_IN_ENTRY);
-        if files.len() - kept <= most {
-            return true;
-        }
-        let files = Instalment { kept: kept as u32, more: files[kept..kept + most].to_vec() };
-        self.latest = cx.propose(&Command::List { id, files }).unwrap_or(self.latest);
-        false
-    }
+/// The instalment that completes a list. If the list is long, call it only when no other is on its way.
+pub(super) fn last(cx: &Context, id: JobId, list: &[u8]) -> Instalment {
+    let kept = sent_already(cx, id, list);
+    Instalment { kept: kept as u32, more: list[kept..].to_vec().into() }
 }
 
-/// The instalment that completes a job's list. Call it only when no other is on its way.
-pub(super) fn last(cx: &Context, id: JobId, mut files: Vec<StoredFile>) -> Instalment {
-    let kept = listed_already(cx, id, &files);
-    Instalment { kept: kept as u32, more: files.split_off(kept) }
+pub(super) fn is_long(list: &[u8]) -> bool {
+    list.len() > MOST_BYTES
 }
 
-fn listed_already(cx: &Context, id: JobId, files: &[StoredFile]) -> usize {
-    let listed = cx.catalog.jobs.open(id).map_or(&[][..], |open| &open.listed);
-    listed.iter().zip(files).take_while(|(listed, file)| listed == file).count()
+fn sent_already(cx: &Context, id: JobId, list: &[u8]) -> usize {
+    let ahead = if is_long(list) { cx.catalog.jobs.ahead(id) } else { &[] };
+    ahead.iter().zip(list).take_while(|(sent, byte)| sent == byte).count()
 }

@@ -17,11 +17,11 @@ use tidewater_model::{
 };
 use tidewater_schedule::{Finished, Order as Wish, Schedule};
 
-use super::instalments::Instalments;
+use super::instalments;
 use super::links::{Link, Links};
 use super::reports::{self, WorkerLists};
 use super::roll_call::RollCall;
-use crate::catalog::{Command, OpenJob, refusal};
+use crate::catalog::{Command, OpenJob, listing, refusal};
 use crate::context::Context;
 use crate::message::Order;
 use crate::protocol::Version;
@@ -52,7 +52,8 @@ struct Running {
     accepted: Version,
     disk: ByteCount,
     attempts: usize,
-    instalments: Instalments,
+    /// The latest instalment of its result's files.
+    instalment: Version,
     /// Between the success of a job that saves a table, and the proposal of its end.
     roll_call: Option<RollCall>,
     /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
@@ -60,6 +61,8 @@ struct Running {
     next_recap: Duration,
     /// The job's age when its schedule was made.
     timed_from: Duration,
+    /// The input that earlier leaders had handed out, by the word of the workers.
+    begun_before: ByteCount,
 }
 
 impl Running {
@@ -78,6 +81,22 @@ impl Running {
         }
     }
 
+    /// Nobody knows which splits were mapped by a leader that is lost, or by workers lost with it. But once
+    /// a job has succeeded, all that was handed out beyond its input was read again.
+    fn report(&self) -> JobReport {
+        let timed_from_s = self.timed_from.as_secs_f64();
+        let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
+        if report.coverage.is_some() {
+            let beyond = ByteCount(self.begun().0.saturating_sub(report.input.bytes.0));
+            report.redone.input_bytes = report.redone.input_bytes.max(beyond);
+        }
+        report
+    }
+
+    fn begun(&self) -> ByteCount {
+        self.begun_before + self.schedule.input_begun()
+    }
+
     /// Until the end is proposed, a fault can still send a job back to work.
     fn tell(&mut self, change: impl FnOnce(&mut Schedule)) {
         self.schedule.reconsider(change);
@@ -91,10 +110,14 @@ impl Running {
         id: JobId,
     ) -> Option<Result<Finished, Failure>> {
         let outcome = self.schedule.outcome()?;
-        if let (Ok(finished), None) = (outcome, &self.roll_call)
-            && !self.instalments.are_through(cx, id, &finished.manifest.files)
-        {
-            return None;
+        if let (Ok(finished), None) = (outcome, &self.roll_call) {
+            if cx.catalog.version < self.instalment {
+                return None;
+            }
+            if let Some(next) = instalments::next(cx, id, &listing::pack(&finished.manifest.files)) {
+                self.instalment = cx.propose(&next).unwrap_or(self.instalment);
+                return None;
+            }
         }
         if let (Ok(finished), true) = (outcome, saves(cx, id)) {
             let roll_call =
@@ -179,6 +202,13 @@ impl Jobs {
         }
     }
 
+    /// Once this leader has handed out input, a worker's figure may be one of its own.
+    pub fn note_begun(&mut self, id: JobId, bytes: ByteCount) {
+        if let Some(job) = self.running.get_mut(&id).filter(|job| job.schedule.input_begun().0 == 0) {
+            job.begun_before = job.begun_before.max(bytes);
+        }
+    }
+
     pub fn attempt_ended(
         &mut self,
         cx: &Context,
@@ -244,12 +274,7 @@ impl Jobs {
 
     /// The report of a job that is open.
     pub fn report(&self, cx: &Context, links: &Links, id: JobId) -> JobReport {
-        let so_far = |job: &Running| JobReport {
-            redone: job.redone(),
-            timed_from_s: job.timed_from.as_secs_f64(),
-            ..job.schedule.report()
-        };
-        let mut report = self.running.get(&id).map(so_far).unwrap_or_default();
+        let mut report = self.running.get(&id).map(Running::report).unwrap_or_default();
         (report.state, report.progress) = self.progress(id);
         (report.id, report.seconds) = (id.to_string(), cx.age(id).as_secs_f64());
         for worker in &mut report.workers {
@@ -353,11 +378,12 @@ impl Jobs {
                 accepted: open.accepted,
                 disk: open.job.disk,
                 attempts: 0,
-                instalments: Instalments::default(),
+                instalment: Version::default(),
                 roll_call: None,
                 inherited: open.redone.clone(),
                 next_recap: cx.awake,
                 timed_from: cx.age(id),
+                begun_before: ByteCount(0),
             }
         })
     }
@@ -395,7 +421,10 @@ impl Jobs {
             };
             job.attempts += 1;
             link.attempts.insert((task.job, task.attempt));
-            links.order(worker, Order::Run { task: Arc::new(task), accepted: job.accepted });
+            links.order(
+                worker,
+                Order::Run { task: Arc::new(task), accepted: job.accepted, begun: job.begun() },
+            );
         }
     }
 

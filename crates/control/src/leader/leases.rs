@@ -64,7 +64,7 @@ impl Leases {
 
     pub fn expire(&mut self, cx: &mut Context) {
         self.readers.retain(|_, until| cx.awake < *until);
-        let uploads = cx.catalog.jobs.uploads();
+        let uploads = cx.catalog.jobs.unfinished();
         self.uploads =
             uploads.map(|id| (id, self.uploads.get(&id).copied().unwrap_or(cx.awake + LEASE))).collect();
         let now = cx.awake;

@@ -10,7 +10,7 @@ use tidewater_schedule::Finished;
 use super::instalments;
 use super::jobs::Jobs;
 use super::links::Links;
-use crate::catalog::{Catalog, Ending, File};
+use crate::catalog::{Catalog, Ending, File, listing};
 use crate::context::Context;
 use crate::protocol::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStatus};
 
@@ -58,7 +58,7 @@ pub(super) fn ending(
     let result = match outcome {
         Ok(Finished { manifest, receipt }) => {
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
-            Ok((manifest.schema, instalments::last(cx, id, manifest.files)))
+            Ok((manifest.schema, instalments::last(cx, id, &listing::pack(&manifest.files))))
         }
         Err(Failure { kind, mut message }) => {
             message.truncate(message.floor_char_boundary(MOST_FAILURE_BYTES));

@@ -7,14 +7,14 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::MAX_COMMAND;
-use tidewater_model::{ByteCount, Failure, FailureKind, JobId, JobLabel, WorkerId};
+use bytes::Bytes;
+use tidewater_model::{ByteCount, Failure, FailureKind, JobId, JobLabel, Manifest, WorkerId};
 
 use super::repair::DISK_RESERVE;
 use super::roll_call::RollCall;
 use super::waiting::{Step, Wait, propose};
-use super::{Leader, placement, reports};
-use crate::catalog::{Command, MOST_COPIES, NewJob, refusal};
+use super::{Leader, instalments, placement, reports};
+use crate::catalog::{Command, MOST_COPIES, NewJob, listing, refusal};
 use crate::context::Context;
 use crate::protocol::{Readable, Reader, Reply, Request, Submission, Upload};
 
@@ -53,14 +53,7 @@ impl Leader {
             Request::Upload(upload) => self.upload(cx, upload)?,
             Request::Publish { id, name, manifest } => {
                 check_name(name)?;
-                let command = Command::Publish { id: *id, name: name.clone(), manifest: manifest.clone() };
-                check_size(&command)?;
-                if cx.catalog.jobs.upload_copies(*id).is_none() {
-                    return Ok(propose(cx, &command, None, None));
-                }
-                self.leases.renew_upload(cx, *id);
-                let call = RollCall::begin(&mut self.links, &manifest.files);
-                Step::Wait(Wait::RollCall(call, *id, Box::new(request.clone())))
+                self.publish(cx, *id, manifest, request)?
             }
             &Request::Abandon(id) => propose(cx, &Command::Abandon(id), None, None),
             &Request::Drain(worker) | &Request::Remove(worker)
@@ -90,7 +83,20 @@ impl Leader {
             }
             cx.catalog.check_room(0)?;
         }
-        let command = Command::Accept(NewJob {
+        let encoded = crate::encode(plan);
+        if instalments::is_long(&encoded) {
+            // Two tries may have different plans, whose instalments must not mix.
+            if self.waiting.is_submitting(id) {
+                return Ok(Step::Busy);
+            }
+            cx.catalog.check_plan(&encoded)?;
+            cx.catalog.jobs.check_queue(id, encoded.len())?;
+            self.leases.renew_upload(cx, id);
+        }
+        if let Some(next) = instalments::next(cx, id, &encoded) {
+            return Ok(propose(cx, &next, Some(id), Some(Request::Submit(submission.clone()))));
+        }
+        let job = NewJob {
             id,
             named,
             as_of,
@@ -99,10 +105,30 @@ impl Leader {
             label: JobLabel { request_id: label.request_id.as_deref().map(listed), ..*label },
             destination: plan.destination.clone(),
             disk: plan.disk,
-            plan: crate::encode(plan),
-        });
-        check_size(&command)?;
+            plan: Bytes::new(),
+        };
+        let command = Command::Accept(job, instalments::last(cx, id, &encoded));
         Ok(propose(cx, &command, Some(id), None))
+    }
+
+    /// Sends the list of files ahead if it is long, and then calls the roll of their holders.
+    fn publish(
+        &mut self,
+        cx: &mut Context,
+        id: JobId,
+        manifest: &Manifest,
+        request: &Request,
+    ) -> Result<Step, Failure> {
+        if cx.catalog.jobs.upload_copies(id).is_none() {
+            return cx.catalog.jobs.published(id).map(|()| Step::Reply(Reply::Done));
+        }
+        self.leases.renew_upload(cx, id);
+        if let Some(next) = instalments::next(cx, id, &listing::pack(&manifest.files)) {
+            cx.catalog.check_room(manifest.files.len())?;
+            return Ok(propose(cx, &next, None, Some(request.clone())));
+        }
+        let call = RollCall::begin(&mut self.links, &manifest.files);
+        Ok(Step::Wait(Wait::RollCall(call, id, Box::new(request.clone()))))
     }
 
     /// Disk may have been freed since the workers last measured it. So a request that does not fit is
@@ -223,17 +249,6 @@ fn check_copies(copies: u8) -> Result<(), Failure> {
     if !(1..=MOST_COPIES).contains(&copies.into()) {
         return Err(Failure::invalid(format!(
             "a file can have from 1 to {MOST_COPIES} copies, not {copies}"
-        )));
-    }
-    Ok(())
-}
-
-fn check_size(command: &Command) -> Result<(), Failure> {
-    let size = crate::encode(command).len();
-    if size > MAX_COMMAND {
-        let (size, limit) = (ByteCount(size as u64), ByteCount(MAX_COMMAND as u64));
-        return Err(refusal(format!(
-            "the list of files takes {size}, and {limit} is the most: use fewer, larger files"
         )));
     }
     Ok(())

@@ -6,9 +6,9 @@ use std::time::Duration;
 use tidewater_consensus::ReadId;
 use tidewater_model::{JobId, WorkerId};
 
-use super::Leader;
 use super::roll_call::RollCall;
-use crate::catalog::Command;
+use super::{Leader, instalments};
+use crate::catalog::{Command, listing};
 use crate::context::Context;
 use crate::event::Ticket;
 use crate::protocol::{Reply, Request, Version, WATCH_WAIT};
@@ -149,7 +149,9 @@ impl Leader {
             if let Wait::RollCall(.., request) = wait
                 && let Request::Publish { id, name, manifest } = *request
             {
-                let step = propose(cx, &Command::Publish { id, name, manifest }, None, None);
+                let files = instalments::last(cx, id, &listing::pack(&manifest.files));
+                let step =
+                    propose(cx, &Command::Publish { id, name, schema: manifest.schema, files }, None, None);
                 self.take_step(cx, ticket, step);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
-use tidewater_model::{AttemptId, JobId, JobPlan, Sealed, Task, TaskError};
+use tidewater_model::{AttemptId, ByteCount, JobId, JobPlan, Sealed, Task, TaskError};
 
 use crate::channel::Channel;
 use crate::context::Context;
@@ -33,6 +33,7 @@ enum Standing {
 struct Job {
     accepted: Version,
     plan: Arc<JobPlan>,
+    begun: ByteCount,
     /// Kept until the job ends, because it is all that a new leader can rebuild the job from.
     sealed: BTreeMap<AttemptId, Arc<Sealed>>,
 }
@@ -53,10 +54,11 @@ impl Attempts {
     pub fn begin_session(&mut self, cx: &mut Context, news: &mut Channel<News>) {
         self.waiting.clear();
         self.call_off_running(cx, |_| true);
-        for (&job, Job { accepted, sealed, .. }) in &self.jobs {
+        for (&job, Job { accepted, sealed, begun, .. }) in &self.jobs {
             for sealed in sealed.values().cloned() {
                 news.push(News::Holds { job, accepted: *accepted, sealed });
             }
+            news.push(News::Begun(job, *begun));
         }
         news.push(News::Ready { stopping: self.running.keys().copied().collect() });
     }
@@ -65,7 +67,8 @@ impl Attempts {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version) {
+    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: ByteCount) {
+        self.jobs.entry(task.job).and_modify(|job| job.begun = begun);
         self.waiting.push_back((task, accepted));
     }
 
@@ -77,7 +80,8 @@ impl Attempts {
             match self.plan(cx, task.job, accepted) {
                 Ok(plan) => {
                     self.running.insert((task.job, task.attempt), Standing::Wanted);
-                    starting.push(Action::Start { plan, task: Arc::unwrap_or_clone(task) });
+                    let plans = cx.catalog.jobs.plan_bytes();
+                    starting.push(Action::Start { plan, plans, task: Arc::unwrap_or_clone(task) });
                 }
                 Err(error) => {
                     news.push(News::Ended { job: task.job, attempt: task.attempt, result: Err(error) })
@@ -174,7 +178,8 @@ impl Attempts {
         }
         let plan = open.plan();
         self.relocations_are_stale |= open.job.reads.is_some();
-        self.jobs.insert(id, Job { accepted, plan: plan.clone(), sealed: BTreeMap::new() });
+        self.jobs
+            .insert(id, Job { accepted, plan: plan.clone(), begun: ByteCount(0), sealed: BTreeMap::new() });
         Ok(plan)
     }
 

@@ -69,7 +69,7 @@ impl Worker {
                 Order::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                Order::Run { task, accepted } => self.attempts.enqueue(task, accepted),
+                Order::Run { task, accepted, begun } => self.attempts.enqueue(task, accepted, begun),
                 Order::Cancel(job, attempt) => self.attempts.call_off(cx, &mut self.channel, job, attempt),
                 Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 Order::RollCall(number) => self.channel.push(News::Present(number)),

@@ -70,6 +70,18 @@ fn a_new_leader_reports_earlier_losses_and_the_progress_so_far() {
 }
 
 #[test]
+fn input_that_a_lost_leader_had_mapped_counts_as_read_again() {
+    let mut world = World::new(5);
+    let job = world.submit(plan(200, 100, None));
+    world.pass(2050 * MS);
+    world.crash(world.leader().unwrap());
+    let reported = world.finish(job).redone.input_bytes.0 >> 20;
+    let again = maps_started(&world, job) as u64 - 200;
+    // A task that waited for a slot counts too, though it never began.
+    assert!(again >= 20 && (again..=again + 5).contains(&reported), "{reported} MiB of {again}");
+}
+
+#[test]
 fn lost_late_and_repeated_messages_run_nothing_twice_under_one_name() {
     let mut world = World::new(5);
     world.mishap_every = Some(7);
@@ -223,7 +235,7 @@ fn a_job_names_its_table_and_every_worker_finds_the_files() {
     world.put("scans", 2000);
     let (version, _) = world.open("scans").unwrap();
     let mut submission = world.submission(plan(1, 1, None));
-    (submission.reads, submission.plan.input.files) = (Some(version), Vec::new());
+    (submission.reads, submission.plan.input.files) = (Some(version), Default::default());
     world.pass(SECOND);
     let before = world.bytes_sent;
     assert_eq!(world.ask(Request::Submit(submission.clone())), Reply::Done);

@@ -3,6 +3,7 @@
 
 mod client;
 mod jobs;
+mod lists;
 mod members;
 mod tables;
 mod world;

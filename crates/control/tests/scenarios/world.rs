@@ -37,11 +37,13 @@ pub struct Machine {
     pub is_deaf: bool,
     /// Its log cannot be written while it holds runs.
     pub is_full: bool,
+    /// When all that it has sent will have left.
+    link_free_at: Duration,
     due: BTreeMap<(Duration, u64), Due>,
 }
 
 enum Due {
-    Event(Event),
+    Event(Box<Event>),
     Write(Write),
     Attempt(Task, Stage, bool),
 }
@@ -59,6 +61,9 @@ pub struct World {
     /// How much longer each fetch takes than on an idle disk.
     pub fetch_delay: Duration,
     pub bytes_sent: usize,
+    /// How long each byte holds up its sender's link, and the longest that any message has waited for one.
+    pub byte_time: Duration,
+    pub longest_wait: Duration,
     founders: usize,
     serial: u64,
     messages: u64,
@@ -157,7 +162,7 @@ impl World {
     }
 
     pub fn give(&mut self, at: usize, event: Event) {
-        self.plan(at, Duration::ZERO, Due::Event(event));
+        self.plan(at, Duration::ZERO, Due::Event(event.into()));
     }
 
     pub fn pass(&mut self, time: Duration) {
@@ -212,7 +217,7 @@ impl World {
 
     fn carry_out(&mut self, at: usize, due: Due) -> Event {
         match due {
-            Due::Event(event) => event,
+            Due::Event(event) => *event,
             Due::Write(write) => {
                 let log = &mut self.machines[at].disk.log;
                 *log = Some(Saved::after(log.take(), write));
@@ -249,7 +254,7 @@ impl World {
             for &holder in &holders {
                 let place = self.place_of(holder);
                 self.machines[place].disk.files.insert(id, (task.job, true));
-                let stored = Due::Event(Event::FileStored { file: id, owner: task.job });
+                let stored = Due::Event(Event::FileStored { file: id, owner: task.job }.into());
                 self.serial += 1;
                 self.machines[place].due.insert((self.now, self.serial), stored);
             }
@@ -263,10 +268,10 @@ impl World {
     fn act(&mut self, at: usize, action: Action) {
         let machine = &mut self.machines[at];
         match action {
-            Action::Send { to, message } => self.send(to["host:".len()..].parse().unwrap(), &message),
+            Action::Send { to, message } => self.send(at, to["host:".len()..].parse().unwrap(), &message),
             Action::Write(write) => self.plan(at, MS, Due::Write(write)),
             Action::Reply { ticket, reply } => assert!(self.replies.insert(ticket, reply).is_none()),
-            Action::Start { plan, task } => {
+            Action::Start { plan, task, .. } => {
                 assert!(!machine.due.values().any(|due| matches!(due, Due::Attempt(..))), "one slot");
                 self.started.push(task.clone());
                 let stage = plan.stage(task.stage);
@@ -291,9 +296,13 @@ impl World {
         }
     }
 
-    fn send(&mut self, to: usize, message: &Message) {
+    fn send(&mut self, from: usize, to: usize, message: &Message) {
         self.messages += 1;
-        self.bytes_sent += message.encode().iter().map(|part| part.len()).sum::<usize>();
+        let bytes: usize = message.encode().iter().map(|part| part.len()).sum();
+        let free_at = &mut self.machines[from].link_free_at;
+        *free_at = self.now.max(*free_at) + self.byte_time * bytes as u32;
+        let wait = *free_at - self.now;
+        (self.bytes_sent, self.longest_wait) = (self.bytes_sent + bytes, self.longest_wait.max(wait));
         let delays: &[u32] = match self.mishap_every.map(|every| self.messages % every) {
             _ if self.machines.get(to).is_none_or(|machine| machine.is_deaf) => &[],
             Some(0) => &[],
@@ -302,7 +311,7 @@ impl World {
         };
         for &delay in delays {
             let message = Message::decode(message.encode().concat().into()).unwrap();
-            self.plan(to, delay * MS, Due::Event(Event::Message(message)));
+            self.plan(to, wait + delay * MS, Due::Event(Event::Message(message).into()));
         }
     }
 
@@ -313,7 +322,7 @@ impl World {
         if let Some(&(owner, _)) = copies.find(|held| held.1) {
             self.store(at, file.id, owner);
         }
-        self.plan(at, 10 * MS + self.fetch_delay, Due::Event(Event::FetchEnded(file.id)));
+        self.plan(at, 10 * MS + self.fetch_delay, Due::Event(Event::FetchEnded(file.id).into()));
     }
 }
 

@@ -13,7 +13,9 @@ use common::{exchange, member, plan, table};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tidewater_model::{ByteCount, Exchange, FailureKind, JobId, JobPlan, Location, Member, WorkerId};
+use tidewater_model::{
+    ByteCount, Exchange, FailureKind, InputFile, JobId, JobPlan, Location, Member, WorkerId,
+};
 use tidewater_schedule::{Order, Schedule};
 use world::{Fault, Health, World};
 
@@ -48,10 +50,8 @@ fn random_plan(random: &mut StdRng, members: &[Member]) -> JobPlan {
     let (files, splits) = (random.random_range(0..=2 * workers), random.random_range(1..5));
     let mut input = table(members, files.into(), splits, ByteCount::mib(1));
     if random.random_bool(0.3) {
-        input
-            .files
-            .iter_mut()
-            .for_each(|it| it.location = Location::Path { path: "scans".into(), modified_ns: 0 });
+        let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
+        input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
     }
     plan(input, (0..random.random_range(1..=3)).map(|_| random_exchange(random, workers)).collect())
 }

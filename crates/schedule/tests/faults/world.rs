@@ -394,7 +394,7 @@ impl World {
     fn map(&self, task: &Task, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {
         let split = task.covers.iter().next().expect("a map task has a split");
         for slice in self.splits.get(&self.plan.input, split) {
-            if let Location::Stored { id, .. } = self.plan.input.files[slice.file as usize].location
+            if let Location::Stored { id, .. } = self.plan.input.files.get(slice.file).location
                 && self.holders[&id].iter().all(|holder| !self.machines[holder.0 as usize].is_alive)
             {
                 return Err(TaskError::FileUnreadable { file: id, detail: "its holders are dead".into() });

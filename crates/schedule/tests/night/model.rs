@@ -210,7 +210,8 @@ impl Cluster {
         }
         if stage == Stage::Map {
             let (input, split) = (&self.plan.input, task.covers.iter().next().expect("a split"));
-            let holders = input.files[(split / self.splits_per_file) as usize].holders();
+            let file = input.files.get(split / self.splits_per_file);
+            let holders = file.holders();
             let holders = || holders.iter().map(|id| id.0 as usize);
             if holders().all(|holder| holder != worker) {
                 let wire_s = input.split_size.0 as f64 * WIRE_BYTE_S;

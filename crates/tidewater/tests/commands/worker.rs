@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use crate::cluster::{check_trips, save_trips};
-use crate::common::{Cluster, Running, Signal, Worker, command, eventually, tidewater};
+use crate::common::{Cluster, Running, Signal, Worker, command, duckdb, eventually, tidewater};
 use crate::{TOTALS, TOTALS_CSV, trips};
 
 #[test]
@@ -99,10 +99,54 @@ fn garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap() {
     drop(stalled);
     save_trips(&cluster);
     check_trips(&cluster);
-    let status = fs::read_to_string(format!("/proc/{}/status", worker.pid.unwrap())).unwrap();
-    let peak_kib: u64 =
-        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
-    assert!(peak_kib <= 64 << 10, "{peak_kib} KiB");
+    assert!(worker.peak_kib() <= 64 << 10, "{} KiB", worker.peak_kib());
+}
+
+#[test]
+fn jobs_beside_a_very_long_list_of_files_stay_within_the_cap() {
+    const FILES: usize = 32_000;
+    let cluster = Cluster::start(3);
+    let (many, scans) = (cluster.path(&"deep-".repeat(12)), cluster.path("scans"));
+    fs::create_dir(&many).unwrap();
+    let name = |n: usize| format!("{many}/part-{n:05}-{:032x}-c000.snappy.parquet", rand::random::<u128>());
+    let first = name(0);
+    duckdb(&format!("COPY (SELECT 2 AS n) TO '{first}'"));
+    (1..FILES).for_each(|n| fs::hard_link(&first, name(n)).unwrap());
+    tidewater(&["scans", "write", &scans, "--rows", "6000000"]).succeeded();
+    let rollup = tidewater(&["scans", "sql"]).succeeded().stdout;
+
+    let (table, sum) = (format!("t={many}"), "SELECT sum(n) AS n FROM t");
+    let mut long = [(); 2].map(|()| cluster.spawn(&["run", sum, "--table", &table, "--format", "csv"]));
+    while !long.iter_mut().all(Running::has_ended) {
+        cluster.run(&["run", &rollup, "--table", &format!("scans={scans}"), "--save", "totals"]).succeeded();
+    }
+    for job in long {
+        assert_eq!(job.wait().succeeded().stdout, format!("n\n{}\n", 2 * FILES));
+    }
+    let peaks: Vec<_> = cluster.workers().iter().map(Worker::peak_kib).collect();
+    println!("peaks of {peaks:?} KiB");
+    assert!(peaks.iter().all(|&peak| peak <= 64 << 10), "{peaks:?} KiB");
+}
+
+#[test]
+fn a_restart_while_another_of_three_is_down_says_what_to_do() {
+    let cluster = Cluster::start(3);
+    save_trips(&cluster);
+    let workers = cluster.workers();
+    workers[..2].iter().for_each(Worker::kill);
+    let restart = |more: &[&str]| {
+        let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
+        let node = ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--label", "second"];
+        Running::start(command(&node).args(more))
+    };
+    let unproven = restart(&[]);
+    eventually("the advice", || {
+        let outcome = cluster.run(&["table", "list", "--patience", "3s"]).ended_with(4, "no majority");
+        outcome.stderr.contains(&format!("{} has restarted", workers[1].address)).then_some(())
+    });
+    drop(unproven);
+    let _trusted = restart(&["--trust-disk"]);
+    check_trips(&cluster);
 }
 
 #[test]

@@ -183,6 +183,12 @@ impl Worker {
         signal(self.pid.expect("a running worker"), sent);
     }
 
+    /// The most memory that its process has had, as the kernel counts it.
+    pub fn peak_kib(&self) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid.unwrap())).unwrap();
+        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
+    }
+
     /// Kills the process, and waits until it is gone.
     #[track_caller]
     pub fn kill(&self) {

@@ -1,0 +1,186 @@
+//! A job's list of files, kept packed wherever it goes.
+//!
+//! Every worker holds the list of every open job, and a list of 30,000 paths takes 5 MiB as a vector.
+//! Neighbours in it differ in few bytes, so each file is stored as the bytes in which its encoding
+//! differs from that of the file before. Bookmarks let any one be found in about a microsecond.
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{ByteCount, InputFile};
+
+/// A stretch of equal bytes shorter than this costs more to skip than to repeat.
+const SHORTEST_SKIP: usize = 3;
+/// The packed bytes between two bookmarks are this many times what a bookmark takes.
+const BOOKMARK_SPACING: usize = 4;
+/// A few bytes can stand for a long file's entry, so this bounds the work of reading a hostile list.
+const MOST_UNPACKED_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileList {
+    /// For each file its length, and then pairs of bytes to skip and bytes to put, until that is reached.
+    packed: Bytes,
+    bookmarks: Vec<Cursor>,
+    len: usize,
+    size: ByteCount,
+}
+
+/// The place before a file.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Cursor {
+    file: usize,
+    offset: usize,
+    /// The encoding of the file before.
+    entry: Vec<u8>,
+}
+
+impl Cursor {
+    /// Moves past one file, and leaves its encoding in `entry`.
+    fn advance(&mut self, packed: &[u8]) -> Option<()> {
+        let (len, mut rest) = postcard::take_from_bytes::<usize>(&packed[self.offset..]).ok()?;
+        self.entry.resize(Some(len).filter(|&len| len <= self.entry.len() + rest.len())?, 0);
+        let mut at = 0usize;
+        while at < len {
+            let ((skip, put), after) = postcard::take_from_bytes::<(usize, &[u8])>(rest).ok()?;
+            let start = at.checked_add(skip)?;
+            self.entry.get_mut(start..)?.get_mut(..put.len())?.copy_from_slice(put);
+            (at, rest) = (start + put.len(), after);
+        }
+        (self.file, self.offset) = (self.file + 1, packed.len() - rest.len());
+        Some(())
+    }
+
+    fn decode(&self) -> Option<InputFile> {
+        postcard::from_bytes(&self.entry).ok()
+    }
+}
+
+impl FileList {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Of all the files together.
+    pub fn size(&self) -> ByteCount {
+        self.size
+    }
+
+    /// What the list itself takes.
+    pub fn packed_size(&self) -> ByteCount {
+        ByteCount(self.packed.len() as u64)
+    }
+
+    pub fn get(&self, file: u32) -> InputFile {
+        self.starting_at(file).next().expect("a position in the list")
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = InputFile> + '_ {
+        self.starting_at(0)
+    }
+
+    pub(crate) fn starting_at(&self, file: u32) -> impl Iterator<Item = InputFile> + '_ {
+        let before = &self.bookmarks[..self.bookmarks.partition_point(|mark| mark.file <= file as usize)];
+        let mut cursor = before.last().cloned().unwrap_or_default();
+        while cursor.file < file as usize && cursor.advance(&self.packed).is_some() {}
+        std::iter::from_fn(move || cursor.advance(&self.packed).and_then(|()| cursor.decode()))
+    }
+
+    /// Reads every file once, so that later reads cannot fail.
+    fn index(packed: Bytes, most_unpacked_bytes: usize) -> Option<Self> {
+        let (mut list, mut cursor, mut unpacked) = (Self::default(), Cursor::default(), 0);
+        while cursor.offset < packed.len() {
+            cursor.advance(&packed)?;
+            unpacked = Some(unpacked + cursor.entry.len()).filter(|&bytes| bytes <= most_unpacked_bytes)?;
+            list.size.0 = list.size.0.checked_add(cursor.decode()?.size.0)?;
+            let since = cursor.offset - list.bookmarks.last().map_or(0, |mark| mark.offset);
+            if since >= BOOKMARK_SPACING * (size_of::<Cursor>() + cursor.entry.len()) {
+                list.bookmarks.push(cursor.clone());
+            }
+        }
+        list.bookmarks.shrink_to_fit();
+        Some(Self { packed, len: cursor.file, ..list })
+    }
+}
+
+impl FromIterator<InputFile> for FileList {
+    fn from_iter<T: IntoIterator<Item = InputFile>>(files: T) -> Self {
+        let (mut packed, mut before) = (Vec::new(), Vec::new());
+        for file in files {
+            let entry = append(Vec::new(), &file);
+            let is_same = |at: usize| before.get(at) == entry.get(at);
+            let is_skipped = |at: usize| (at..entry.len().min(at + SHORTEST_SKIP)).all(is_same);
+            packed = append(packed, &entry.len());
+            let mut at = 0;
+            while at < entry.len() {
+                let start = (at..entry.len()).find(|&at| !is_same(at)).unwrap_or(entry.len());
+                let end = (start..entry.len()).find(|&at| is_skipped(at)).unwrap_or(entry.len());
+                packed = append(packed, &(start - at, &entry[start..end]));
+                at = end;
+            }
+            before = entry;
+        }
+        Self::index(packed.into_boxed_slice().into(), usize::MAX).expect("it was packed just now")
+    }
+}
+
+fn append(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, bytes).expect("plain data can be encoded")
+}
+
+impl Serialize for FileList {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.packed.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for FileList {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::index(Bytes::deserialize(deserializer)?, MOST_UNPACKED_BYTES)
+            .ok_or_else(|| serde::de::Error::custom("a list of files is malformed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Location;
+
+    fn file(path: String, size: u64) -> InputFile {
+        let location = Location::Path { path, modified_ns: (1 << 60) + size as i64 };
+        InputFile { location, size: ByteCount(size), cuts: Vec::new() }
+    }
+
+    proptest! {
+        #[test]
+        fn every_file_is_found_again(files in prop::collection::vec(("[ab]{0,40}", 0u64..1 << 40), 0..300)) {
+            let files: Vec<_> = files.into_iter().map(|(path, size)| file(path, size)).collect();
+            let sent = append(Vec::new(), &files.iter().cloned().collect::<FileList>());
+            let list: FileList = postcard::from_bytes(&sent).unwrap();
+            prop_assert_eq!(list.iter().collect::<Vec<_>>(), files.clone());
+            prop_assert_eq!((0..list.len() as u32).map(|at| list.get(at)).collect::<Vec<_>>(), files);
+        }
+
+        #[test]
+        fn a_damaged_list_is_refused_or_can_be_read(at in 0usize..200, byte: u8) {
+            let list: FileList = (0..40).map(|n| file(format!("/scans/{n}"), n * 999)).collect();
+            let mut sent = append(Vec::new(), &list);
+            sent[at] = byte;
+            if let Ok(list) = postcard::from_bytes::<FileList>(&sent) {
+                prop_assert_eq!(list.iter().count(), list.len());
+            }
+        }
+    }
+
+    #[test]
+    fn a_folder_written_by_spark_takes_a_few_bytes_a_file() {
+        let name = |n| format!("/data/scans/part-{n:05}-7b0c1f6e-52d3-4a8e-9c41-0d6f3e2a9b17-c000.parquet");
+        let list: FileList = (0..30_000).map(|n| file(name(n), (1 << 30) + n * 7919 % 99_991)).collect();
+        assert!(list.packed_size() < ByteCount(30_000 * 20), "{}", list.packed_size());
+    }
+}
