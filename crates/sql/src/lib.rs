@@ -19,7 +19,9 @@ mod plan;
 mod query;
 mod room;
 mod scalar;
+mod selection;
 
 pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};
-pub use plan::{plan, table_name};
+pub use plan::{CATALOG, Placeholders, Reading, SCHEMA, any_table_name, plan, plan_reading, table_name};
 pub use query::{Explain, Query, Statement};
+pub use selection::Selection;

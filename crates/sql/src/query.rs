@@ -120,6 +120,11 @@ impl Query {
         rows.chain(groups).any(|expression| !matches!(expression.scalar, Scalar::Column(_)))
     }
 
+    /// Whether WHERE is false whatever the row, which is how tools ask for a table's columns.
+    pub(crate) fn keeps_no_row(&self) -> bool {
+        self.filter.as_ref().is_some_and(|filter| filter.scalar.is_false())
+    }
+
     /// At most `i64::MAX`, as is the offset, so that their sum cannot overflow.
     pub fn limit(&self) -> Option<u64> {
         self.limit

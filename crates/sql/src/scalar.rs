@@ -37,6 +37,10 @@ pub(crate) enum Operation {
 }
 
 impl Scalar {
+    pub fn is_false(&self) -> bool {
+        matches!(self, Self::Literal(literal) if matches!(literal.value(), Ok(ScalarValue::Boolean(Some(false)))))
+    }
+
     /// Marks the columns that this reads.
     pub fn mark_columns(&self, used: &mut [bool]) {
         match self {

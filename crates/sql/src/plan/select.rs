@@ -19,6 +19,8 @@ type Sets = Vec<Vec<Expr>>;
 
 /// All expressions are over the scope's columns.
 pub struct Clauses {
+    /// If not, the rest is as for SELECT DISTINCT.
+    pub aggregates: bool,
     pub items: Vec<Item>,
     pub sets: Sets,
     pub having: Option<Expr>,
@@ -50,16 +52,19 @@ impl Clauses {
                 );
             }
             (true, _) => {}
-            (false, true) => sets = vec![items.iter().map(|item| item.expr.clone()).collect()],
-            (false, false) => {
-                return not_impl_err!(
-                    "a query that does not aggregate; add GROUP BY, an aggregate or DISTINCT"
-                );
-            }
+            (false, _) => sets = vec![items.iter().map(|item| item.expr.clone()).collect()],
         }
         let limit = reader.row_count(syntax.limit.as_ref(), "LIMIT")?;
         let offset = reader.row_count(syntax.offset.as_ref(), "OFFSET")?.unwrap_or(0);
-        Ok(Self { items, sets, having, order, limit, offset })
+        Ok(Self {
+            aggregates: is_aggregated || is_distinct(select),
+            items,
+            sets,
+            having,
+            order,
+            limit,
+            offset,
+        })
     }
 }
 

@@ -12,13 +12,18 @@ use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 
 use crate::Explain;
 
-const MOST_TEXT_BYTES: usize = 256 << 10;
+/// Tools expect every table to be in a schema, and that in a catalog. There is one of each.
+pub const CATALOG: &str = "tidewater";
+pub const SCHEMA: &str = "public";
+
+pub const MOST_TEXT_BYTES: usize = 256 << 10;
 /// Expressions are walked by recursion, on workers too.
 pub const MOST_DEPTH: usize = 400;
 
 pub struct Syntax {
     pub explain: Explain,
-    pub table: String,
+    /// None if there is no FROM.
+    pub table: Option<String>,
     /// Subqueries and CTEs, starting with the one that reads the table.
     pub inner: Vec<Layer>,
     pub outer: Layer,
@@ -83,21 +88,22 @@ fn descend<'a>(
     query: &'a ast::Query,
     mut ctes: Vec<&'a Cte>,
     inner: &mut Vec<Layer>,
-) -> Result<(String, Layer)> {
+) -> Result<(Option<String>, Layer)> {
     let select = only_select(query)?;
     ctes.extend(query.with.iter().flat_map(|with| &with.cte_tables));
-    let (subquery, input_name) = match &select.from[0].relation {
+    let Some(from) = select.from.first() else {
+        return Ok((None, Layer { select: select.clone(), input_name: None }));
+    };
+    let (subquery, input_name) = match &from.relation {
         TableFactor::Derived { subquery, alias, sample: None, .. } => (subquery, alias_name(alias.as_ref())?),
         TableFactor::Table { name, alias, args: None, sample: None, version: None, partitions, .. }
             if partitions.is_empty() =>
         {
-            let [ast::ObjectNamePart::Identifier(name)] = name.0.as_slice() else {
-                return plan_err!("a table's name has one part, unlike {name}");
-            };
+            let (is_bare, name) = (name.0.len() == 1, own_name(name)?);
             let input_name = alias_name(alias.as_ref())?.or(Some(name.clone()));
             let found = ctes.iter().rposition(|cte| cte.alias.name.value.eq_ignore_ascii_case(&name.value));
-            let Some(position) = found else {
-                return Ok((name.value.clone(), Layer { select: select.clone(), input_name }));
+            let Some(position) = found.filter(|_| is_bare) else {
+                return Ok((Some(name.value.clone()), Layer { select: select.clone(), input_name }));
             };
             let cte = ctes[position];
             alias_name(Some(&cte.alias))?;
@@ -116,15 +122,26 @@ fn descend<'a>(
     Ok((table, Layer { select: select.clone(), input_name }))
 }
 
+/// A table's name, without the catalog and the schema that may come before it.
+fn own_name(whole: &ast::ObjectName) -> Result<&Ident> {
+    let is = |part: &Ident, wanted| part.value.eq_ignore_ascii_case(wanted);
+    match whole.0.iter().map(|part| part.as_ident()).collect::<Option<Vec<_>>>().as_deref() {
+        Some([name]) => Ok(name),
+        Some([schema, name]) if is(schema, SCHEMA) => Ok(name),
+        Some([catalog, schema, name]) if is(catalog, CATALOG) && is(schema, SCHEMA) => Ok(name),
+        _ => plan_err!("there is no table {whole}: all are in {CATALOG}.{SCHEMA}, which may be left out"),
+    }
+}
+
 fn only_select(query: &ast::Query) -> Result<&Select> {
     let SetExpr::Select(select) = &*query.body else {
         return not_impl_err!("UNION, INTERSECT, EXCEPT, VALUES or a query in parentheses; write one SELECT");
     };
-    if select.from.is_empty() {
-        return plan_err!("the query names no table: add FROM");
-    }
     refuse(&[
-        (select.from.len() > 1 || !select.from[0].joins.is_empty(), "joins; a query reads one table"),
+        (
+            select.from.len() > 1 || select.from.iter().any(|from| !from.joins.is_empty()),
+            "joins; a query reads one table",
+        ),
         (!select.named_window.is_empty() || select.qualify.is_some(), "window functions"),
         (query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE"),
         (matches!(select.distinct, Some(ast::Distinct::On(_))), "DISTINCT ON"),

@@ -1,0 +1,58 @@
+//! A query that only picks rows and computes columns, such as `SELECT * FROM totals WHERE level = 5`.
+//!
+//! It has nothing to exchange, so it needs no job: whoever reads the table applies it to each batch.
+
+use std::ops::Range;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use tidewater_model::Failure;
+
+use crate::{GroupEvaluator, Query, RowEvaluator};
+
+/// Planned as its SELECT DISTINCT would be, and evaluated as if each row were a group.
+pub struct Selection(pub(crate) Query);
+
+impl Selection {
+    /// As [`Query::columns`].
+    pub fn columns(&self) -> SchemaRef {
+        self.0.columns()
+    }
+
+    pub fn result_schema(&self) -> SchemaRef {
+        self.0.result_schema()
+    }
+
+    /// Takes batches in their logical types, and no more of them than LIMIT needs. `emit` is called at
+    /// least once for each, if only with no rows, so that it can call a long search off.
+    pub fn apply<E: From<Failure>>(
+        &self,
+        mut batches: impl Iterator<Item = Result<RecordBatch, E>>,
+        mut emit: impl FnMut(RecordBatch) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let query = &self.0;
+        let (filter, select) = (RowEvaluator::new(query)?, GroupEvaluator::new(query)?);
+        let wanted = query.offset..query.limit.map_or(u64::MAX, |limit| query.offset + limit);
+        let mut seen = 0;
+        while seen < wanted.end
+            && !query.keeps_no_row()
+            && let Some(batch) = batches.next().transpose()?
+        {
+            for kept in filter.slices(&batch) {
+                let kept = kept?;
+                for finished in select.slices(0, kept.count, kept.keys, Vec::new()) {
+                    let rows = finished?.rows;
+                    emit(within(&rows, seen, &wanted))?;
+                    seen += rows.num_rows() as u64;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Those of `rows` that are wanted, where the first is row number `first`.
+fn within(rows: &RecordBatch, first: u64, wanted: &Range<u64>) -> RecordBatch {
+    let at = |row: u64| row.saturating_sub(first).min(rows.num_rows() as u64) as usize;
+    rows.slice(at(wanted.start), at(wanted.end) - at(wanted.start))
+}
