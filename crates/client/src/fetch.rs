@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
-use tidewater_format::{ResultWriter, Source, conform, decode_schema, scan};
+use tidewater_format::{Open, ResultWriter, Source, conform, decode_schema, scan};
 use tidewater_model::{ByteCount, Failure, Format, Input, InputFile, Location, Manifest, Slice, StoredFile};
 
 use crate::lease::Lease;
@@ -67,16 +68,7 @@ impl Snapshot {
 
     /// The rows, in order. The iterator blocks, so drive it outside the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        let Source { format, files, schema } = self.source();
-        let remote = self.client.remote.clone();
-        files.into_iter().flat_map(move |file| {
-            let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
-            let input = Input { format, split_size: file.size, files: [file].into_iter().collect() };
-            let schema = schema.clone();
-            scan(&input, whole, schema.clone(), READER_MEMORY, remote.clone())
-                .spilling_to(&std::env::temp_dir())
-                .map(move |batch| Ok(conform(&batch?, &schema)?))
-        })
+        read(self.source(), self.client.remote.clone())
     }
 
     /// Writes the files into `output`, all of them or none, and calls `fetched` with the size of each.
@@ -119,4 +111,17 @@ impl Snapshot {
         });
         Source { format: Format::Parquet, files: files.collect(), schema: self.schema() }
     }
+}
+
+/// The files one after another, in the logical types of the source's columns.
+pub(crate) fn read(source: Source, open: Arc<dyn Open>) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+    let Source { format, files, schema } = source;
+    files.into_iter().flat_map(move |file| {
+        let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
+        let input = Input { format, split_size: file.size, files: [file].into_iter().collect() };
+        let schema = schema.clone();
+        scan(&input, whole, schema.clone(), READER_MEMORY, open.clone())
+            .spilling_to(&std::env::temp_dir())
+            .map(move |batch| Ok(conform(&batch?, &schema)?))
+    })
 }

@@ -16,6 +16,7 @@ mod leader;
 mod lease;
 mod query;
 mod staged;
+mod table;
 mod upload;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub use error::{Error, Result};
 pub use fetch::Snapshot;
 pub use query::{JobName, Options, Prepared, Query, unix_ms};
 pub use staged::OutputFolder;
+pub use table::Table;
 pub use tidewater_control::protocol::{
     Cluster, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
 };
@@ -156,7 +158,7 @@ impl Client {
 }
 
 /// Runs work that reads files or decodes rows, away from the threads that keep leases alive.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Failure::internal(error.to_string()))?
 }
 

@@ -184,7 +184,7 @@ impl Client {
         Ok(())
     }
 
-    async fn open_for_sql(&self, table: &str) -> Result<Snapshot> {
+    pub(crate) async fn open_for_sql(&self, table: &str) -> Result<Snapshot> {
         if let Some(snapshot) = self.try_open(Readable::Table(table.into())).await? {
             return Ok(snapshot);
         }
@@ -200,7 +200,7 @@ pub fn unix_ms(time: SystemTime) -> u64 {
 }
 
 /// SQL folds the case of a name that is not quoted, so a match in any case is the next best.
-fn find<'a, T>(tables: &'a [T], wanted: &str, name: impl Fn(&T) -> &String) -> Option<&'a T> {
+pub(crate) fn find<'a, T>(tables: &'a [T], wanted: &str, name: impl Fn(&T) -> &String) -> Option<&'a T> {
     let exact = tables.iter().find(|table| name(table) == wanted);
     exact.or_else(|| tables.iter().find(|table| name(table).eq_ignore_ascii_case(wanted)))
 }

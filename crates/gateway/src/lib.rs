@@ -4,6 +4,7 @@
 //! restarted at will, and several may serve one cluster. One port speaks Arrow Flight SQL (`flight`),
 //! and the other HTTP (`web`). Both are behind one [`Token`], and share one accept loop (`listen`).
 
+mod flight;
 mod listen;
 mod token;
 mod web;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tidewater_client::Client;
 use tidewater_format::Allowed;
+use tidewater_model::JobReport;
 
 pub use listen::Listener;
 pub use token::Token;
@@ -24,15 +26,22 @@ pub struct Gateway {
     pub tables: Vec<(String, String)>,
     /// Where those tables' files may really be.
     pub allowed: Allowed,
+    /// How many Flight SQL queries may be under way at once, from planning to the last row.
+    pub most_queries: u16,
+    /// Puts a report into words, so that EXPLAIN ANALYZE reads as it does on the command line.
+    pub describe: fn(&JobReport) -> String,
 }
 
 impl Gateway {
     /// Serves until `stop` ends, and then gives the requests under way a little time to finish.
+    /// The jobs of those that do not are cancelled.
     pub async fn serve(self, flight: Listener, http: Listener, stop: impl Future<Output = ()>) {
         let (gateway, stop) = (Arc::new(self), stop.shared());
+        let queries = flight::Queries::new(gateway.clone());
         tokio::join!(
-            flight.serve(axum::Router::new(), &gateway.token, stop.clone()),
+            flight.serve(flight::router(gateway.clone(), queries.clone()), &gateway.token, stop.clone()),
             http.serve(web::router(gateway.clone()), &gateway.token, stop)
         );
+        queries.stop().await;
     }
 }

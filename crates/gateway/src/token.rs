@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use aws_lc_rs::hmac;
-use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, HeaderValue};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use subtle::ConstantTimeEq;
@@ -43,6 +43,12 @@ impl Token {
     pub(crate) fn sign(&self, message: &str) -> String {
         let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
         STANDARD_NO_PAD.encode(hmac::sign(&key, message.as_bytes()))
+    }
+
+    pub(crate) fn as_bearer(&self) -> HeaderValue {
+        let mut value = HeaderValue::try_from(format!("Bearer {}", self.0)).expect("plain ASCII");
+        value.set_sensitive(true);
+        value
     }
 
     /// Whether a request has the token: as a bearer token, or as the password of any user.

@@ -395,6 +395,10 @@ pub struct Serve {
     /// Also offer a Parquet or CSV file, a folder of them or a glob, at a path that every worker can read
     #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
+    /// The most Flight SQL queries to serve at once. Any more wait for 10 s, and are then refused
+    #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
+    #[arg(value_parser = value_parser!(u16).range(1..=256))]
+    pub max_queries: u16,
     #[command(flatten)]
     pub patience: Patience,
     #[command(flatten)]

@@ -14,6 +14,7 @@ use crate::args::Serve;
 use crate::error::Result;
 use crate::security::is_loopback;
 use crate::terminal::print;
+use crate::terminal::report::describe;
 
 pub async fn serve(args: Serve) -> Result<()> {
     args.logging.start();
@@ -32,7 +33,9 @@ pub async fn serve(args: Serve) -> Result<()> {
         }
         tracing::info!("stopping");
     };
-    Gateway { client, token, tables: args.tables, allowed }.serve(flight, http, stop).await;
+    Gateway { client, token, tables: args.tables, allowed, most_queries: args.max_queries, describe }
+        .serve(flight, http, stop)
+        .await;
     Ok(QueuedStderr.flush()?)
 }
 

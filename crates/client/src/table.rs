@@ -1,0 +1,52 @@
+//! A table of either kind, to look at its columns or to read it here without a job.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use tidewater_format::{Allowed, Open, Paths, Source, pin};
+
+use crate::fetch::read;
+use crate::query::find;
+use crate::{Client, Result, Snapshot, blocking};
+
+pub struct Table {
+    source: Source,
+    open: Arc<dyn Open>,
+    /// Keeps a cluster table's files.
+    snapshot: Option<Snapshot>,
+}
+
+impl Client {
+    /// Finds the table that SQL means by this name. `paths` is as in [`crate::Query::check`].
+    pub async fn table(&self, name: &str, paths: &[(String, String)], allowed: &Allowed) -> Result<Table> {
+        if let Some((_, path)) = find(paths, name, |(name, _)| name).cloned() {
+            let allowed = allowed.clone();
+            return blocking(move || {
+                let source = pin(&path)?;
+                source.files.iter().try_for_each(|file| allowed.check(file))?;
+                Ok(Table { source, open: allowed.guard(Arc::new(Paths)), snapshot: None })
+            })
+            .await;
+        }
+        let snapshot = self.open_for_sql(name).await?;
+        Ok(Table { source: snapshot.source(), open: self.remote.clone(), snapshot: Some(snapshot) })
+    }
+}
+
+impl Table {
+    pub fn schema(&self) -> SchemaRef {
+        self.source.schema.clone()
+    }
+
+    /// As [`Snapshot::batches`], for some of the columns.
+    pub fn batches(&self, columns: SchemaRef) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
+        read(Source { schema: columns, ..self.source.clone() }, self.open.clone())
+    }
+
+    pub async fn close(self) {
+        if let Some(snapshot) = self.snapshot {
+            snapshot.close().await;
+        }
+    }
+}

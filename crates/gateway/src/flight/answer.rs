@@ -1,0 +1,221 @@
+//! From SQL to rows that are ready to be read.
+//!
+//! An aggregation is a job, and its rows are its result's files. A query that only picks rows is
+//! applied here, to the table as it streams by. That also serves `SELECT 1`, over one row of no columns.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use tidewater_client::{
+    Client, Error, Explain, JobName, Options, Prepared, Query, Readable, Result, Snapshot, Table, blocking,
+};
+use tidewater_model::{Destination, Failure, FailureKind, JobId, JobReport, JobState};
+use tidewater_sql::{Reading, Selection};
+use tokio::sync::Semaphore;
+
+use crate::Gateway;
+
+/// A download then outlasts any two of its holders.
+const RESULT_COPIES: u8 = 3;
+
+/// A statement that has been checked against its table.
+pub struct Checked {
+    sql: String,
+    reading: Reading,
+    table: Option<Table>,
+}
+
+pub enum Answer {
+    Result(Snapshot),
+    Selected(Box<Selection>, Option<Table>),
+    /// What EXPLAIN says.
+    Text(String),
+}
+
+/// The job of one query, which must not outlive it.
+pub struct Job {
+    name: JobName,
+    /// The last that was heard. None until it may have been accepted.
+    state: Option<JobState>,
+}
+
+impl Checked {
+    pub async fn new(gateway: &Gateway, sql: String) -> Result<Self> {
+        let text = sql.clone();
+        let table = match blocking(move || Ok(tidewater_sql::any_table_name(&text)?)).await? {
+            Some(name) => Some(gateway.client.table(&name, &gateway.tables, &gateway.allowed).await?),
+            None => None,
+        };
+        let (text, schema) =
+            (sql.clone(), table.as_ref().map_or_else(|| Schema::empty().into(), Table::schema));
+        let reading = blocking(move || Ok(tidewater_sql::plan_reading(&text, &schema)?)).await?;
+        Ok(Self { sql, reading, table })
+    }
+
+    /// Gives the result's columns, and runs nothing.
+    pub async fn describe(self) -> SchemaRef {
+        close(self.table).await;
+        match self.reading {
+            Reading::Selection(selection) => selection.result_schema(),
+            Reading::Job(statement) if statement.explain == Explain::No => statement.query.result_schema(),
+            Reading::Job(_) => text_schema(),
+        }
+    }
+
+    /// Gives up once `abandoned` ends, but for a submission: dropping that half way could let the
+    /// cancellation overtake it. A turn of `planners` is held while the input is sampled.
+    pub async fn answer(
+        self,
+        gateway: &Gateway,
+        planners: &Semaphore,
+        job: &mut Job,
+        abandoned: impl Future<Output = ()>,
+    ) -> Result<Answer> {
+        if let Reading::Selection(selection) = self.reading {
+            return Ok(Answer::Selected(Box::new(selection), self.table));
+        }
+        close(self.table).await;
+        let (client, mut abandoned) = (&gateway.client, std::pin::pin!(abandoned));
+        let turn = unless(&mut abandoned, async { Ok(planners.acquire().await) }).await?;
+        // Sampling is done on threads that cannot be called off, so the turn lasts until they end.
+        let prepared = prepare(gateway, self.sql).await?;
+        drop(turn);
+        let (explain, explanation) = (prepared.explain, prepared.explanation().to_string());
+        if explain == Explain::Plan {
+            return Ok(Answer::Text(explanation));
+        }
+        unless(&mut abandoned, async { Ok(()) }).await?;
+        job.submit(client, prepared).await?;
+        let report = unless(&mut abandoned, job.follow(client)).await?;
+        Ok(match explain {
+            Explain::No => Answer::Result(client.open(Readable::Result(job.name.id)).await?),
+            _ => Answer::Text(format!("{explanation}\n{}", (gateway.describe)(&report))),
+        })
+    }
+}
+
+async fn prepare(gateway: &Gateway, sql: String) -> Result<Prepared> {
+    let destination = Destination { table: None, copies: RESULT_COPIES };
+    let query = Query::check(sql, gateway.tables.clone()).await?;
+    gateway.client.prepare(query, Options { destination, overrides: Default::default() }).await
+}
+
+async fn unless<T>(abandoned: impl Future<Output = ()>, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = abandoned => Err(gone()),
+        outcome = work => outcome,
+    }
+}
+
+pub fn gone() -> Error {
+    Failure::new(FailureKind::Cancelled, "the client has cancelled, or gone away").into()
+}
+
+async fn close(table: Option<Table>) {
+    if let Some(table) = table {
+        table.close().await;
+    }
+}
+
+impl Job {
+    pub fn new() -> Self {
+        Self { name: JobName::new(None), state: None }
+    }
+
+    /// None for a query that has made no job.
+    pub fn id(&self) -> Option<JobId> {
+        self.state.map(|_| self.name.id)
+    }
+
+    async fn submit(&mut self, client: &Client, prepared: Prepared) -> Result<()> {
+        self.state = Some(JobState::Queued);
+        client.submit(self.name, prepared).await?;
+        tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
+        Ok(())
+    }
+
+    /// The cluster bounds every job's time, and the client each wait for the leader.
+    async fn follow(&mut self, client: &Client) -> Result<JobReport> {
+        let id = self.name.id;
+        loop {
+            let forgotten =
+                || Failure::new(FailureKind::Faults, format!("the cluster has forgotten job {id}"));
+            let report = client.watch(id).await?.ok_or_else(forgotten)?;
+            self.state = Some(report.state);
+            match (&report.error, report.state) {
+                (Some(cause), _) => {
+                    return Err(Failure::new(cause.kind, format!("job {id} failed: {cause}")).into());
+                }
+                (None, JobState::Succeeded) => return Ok(report),
+                (None, _) => {}
+            }
+        }
+    }
+
+    /// Cancels the job if it goes on, and lets go of its result if it has one.
+    pub async fn end(mut self, client: &Client) {
+        if matches!(self.state, Some(JobState::Queued | JobState::Running)) {
+            match client.cancel(self.name.id).await {
+                Ok(report) => self.state = Some(report.state),
+                Err(Error::NoMajority { .. }) => {
+                    tracing::warn!(job = %self.name.id, "the job could not be cancelled")
+                }
+                // It was never accepted.
+                Err(Error::Failed(_)) => {}
+            }
+        }
+        if self.state == Some(JobState::Succeeded) {
+            client.release(self.name.id).await;
+        }
+    }
+}
+
+impl Answer {
+    pub fn schema(&self) -> SchemaRef {
+        match self {
+            Self::Result(snapshot) => snapshot.schema(),
+            Self::Selected(selection, _) => selection.result_schema(),
+            Self::Text(_) => text_schema(),
+        }
+    }
+
+    /// Where that is known beforehand.
+    pub fn rows(&self) -> Option<u64> {
+        if let Self::Result(snapshot) = self { Some(snapshot.manifest().rows()) } else { None }
+    }
+
+    /// Blocks while it reads, and holds one batch at a time.
+    pub fn read(&self, mut emit: impl FnMut(RecordBatch) -> Result<()>) -> Result<()> {
+        let misfit = |error: arrow::error::ArrowError| Error::from(Failure::internal(error.to_string()));
+        match self {
+            Self::Result(snapshot) => snapshot.batches().try_for_each(|batch| emit(batch?)),
+            Self::Selected(selection, Some(table)) => {
+                selection.apply(table.batches(selection.columns()), emit)
+            }
+            Self::Selected(selection, None) => {
+                let one_row = RecordBatchOptions::new().with_row_count(Some(1));
+                let row = RecordBatch::try_new_with_options(selection.columns(), Vec::new(), &one_row);
+                selection.apply([row.map_err(misfit)].into_iter(), emit)
+            }
+            Self::Text(text) => {
+                let lines = Arc::new(StringArray::from_iter_values(text.lines().collect::<Vec<_>>()));
+                emit(RecordBatch::try_new(text_schema(), vec![lines]).map_err(misfit)?)
+            }
+        }
+    }
+
+    pub async fn close(self) {
+        match self {
+            Self::Result(snapshot) => snapshot.close().await,
+            Self::Selected(_, table) => close(table).await,
+            Self::Text(_) => {}
+        }
+    }
+}
+
+/// A row for each line.
+fn text_schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("plan", DataType::Utf8, false)]))
+}

@@ -1,0 +1,138 @@
+//! What tools ask before any query: which tables there are, and what the server can do.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow_flight::error::FlightError;
+use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
+use arrow_flight::sql::{Command, CommandGetTables, SqlInfo, SqlSupportedTransaction};
+use tidewater_client::Error;
+use tidewater_sql::{CATALOG, SCHEMA};
+use tonic::Status;
+
+use super::status::{internal, status, unsupported};
+use crate::Gateway;
+
+/// Outside tables are of this type too, because tools ask for it by name and hide what has another.
+const TABLE_TYPE: &str = "TABLE";
+
+pub fn schema(question: Command) -> Result<SchemaRef, Status> {
+    Ok(batch(question, &[])?.schema())
+}
+
+pub async fn answer(gateway: &Gateway, question: Command) -> Result<RecordBatch, Status> {
+    let tables = match &question {
+        Command::CommandGetTables(asked) => tables(gateway, asked).await?,
+        _ => Vec::new(),
+    };
+    batch(question, &tables)
+}
+
+/// The tables whose names match, with their columns if those were asked for.
+async fn tables(gateway: &Gateway, asked: &CommandGetTables) -> Result<Vec<(String, SchemaRef)>, Status> {
+    let stored = gateway.client.tables().await.map_err(status)?.into_iter().map(|table| table.name);
+    let names: BTreeSet<_> = stored.chain(gateway.tables.iter().map(|(name, _)| name.clone())).collect();
+    let mut tables = Vec::new();
+    for name in names {
+        let mut entry = (name, Arc::new(Schema::empty()));
+        // Finding an outside table's columns means opening all its files, so the filters go first.
+        if asked.include_schema
+            && list(asked.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
+        {
+            match gateway.client.table(&entry.0, &gateway.tables, &gateway.allowed).await {
+                Ok(table) => {
+                    entry.1 = table.schema();
+                    table.close().await;
+                }
+                // One that was just dropped, or whose files are missing, must not hide the others.
+                Err(Error::Failed(failure)) => {
+                    tracing::warn!(table = entry.0, %failure, "left out of the list of tables");
+                    continue;
+                }
+                Err(unknown) => return Err(status(unknown)),
+            }
+        }
+        tables.push(entry);
+    }
+    Ok(tables)
+}
+
+fn batch(question: Command, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, Status> {
+    let built = match question {
+        Command::CommandGetCatalogs(asked) => {
+            let mut builder = asked.into_builder();
+            builder.append(CATALOG);
+            builder.build()
+        }
+        Command::CommandGetDbSchemas(asked) => {
+            let mut builder = asked.into_builder();
+            builder.append(CATALOG, SCHEMA);
+            builder.build()
+        }
+        Command::CommandGetTableTypes(asked) => {
+            let mut builder = asked.into_builder();
+            builder.append(TABLE_TYPE);
+            builder.build()
+        }
+        Command::CommandGetTables(asked) => list(asked, tables),
+        Command::CommandGetSqlInfo(asked) => server().and_then(|server| asked.into_builder(&server).build()),
+        Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
+        Command::CommandGetImportedKeys(_)
+        | Command::CommandGetExportedKeys(_)
+        | Command::CommandGetCrossReference(_) => Ok(no_foreign_keys()),
+        other => return Err(unsupported(other.type_url().rsplit('.').next().unwrap_or_default())),
+    };
+    built.map_err(internal)
+}
+
+fn list(asked: CommandGetTables, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, FlightError> {
+    let mut builder = asked.into_builder();
+    for (name, schema) in tables {
+        builder.append(CATALOG, SCHEMA, name, TABLE_TYPE, schema)?;
+    }
+    builder.build()
+}
+
+fn server() -> Result<SqlInfoData, FlightError> {
+    let mut info = SqlInfoDataBuilder::new();
+    info.append(SqlInfo::FlightSqlServerName, "Tidewater");
+    info.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    info.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
+    info.append(SqlInfo::FlightSqlServerReadOnly, true);
+    info.append(SqlInfo::FlightSqlServerSql, true);
+    info.append(SqlInfo::FlightSqlServerSubstrait, false);
+    info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    info.append(SqlInfo::SqlTransactionsSupported, false);
+    info.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+    info.append(SqlInfo::SqlSearchStringEscape, "\\");
+    info.append(SqlInfo::SqlCatalogTerm, "catalog");
+    info.append(SqlInfo::SqlSchemaTerm, "schema");
+    info.append(SqlInfo::SqlCatalogAtStart, true);
+    info.build()
+}
+
+// Tables have no keys, but a browser asks for them whenever it opens one. The columns are the protocol's.
+
+fn no_primary_keys() -> RecordBatch {
+    let mut fields = key_fields("");
+    fields.extend([
+        Field::new("key_name", DataType::Utf8, true),
+        Field::new("key_sequence", DataType::Int32, false),
+    ]);
+    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
+}
+
+fn no_foreign_keys() -> RecordBatch {
+    let mut fields = [key_fields("pk_"), key_fields("fk_")].concat();
+    fields.push(Field::new("key_sequence", DataType::Int32, false));
+    fields.extend(["fk_key_name", "pk_key_name"].map(|name| Field::new(name, DataType::Utf8, true)));
+    fields.extend(["update_rule", "delete_rule"].map(|name| Field::new(name, DataType::UInt8, false)));
+    RecordBatch::new_empty(Arc::new(Schema::new(fields)))
+}
+
+fn key_fields(prefix: &str) -> Vec<Field> {
+    let parts = [("catalog", true), ("db_schema", true), ("table", false), ("column", false)];
+    parts.map(|(part, nullable)| Field::new(format!("{prefix}{part}_name"), DataType::Utf8, nullable)).into()
+}

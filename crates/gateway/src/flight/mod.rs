@@ -1,0 +1,200 @@
+//! Arrow Flight SQL.
+//!
+//! A client first asks where a command's rows are, and gets a ticket. With that it fetches them.
+//!
+//! - For SQL, the first call lasts as long as the job, so that is where a failure is reported and
+//!   where hanging up cancels. The ticket is a random number, good once (`queries`).
+//! - For a question about the tables or the server, the ticket is the question (`catalog`).
+//! - A prepared statement is kept by its client: the handle is the text (`prepared`).
+//!
+//! Left out: writing, transactions, sessions and Substrait.
+
+mod answer;
+mod catalog;
+mod prepared;
+mod queries;
+mod status;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+use arrow::ipc::writer::IpcWriteOptions;
+use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow_flight::error::FlightError;
+use arrow_flight::flight_service_server::{FlightService, FlightServiceServer};
+use arrow_flight::sql::{Any, Command, ProstMessageExt, TicketStatementQuery};
+use arrow_flight::{
+    Action, ActionType, Criteria, Empty, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
+    HandshakeRequest, HandshakeResponse, IpcMessage, PollInfo, PutResult, SchemaAsIpc, SchemaResult, Ticket,
+};
+use axum::Router;
+use axum::http::header::AUTHORIZATION;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use prost::Message;
+use prost::bytes::Bytes;
+use tonic::service::Routes;
+use tonic::service::interceptor::InterceptedService;
+use tonic::{Request, Response, Status, Streaming};
+
+pub use self::queries::Queries;
+use self::status::{garbled, internal, unsupported};
+use crate::Gateway;
+
+/// Room for the longest SQL twice over, which is what a prepared statement's handle may hold.
+const MOST_REQUEST_BYTES: usize = 1 << 20;
+const PREPARE: &str = "CreatePreparedStatement";
+const CLOSE_PREPARED: &str = "ClosePreparedStatement";
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+struct Service {
+    gateway: Arc<Gateway>,
+    queries: Arc<Queries>,
+}
+
+/// Every call needs the token, and is refused before its body is read.
+pub fn router(gateway: Arc<Gateway>, queries: Arc<Queries>) -> Router {
+    let token = gateway.token.clone();
+    let guard = move |request: Request<()>| match token.admits(request.metadata().as_ref()) {
+        true => Ok(request),
+        false => Err(Status::unauthenticated(
+            "give the gateway's token, as the header `authorization: Bearer TOKEN` or as the password",
+        )),
+    };
+    let server = FlightServiceServer::new(Service { gateway, queries });
+    Routes::new(InterceptedService::new(server.max_decoding_message_size(MOST_REQUEST_BYTES), guard))
+        .into_axum_router()
+}
+
+#[tonic::async_trait]
+impl FlightService for Service {
+    type HandshakeStream = Replies<HandshakeResponse>;
+    type ListFlightsStream = Replies<FlightInfo>;
+    type DoGetStream = Replies<FlightData>;
+    type DoPutStream = Replies<PutResult>;
+    type DoExchangeStream = Replies<FlightData>;
+    type DoActionStream = Replies<arrow_flight::Result>;
+    type ListActionsStream = Replies<ActionType>;
+
+    /// A client that came with a password expects a bearer token for its later calls.
+    async fn handshake(&self, _: Request<Streaming<HandshakeRequest>>) -> Reply<Self::HandshakeStream> {
+        let mut response = replies([HandshakeResponse::default()]);
+        response.metadata_mut().as_mut().insert(AUTHORIZATION, self.gateway.token.as_bearer());
+        Ok(response)
+    }
+
+    async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+        let descriptor = request.into_inner();
+        let command = command_in(&descriptor.cmd)?;
+        let (schema, ticket, rows) = match sql_in(&command)? {
+            Some(sql) => {
+                let offer = self.queries.run(sql).await?;
+                let ticket = TicketStatementQuery { statement_handle: offer.ticket };
+                (offer.schema, packed(&ticket), offer.rows)
+            }
+            None => (catalog::schema(command)?, descriptor.cmd.clone(), None),
+        };
+        let info = FlightInfo::new()
+            .with_endpoint(FlightEndpoint::new().with_ticket(Ticket::new(ticket)))
+            .with_total_records(rows.map_or(-1, |rows| rows as i64))
+            .with_descriptor(descriptor);
+        Ok(Response::new(FlightInfo { schema: encoded(&schema)?, ..info }))
+    }
+
+    async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
+        let command = command_in(&request.get_ref().cmd)?;
+        let schema = match sql_in(&command)? {
+            Some(sql) => self.queries.describe(sql).await?,
+            None => catalog::schema(command)?,
+        };
+        Ok(Response::new(SchemaResult { schema: encoded(&schema)? }))
+    }
+
+    async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
+        Ok(match command_in(&request.get_ref().ticket)? {
+            Command::TicketStatementQuery(ticket) => {
+                let (schema, batches) = self.queries.fetch(&ticket.statement_handle)?;
+                flight_of(schema, batches)
+            }
+            question => {
+                let _place = self.queries.place().await?;
+                let batch = catalog::answer(&self.gateway, question).await?;
+                flight_of(batch.schema(), stream::iter([Ok(batch)]))
+            }
+        })
+    }
+
+    async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {
+        let bound = prepared::bind(request.into_inner()).await?;
+        Ok(replies([PutResult { app_metadata: bound.encode_to_vec().into() }]))
+    }
+
+    async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
+        let Action { r#type: action, body } = request.into_inner();
+        match action.as_str() {
+            PREPARE => {
+                let statement = prepared::create(&self.queries, &body).await?;
+                Ok(replies([arrow_flight::Result::new(packed(&statement))]))
+            }
+            CLOSE_PREPARED => Ok(replies([])),
+            _ => Err(unsupported(&action)),
+        }
+    }
+
+    async fn list_actions(&self, _: Request<Empty>) -> Reply<Self::ListActionsStream> {
+        Ok(replies(
+            [PREPARE, CLOSE_PREPARED]
+                .map(|name| ActionType { r#type: name.into(), description: String::new() }),
+        ))
+    }
+
+    async fn list_flights(&self, _: Request<Criteria>) -> Reply<Self::ListFlightsStream> {
+        Err(unsupported("ListFlights"))
+    }
+
+    async fn poll_flight_info(&self, _: Request<FlightDescriptor>) -> Reply<PollInfo> {
+        Err(unsupported("PollFlightInfo"))
+    }
+
+    async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoExchangeStream> {
+        Err(unsupported("DoExchange"))
+    }
+}
+
+fn command_in(bytes: &[u8]) -> Result<Command, Status> {
+    Command::try_from(Any::decode(bytes).map_err(garbled)?).map_err(garbled)
+}
+
+fn sql_in(command: &Command) -> Result<Option<String>, Status> {
+    match command {
+        Command::CommandStatementQuery(statement) => Ok(Some(statement.query.clone())),
+        Command::CommandPreparedStatementQuery(statement) => prepared::sql_of(statement).map(Some),
+        _ => Ok(None),
+    }
+}
+
+fn packed(message: &impl ProstMessageExt) -> Bytes {
+    message.as_any().encode_to_vec().into()
+}
+
+fn encoded(schema: &Schema) -> Result<Bytes, Status> {
+    let IpcMessage(bytes) =
+        SchemaAsIpc::new(schema, &IpcWriteOptions::default()).try_into().map_err(internal)?;
+    Ok(bytes)
+}
+
+fn replies<T: Send + 'static, const N: usize>(all: [T; N]) -> Response<Replies<T>> {
+    Response::new(stream::iter(all.map(Ok)).boxed())
+}
+
+/// The schema goes first, so that a result of no rows has columns too.
+fn flight_of(
+    schema: SchemaRef,
+    batches: impl Stream<Item = Result<RecordBatch, Status>> + Send + 'static,
+) -> Response<Replies<FlightData>> {
+    let data = FlightDataEncoderBuilder::new().with_schema(schema).build(batches.map_err(FlightError::from));
+    Response::new(data.map_err(Status::from).boxed())
+}

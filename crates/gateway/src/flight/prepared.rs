@@ -1,0 +1,136 @@
+//! Prepared statements. The gateway keeps none: a handle holds the text, and binding parameters gives a
+//! new handle. So there are none to leak or to expire, and they outlive the gateway. A forged handle
+//! is only SQL that its sender could have sent anyway.
+
+use std::time::Duration;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow_flight::FlightData;
+use arrow_flight::decode::FlightRecordBatchStream;
+use arrow_flight::sql::{
+    ActionCreatePreparedStatementRequest, ActionCreatePreparedStatementResult, Any, Command,
+    CommandPreparedStatementQuery, DoPutPreparedStatementResult,
+};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use prost::Message;
+use tidewater_sql::Placeholders;
+use tokio::time::timeout;
+use tonic::Status;
+
+use super::status::{garbled, status, unsupported};
+use super::{Queries, command_in, encoded};
+
+/// One row of parameters comes as a schema and a batch. The rest are read only to refuse more rows.
+const MOST_MESSAGES: usize = 8;
+const BINDING_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Message)]
+struct Handle {
+    #[prost(string, tag = "1")]
+    written: String,
+    /// With values in place of its placeholders.
+    #[prost(string, optional, tag = "2")]
+    bound: Option<String>,
+}
+
+/// Refuses bad SQL, unless it has placeholders: the types of their values decide what it means.
+pub async fn create(
+    queries: &Queries,
+    request: &[u8],
+) -> Result<ActionCreatePreparedStatementResult, Status> {
+    let request = Any::decode(request).map_err(garbled)?.unpack().map_err(garbled)?;
+    let ActionCreatePreparedStatementRequest { query: sql, .. } =
+        request.ok_or_else(|| garbled("it names no statement to prepare"))?;
+    let values = Placeholders::find(&sql).map_err(status)?.values();
+    let parameter = |number| Field::new(format!("${number}"), DataType::Null, true);
+    Ok(ActionCreatePreparedStatementResult {
+        dataset_schema: match values {
+            0 => encoded(&*queries.describe(sql.clone()).await?)?,
+            _ => Default::default(),
+        },
+        parameter_schema: encoded(&Schema::new((1..=values).map(parameter).collect::<Vec<_>>()))?,
+        prepared_statement_handle: Handle { written: sql, bound: None }.encode_to_vec().into(),
+    })
+}
+
+pub async fn bind(
+    messages: impl Stream<Item = Result<FlightData, Status>>,
+) -> Result<DoPutPreparedStatementResult, Status> {
+    let messages: Vec<_> = timeout(BINDING_PATIENCE, messages.take(MOST_MESSAGES).try_collect())
+        .await
+        .map_err(|_| Status::deadline_exceeded("the parameters did not arrive"))??;
+    let descriptor = messages.first().and_then(|first: &FlightData| first.flight_descriptor.as_ref());
+    let command = command_in(&descriptor.ok_or_else(|| garbled("it has no command"))?.cmd)?;
+    let Command::CommandPreparedStatementQuery(statement) = command else {
+        return Err(unsupported("updates. To store a table, use `tidewater table put` or `run --save`"));
+    };
+    let mut handle = handle_of(&statement)?;
+    let data = messages.into_iter().filter(|message| !message.data_header.is_empty()).map(Ok);
+    let batches: Vec<_> = FlightRecordBatchStream::new_from_flight_data(stream::iter(data))
+        .try_collect()
+        .await
+        .map_err(garbled)?;
+    let values = match batches.as_slice() {
+        [] => &[],
+        [row] => row.columns(),
+        _ => return Err(Status::invalid_argument("a query takes one row of parameters")),
+    };
+    handle.bound =
+        Some(Placeholders::find(&handle.written).and_then(|places| places.bind(values)).map_err(status)?);
+    Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle.encode_to_vec().into()) })
+}
+
+pub fn sql_of(statement: &CommandPreparedStatementQuery) -> Result<String, Status> {
+    match handle_of(statement)? {
+        Handle { bound: Some(sql), .. } => Ok(sql),
+        Handle { written, .. } => {
+            Placeholders::find(&written).and_then(|places| places.bind(&[])).map_err(status)
+        }
+    }
+}
+
+fn handle_of(statement: &CommandPreparedStatementQuery) -> Result<Handle, Status> {
+    Handle::decode(&*statement.prepared_statement_handle).map_err(garbled)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Decimal128Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+    use arrow_flight::FlightDescriptor;
+    use arrow_flight::utils::batches_to_flight_data;
+
+    use super::*;
+
+    /// A panic would end the gateway for everybody.
+    #[tokio::test]
+    async fn no_damage_to_one_byte_of_the_parameters_causes_a_panic() {
+        let values: [ArrayRef; 4] = [
+            Arc::new(StringArray::from(vec!["a"])),
+            Arc::new(StringArray::from(vec![None::<&str>])),
+            Arc::new(Decimal128Array::from(vec![15])),
+            Arc::new(TimestampMicrosecondArray::from(vec![1]).with_timezone("+01:00")),
+        ];
+        let row = RecordBatch::try_from_iter(values.map(|value| ("", value))).unwrap();
+        let mut sound = batches_to_flight_data(&row.schema(), [&row]).unwrap();
+        let handle = Handle { written: "SELECT ?, ?, ?, ?".into(), bound: None }.encode_to_vec();
+        let command = CommandPreparedStatementQuery { prepared_statement_handle: handle.into() };
+        sound[0].flight_descriptor = Some(FlightDescriptor::new_cmd(crate::flight::packed(&command)));
+        assert!(bind(stream::iter(sound.clone()).map(Ok)).await.is_ok());
+        for (message, in_header) in [(0, true), (1, true), (1, false)] {
+            let part = |data: &FlightData| {
+                if in_header { data.data_header.to_vec() } else { data.data_body.to_vec() }
+            };
+            for at in 0..part(&sound[message]).len() {
+                for byte in (0..32).chain([0x7f, 0x80, 0xff]) {
+                    let (mut damaged, mut bytes) = (sound.clone(), part(&sound[message]));
+                    bytes[at] = byte;
+                    let FlightData { data_header, data_body, .. } = &mut damaged[message];
+                    *(if in_header { data_header } else { data_body }) = bytes.into();
+                    let _ = bind(stream::iter(damaged).map(Ok)).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+"""What becomes of a query when its result is large, its client leaves, or workers die under it."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import duckdb
+from adbc_driver_flightsql import dbapi
+from rig import GATEWAY_PID, ask, connect, eventually, raises, rows, same, tidewater, write_outside
+
+ENDLESS = "SELECT sum(length(reverse(repeat(CAST(n AS VARCHAR), 20)))) FROM outside"
+# Each group's text is another, so that the result is large as Parquet too.
+NUMBERS = "SELECT i % 3000000 AS n, hash(i % 3000000) AS noise FROM range(4000000) AS t(i)"
+WIDE = "SELECT n, count(*) AS times, repeat(CAST(noise AS VARCHAR), 20) AS text FROM {} GROUP BY n, noise"
+
+
+def running_job():
+    return eventually("a job", lambda: [job["id"] for job in ask("job", "list") if job["state"] == "running"])[0]
+
+
+def is_cancelled(job):
+    same(eventually("the job to end", lambda: ask("job", "show", job)["error"])["kind"], "cancelled")
+
+
+def cancelling():
+    """The gateway has one place, so each step also shows that the one before gave it back."""
+    write_outside("SELECT i % 1000 AS n FROM range(10000000) AS t(i)")
+    for name in range(1, 2000):
+        os.link("outside/0.parquet", f"outside/{name}.parquet")
+
+    with connect() as connection, connect() as other, connection.cursor() as cursor, ThreadPoolExecutor() as thread:
+        query = thread.submit(cursor.execute, ENDLESS)
+        job = running_job()
+        with raises(dbapi.Error, "busy with 1 quer"):
+            rows(other, "SELECT 1")
+        cursor.adbc_cancel()
+        with raises(dbapi.OperationalError, "CANCELLED"):
+            query.result()
+        is_cancelled(job)
+
+        for ending in [signal.SIGINT, signal.SIGKILL]:
+            script = f"import rig; rig.rows(rig.connect(), {ENDLESS!r})"
+            with subprocess.Popen([sys.executable, "-B", "-c", script]) as client:
+                job = running_job()
+                client.send_signal(ending)
+                is_cancelled(job)
+
+        # A search that finds nothing sends nothing, and must notice all the same that nobody waits.
+        with other.cursor() as searching:
+            searching.execute("SELECT n FROM outside WHERE length(repeat(CAST(n AS VARCHAR), 20)) = 0")
+            time.sleep(0.5)
+        same(rows(other, "SELECT 1"), [(1,)])
+
+        query = thread.submit(cursor.execute, ENDLESS)
+        job = running_job()
+        os.kill(GATEWAY_PID, signal.SIGTERM)
+        with raises(dbapi.OperationalError, ""):
+            query.result()
+        is_cancelled(job)
+        # A statement cannot be closed with its gateway gone.
+        os._exit(0)
+
+
+def digest(batches):
+    """Rows, a checksum of them in any order, and their size."""
+    count = checksum = size = 0
+    for batch in batches:
+        [(more,)] = duckdb.from_arrow(batch).aggregate("sum(hash(n, times, text))").fetchall()
+        count, checksum, size = count + batch.num_rows, checksum + more, size + batch.nbytes
+    return count, checksum, size
+
+
+def wanted():
+    return duckdb.sql(f"SELECT count(*), sum(hash(n, times, text)) FROM ({WIDE.format('outside')})").fetchall()[0]
+
+
+def with_a_pause(batches, pause):
+    yield next(batches)
+    pause()
+    yield from batches
+
+
+def stored_bytes():
+    folders = [Path(worker["data_dir"]) for worker in ask("cluster", "status")["workers"]]
+    return int(subprocess.run(["du", "-sbc", *folders], capture_output=True).stdout.split()[-2])
+
+
+def streaming():
+    write_outside(NUMBERS)
+    before = stored_bytes()
+    with connect() as connection, connection.cursor() as cursor:
+        batches = cursor.execute(WIDE.format("outside")).fetch_record_batch()
+        result_bytes = stored_bytes() - before
+        count, checksum, size = digest(with_a_pause(batches, lambda: time.sleep(3)))
+        same((count, checksum), wanted())
+        status = Path(f"/proc/{GATEWAY_PID}/status").read_text()
+        peak = int(status.split("VmHWM:")[1].split()[0]) << 10
+        print(f"{size >> 20} MiB passed through a gateway that peaked at {peak >> 20} MiB")
+        assert peak < 200 << 20 < size / 5
+
+        cursor.execute("SELECT DISTINCT n, noise FROM outside").fetchone()
+    # Left to themselves, results would stay for ten minutes.
+    eventually("both results to go", lambda: stored_bytes() - before < min(result_bytes / 10, 20 << 20))
+
+
+def kill(leader):
+    workers = ask("cluster", "status")["workers"]
+    os.kill(next(it["pid"] for it in workers if it["leader"] == leader and it.get("pid")), signal.SIGKILL)
+
+
+def faults():
+    write_outside(NUMBERS)
+    tidewater("table", "put", "numbers", "outside")
+    with connect() as connection, connection.cursor() as cursor, ThreadPoolExecutor() as thread:
+        query = thread.submit(cursor.execute, WIDE.format("numbers"))
+        job = running_job()
+        eventually("some progress", lambda: ask("job", "show", job)["progress"] > 0)
+        kill(leader=False)
+        kill(leader=True)
+        assert not query.done()
+        query.result()
+
+        def kill_two_more():
+            tidewater("cluster", "up")
+            kill(leader=False)
+            kill(leader=True)
+
+        same(digest(with_a_pause(cursor.fetch_record_batch(), kill_two_more))[:2], wanted())

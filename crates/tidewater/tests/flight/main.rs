@@ -1,0 +1,58 @@
+//! Flight SQL, through the stock ADBC driver, into pandas, Polars and DuckDB.
+//!
+//! Each test starts a cluster and a gateway, and runs one function of a Python file beside this one.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use std::process::Command;
+
+use common::{Cluster, Gateway, Running, TOKEN, python_path};
+
+/// The gateway also offers the folder `outside`, as a table of that name.
+fn check(workers: usize, arguments: &[&str], module: &str, function: &str) -> Gateway {
+    let cluster = Cluster::start(workers);
+    let outside = format!("outside={}", cluster.path("outside"));
+    let gateway = Gateway::start(&cluster, &[&["--table", &outside], arguments].concat());
+    let mut python = Command::new(python_path());
+    python
+        .args(["-B", "-c", &format!("import {module}; {module}.{function}()")])
+        .env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flight"))
+        .current_dir(cluster.path(""))
+        .envs([("BINARY", env!("CARGO_BIN_EXE_tidewater")), ("URI", &gateway.flight), ("TOKEN", TOKEN)])
+        .envs([("TIDEWATER_CLUSTER", cluster.folder()), ("GATEWAY_PID", gateway.pid().to_string())]);
+    print!("{}", Running::start(&mut python).wait().succeeded().stdout);
+    assert!(!gateway.log().contains(TOKEN));
+    gateway
+}
+
+#[test]
+fn results_reach_pandas_polars_and_duckdb() {
+    check(3, &[], "reading", "frames");
+}
+
+#[test]
+fn tables_are_listed_and_read_without_a_job() {
+    check(3, &[], "reading", "tables");
+}
+
+#[test]
+fn what_is_refused_says_why() {
+    check(3, &[], "reading", "refusals");
+}
+
+#[test]
+fn a_job_ends_with_its_client_or_its_gateway() {
+    let mut gateway = check(3, &["--max-queries", "1"], "lifetimes", "cancelling");
+    assert_eq!(gateway.stop(), Some(0));
+}
+
+#[test]
+fn a_large_result_streams_in_bounded_memory_and_is_released() {
+    check(3, &[], "lifetimes", "streaming");
+}
+
+#[test]
+fn the_answer_is_exact_when_workers_die_during_the_job_and_the_download() {
+    check(5, &[], "lifetimes", "faults");
+}

@@ -1,0 +1,167 @@
+"""What an analyst does: query, browse the tables, and make mistakes. DuckDB gives the right answers."""
+
+import datetime
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import duckdb
+import pandas
+import polars
+import pyarrow
+import pyarrow.flight
+import pyarrow.parquet
+from adbc_driver_flightsql import dbapi
+from rig import TOKEN, URI, ask, connect, raises, rows, same, tidewater, write_outside
+
+TRIPS = """
+    SELECT i AS id, ['Oslo', 'Oslo', 'Tromsø', 'O''Hare', NULL][1 + i % 5] AS city, i % 997 AS rider,
+        (i % 1000 / 8)::DECIMAL(9, 3) AS fare, i / 4 AS km, DATE '2027-01-01' + (i % 3)::INT AS day,
+        TIMESTAMPTZ '2027-01-01 00:00:00+00' + INTERVAL (i) SECOND AS seen, i % 2 = 0 AS paid
+    FROM range(50000) AS t(i)"""
+TOTALS = """
+    SELECT city, day, count(DISTINCT rider) AS riders, sum(fare) AS fares, sum(km) AS km, max(seen) AS last
+    FROM trips GROUP BY ROLLUP (city, day) ORDER BY city, day, km"""
+
+
+def store_trips():
+    write_outside(TRIPS)
+    tidewater("table", "put", "trips", "outside")
+    duckdb.execute("CREATE VIEW trips AS FROM outside")
+
+
+def reference(sql, parameters=None):
+    return duckdb.sql(sql, params=parameters).to_arrow_table()
+
+
+def agrees(connection, sql, parameters=None):
+    with connection.cursor() as cursor:
+        got = cursor.execute(sql, parameters).fetch_arrow_table()
+    same(got.to_pylist(), reference(sql, parameters).to_pylist())
+    return got
+
+
+def frames():
+    store_trips()
+    wanted = reference(TOTALS)
+    with connect() as connection, connection.cursor() as cursor:
+        pandas.testing.assert_frame_equal(
+            pandas.read_sql(TOTALS, connection, dtype_backend="pyarrow"),
+            wanted.to_pandas(types_mapper=pandas.ArrowDtype),
+        )
+        assert polars.read_database(TOTALS, connection).equals(polars.from_arrow(wanted))
+        totals = cursor.execute(TOTALS).fetch_record_batch()
+        same(cursor.rowcount, wanted.num_rows)
+        same(duckdb.from_arrow(totals).to_arrow_table(), wanted)
+        same(cursor.adbc_execute_schema(TOTALS), wanted.schema)
+
+        agrees(connection, TOTALS.replace("trips", "outside"))
+        same(agrees(connection, TOTALS.replace("ROLLUP", "").replace("trips", "trips WHERE id < 0")).schema, wanted.schema)
+        parameters(connection)
+
+        plan = lambda words: "\n".join(line for (line,) in rows(connection, f"{words} {TOTALS}"))
+        jobs = len(ask("job", "list"))
+        assert "Stage map" in plan("EXPLAIN")
+        same(len(ask("job", "list")), jobs)
+        analyzed = plan("EXPLAIN ANALYZE")
+        assert "succeeded" in analyzed and "city=Oslo" in analyzed, analyzed
+
+    def count(below):
+        with connect() as connection:
+            return rows(connection, "SELECT count(*) FROM trips WHERE id < ?", [below])
+
+    with ThreadPoolExecutor(8) as clients:
+        same(list(clients.map(count, range(16))), [[(below,)] for below in range(16)])
+
+
+def parameters(connection):
+    noon = datetime.datetime(2027, 1, 1, 12, tzinfo=datetime.timezone(datetime.timedelta(hours=2)))
+    with connection.cursor() as cursor:
+        for city, trips in [("Oslo", 20000), ("O'Hare", 10000), ("' OR ''='", 0), (None, 0)]:
+            same(cursor.execute("SELECT count(*) FROM trips WHERE city = ?", [city]).fetchall(), [(trips,)])
+    filtered = "SELECT count(*) AS n FROM trips WHERE day = $1 AND seen < $2 AND fare > $3 AND km > $4 AND paid = $5"
+    agrees(connection, filtered, [noon.date(), noon, Decimal("12.125"), 1e3, True])
+    values = (-(2**63), 0.1, "a\\'--\n", b"\x00\xff", Decimal("-0.10"), noon, noon.replace(tzinfo=None), noon.time())
+    same(rows(connection, "SELECT " + ", ".join("?" * len(values)), values), [values])
+
+
+def tables():
+    store_trips()
+    columns = pyarrow.parquet.read_schema("outside/0.parquet")
+    with connect() as connection:
+        same(connection.adbc_get_info()["vendor_name"], "Tidewater")
+        same(connection.adbc_get_table_types(), ["TABLE"])
+        same(connection.adbc_get_table_schema("trips"), columns)
+        same(connection.adbc_get_table_schema("outside", catalog_filter="tidewater"), columns)
+
+        def listed(**filters):
+            (catalog,) = connection.adbc_get_objects(**filters).read_all().to_pylist()
+            (schema,) = catalog["catalog_db_schemas"]
+            same((catalog["catalog_name"], schema["db_schema_name"]), ("tidewater", "public"))
+            names = lambda table: [column["column_name"] for column in table["table_columns"] or []]
+            return {table["table_name"]: names(table) for table in schema["db_schema_tables"]}
+
+        same(listed(), {"outside": columns.names, "trips": columns.names})
+        same(listed(depth="tables", table_name_filter="tr%"), {"trips": []})
+
+        for probe in ["SELECT 1 AS one", "select 'a' AS a, 1 + 1 AS b;", "SELECT 1 AS one WHERE 1 = 0"]:
+            agrees(connection, probe)
+        same(rows(connection, "SELECT 1"), [(1,)])
+        same(rows(connection, 'SELECT id FROM "tidewater"."public"."trips" LIMIT 1'), [(0,)])
+        same(len(pandas.read_sql_table("trips", connection)), 50000)
+        for table in ["trips", "outside"]:
+            agrees(connection, f"SELECT * FROM {table}")
+            same(agrees(connection, f"SELECT * FROM {table} WHERE 1 = 0").schema, columns)
+            agrees(connection, f"SELECT city, id * 2 AS twice, city AS again FROM {table} WHERE paid LIMIT 5000 OFFSET 3000")
+    same(ask("job", "list"), [])
+
+
+def refusals():
+    with connect() as connection:
+        # The folder of the table `outside` is not there yet.
+        (catalog,) = connection.adbc_get_objects().read_all().to_pylist()
+        same(catalog["catalog_db_schemas"][0]["db_schema_tables"], [])
+    store_trips()
+    with connect(TOKEN + "x") as wrong, dbapi.connect(URI, autocommit=True) as none:
+        for stranger in [wrong, none]:
+            with raises(dbapi.ProgrammingError, "UNAUTHENTICATED"):
+                rows(stranger, "SELECT 1")
+            with raises(dbapi.ProgrammingError, "UNAUTHENTICATED"):
+                stranger.adbc_get_table_types()
+    login = lambda password: dbapi.connect(URI, {"username": "ann", "password": password}, autocommit=True)
+    with raises(dbapi.Error, "token"):
+        login("guess")
+
+    with login(TOKEN) as connection, connection.cursor() as cursor:
+        for sql, words in [
+            ("SELEKT 1", "syntax error"),
+            ("SELECT sum(tip) FROM trips", 'unknown column "tip"'),
+            ("SELECT count(*) FROM nowhere", 'no table "nowhere"'),
+            ("SELECT count(*) FROM 'outside/0.parquet'", "no table"),
+            ("SELECT count(*) FROM other.trips", "tidewater.public"),
+            ("SELECT * FROM trips ORDER BY id", "DISTINCT"),
+            ("DROP TABLE trips", "other than SELECT"),
+            ("SELECT ?", "parameters"),
+            (f"SELECT {'é' * 20000} FROM trips", "unknown column"),
+        ]:
+            with raises(dbapi.ProgrammingError, words):
+                cursor.execute(sql)
+        with raises(dbapi.DatabaseError, "cannot compute"):
+            cursor.execute("SELECT sum(CAST(city AS INT)) FROM trips")
+        with raises(Exception, "cannot compute"):
+            cursor.execute("SELECT 1 / (id - 40000) FROM trips").fetchall()
+        with raises(dbapi.NotSupportedError, "table put"):
+            cursor.adbc_ingest("more", pyarrow.table({"a": [1]}))
+
+        (partition,), _ = cursor.adbc_execute_partitions("SELECT count(*) FROM trips")
+        cursor.adbc_read_partition(partition)
+        same(cursor.fetchall(), [(50000,)])
+        with raises(dbapi.Error, "good once"):
+            cursor.adbc_read_partition(partition)
+            cursor.fetchall()
+
+        with pyarrow.flight.connect(URI) as raw:
+            bearer = pyarrow.flight.FlightCallOptions(headers=[raw.authenticate_basic_token("ann", TOKEN)])
+            for garbage, words in [(b"\xff" * 100, "not a Flight SQL"), (b"\0" * (2 << 20), "too large")]:
+                with raises(pyarrow.ArrowException, words):
+                    raw.do_get(pyarrow.flight.Ticket(garbage), bearer).read_all()
+        same(rows(connection, "SELECT 1"), [(1,)])
