@@ -8,93 +8,49 @@ use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use tidewater_model::{ByteCount, JobId, MemoryPlan, WorkerId};
 
 use crate::deadline::Deadline;
+use crate::examples;
 use crate::local::MOST_WORKERS;
 use crate::logging::Logging;
 use crate::security::{CredentialsCommand, Door, Keys, Locks};
 use crate::terminal::rows::Format;
 
-const EXAMPLES: &str = "\
-Examples:
-  tidewater demo
-  tidewater run --table scans=scans/ 'SELECT depot, count(DISTINCT shipment_id) FROM scans GROUP BY depot'
-  tidewater cluster up --cluster night --workers 8 --memory 64MiB
-  tidewater run --cluster night --table scans=scans/ -f rollup.sql --save totals
-
-Exit codes:
-  0  Succeeded
-  1  The job failed or was cancelled; nothing was published
-  2  Bad arguments or SQL; nothing ran
-  3  Refused, for lack of disk for example; nothing ran
-  4  No majority could be reached, so the outcome is unknown";
-
-const RUN_EXAMPLES: &str = "\
-Examples:
-  Print a result, from a cluster that lasts as long as the command:
-    tidewater run --table t=trips.csv 'SELECT city, avg(fare) FROM t GROUP BY city ORDER BY 2 DESC LIMIT 5'
-
-  Save it in a running cluster, in a way that is safe to retry:
-    tidewater run --cluster 10.0.0.1:7440,10.0.0.2:7440 -f rollup.sql --save totals \\
-        --request-id rollup-2027-01-01 --deadline 06:00 --report report.json
-
-  See the plan for 800 workers, without starting any:
-    tidewater run --workers 800 --table scans='scans/*.parquet' \\
-        'EXPLAIN SELECT depot, count(DISTINCT shipment_id) FROM scans GROUP BY depot'";
-
-const SCANS_EXAMPLES: &str = "\
-Example, in which the last two commands must print the same line:
-  tidewater scans save scans --cluster night --rows 100000000 --seed 7
-  tidewater run --cluster night --save totals \"$(tidewater scans sql)\"
-  tidewater scans digest totals --cluster night
-  tidewater scans expect --rows 100000000 --seed 7";
-
-const SERVE_EXAMPLES: &str = "\
-Example:
-  (umask 077; head -c 24 /dev/urandom | base64 > token)
-  tidewater serve --cluster night --token-file token --table scans=/data/scans";
-
-const NODE_EXAMPLES: &str = "\
-Examples:
-  On each of three machines, with its own address after --listen. The cluster is founded once all three run:
-    tidewater node --data /var/lib/tidewater --memory 16GB --listen 10.0.0.1:7440 \\
-        --credentials /etc/tidewater/keys --allow-path /data --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440
-
-  A fourth joins later, and is not among its own peers:
-    tidewater node --data /var/lib/tidewater --memory 16GB --listen 10.0.0.4:7440 \\
-        --credentials /etc/tidewater/keys --allow-path /data --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440";
-
 /// Exact GROUP BY over Parquet and CSV, on a cluster of small machines that may fail
 #[derive(Debug, Parser)]
-#[command(name = "tidewater", version, after_help = EXAMPLES)]
+#[command(name = "tidewater", version, max_term_width = 110, after_help = examples::TIDEWATER)]
 pub enum Command {
     /// Make sample scans, roll them up on a local cluster, and show the totals
+    #[command(after_help = examples::DEMO)]
     Demo(Demo),
     /// Run a query
-    #[command(after_help = RUN_EXAMPLES)]
+    #[command(after_help = examples::RUN)]
     Run(Box<Run>),
     /// Start, stop and look at a cluster
-    #[command(subcommand)]
+    #[command(subcommand, after_help = examples::CLUSTER)]
     Cluster(ClusterCommand),
     /// Store, fetch, show, list and drop a cluster's tables
-    #[command(subcommand)]
+    #[command(subcommand, after_help = examples::TABLE)]
     Table(TableCommand),
     /// List, follow and cancel a cluster's jobs
-    #[command(subcommand)]
+    #[command(subcommand, after_help = examples::JOB)]
     Job(JobCommand),
     /// Make sample scans of any size, and check their rollup
-    #[command(subcommand, after_help = SCANS_EXAMPLES)]
+    #[command(subcommand, after_help = examples::SCANS)]
     Scans(ScansCommand),
     /// Offer a cluster over Arrow Flight SQL, with a web page and metrics
-    #[command(after_help = SERVE_EXAMPLES)]
+    #[command(after_help = examples::SERVE)]
     Serve(Serve),
     /// Run one worker of a cluster
-    #[command(after_help = NODE_EXAMPLES)]
+    #[command(after_help = examples::NODE)]
     Node(Node),
     /// Make the keys that a cluster needs beyond loopback
-    #[command(subcommand)]
+    #[command(subcommand, after_help = examples::CREDENTIALS)]
     Credentials(CredentialsCommand),
     /// Print a completion script for a shell
-    #[command(after_help = "Example:\n  source <(tidewater completions bash)")]
-    Completions { shell: clap_complete::Shell },
+    #[command(after_help = examples::COMPLETIONS)]
+    Completions {
+        /// The shell that will read it
+        shell: clap_complete::Shell,
+    },
     /// Once standard input ends, stop a temporary cluster and remove its folder
     #[command(hide = true)]
     Sweep { folder: PathBuf },
@@ -103,13 +59,17 @@ pub enum Command {
 #[derive(Debug, Subcommand)]
 pub enum ScansCommand {
     /// Write scans as Parquet files, in a new folder
+    #[command(after_help = examples::SCANS_WRITE)]
     Write {
+        /// A new or empty folder
         dir: PathBuf,
         #[command(flatten)]
         night: NightArgs,
     },
     /// Have a cluster's workers make scans, and save them as a table
+    #[command(after_help = examples::SCANS_SAVE)]
     Save {
+        /// The table's name
         name: String,
         #[command(flatten)]
         night: NightArgs,
@@ -119,14 +79,18 @@ pub enum ScansCommand {
         target: Target,
     },
     /// Print the rollup's SQL
+    #[command(after_help = examples::SCANS_SQL)]
     Sql,
     /// Print the digest that the rollup must have, worked out on this machine without the engine
+    #[command(after_help = examples::SCANS_EXPECT)]
     Expect {
         #[command(flatten)]
         night: NightArgs,
     },
     /// Print the digest of a saved rollup
+    #[command(after_help = examples::SCANS_DIGEST)]
     Digest {
+        /// The table's name
         name: String,
         #[command(flatten)]
         target: Target,
@@ -283,7 +247,7 @@ pub struct Folder {
 pub enum ClusterCommand {
     /// Start a local cluster, one process a worker. Run again, it restarts those that are not running,
     /// and adds workers if --workers has grown
-    #[command(after_help = "Example:\n  tidewater cluster up --cluster night --workers 8 --memory 64MiB")]
+    #[command(after_help = examples::CLUSTER_UP)]
     Up {
         #[command(flatten)]
         folder: Folder,
@@ -293,17 +257,23 @@ pub enum ClusterCommand {
         locks: Locks,
     },
     /// List the workers
+    #[command(after_help = examples::CLUSTER_STATUS)]
     Status(Target),
     /// Stop a local cluster's processes, and keep its data
+    #[command(after_help = examples::CLUSTER_DOWN)]
     Down(Folder),
     /// Move a worker's copies elsewhere, let its tasks end, and take it out of the cluster
+    #[command(after_help = examples::CLUSTER_DRAIN)]
     Drain {
+        /// Its id, as `cluster status` shows it
         worker: WorkerId,
         #[command(flatten)]
         target: Target,
     },
     /// Take a dead worker out of the cluster for good
+    #[command(after_help = examples::CLUSTER_REMOVE)]
     Remove {
+        /// Its id, as `cluster status` shows it
         worker: WorkerId,
         #[command(flatten)]
         target: Target,
@@ -313,8 +283,9 @@ pub enum ClusterCommand {
 #[derive(Debug, Subcommand)]
 pub enum TableCommand {
     /// Store Parquet or CSV files as a table, replacing NAME atomically
-    #[command(after_help = "Example:\n  tidewater table put scans 'scans/*.parquet' --cluster night")]
+    #[command(after_help = examples::TABLE_PUT)]
     Put {
+        /// The table's name
         name: String,
         /// A file, a folder or a glob
         path: String,
@@ -324,14 +295,19 @@ pub enum TableCommand {
         target: Target,
     },
     /// Write a table to a new or empty folder as Parquet: all of it or none
+    #[command(after_help = examples::TABLE_GET)]
     Get {
+        /// The table's name
         name: String,
+        /// A new or empty folder
         dir: PathBuf,
         #[command(flatten)]
         target: Target,
     },
     /// Print a table's first rows
+    #[command(after_help = examples::TABLE_SHOW)]
     Show {
+        /// The table's name
         name: String,
         /// How many rows to print
         #[arg(long, value_name = "N", default_value_t = 20)]
@@ -340,9 +316,12 @@ pub enum TableCommand {
         target: Target,
     },
     /// List the tables
+    #[command(after_help = examples::TABLE_LIST)]
     List(Target),
     /// Remove a table
+    #[command(after_help = examples::TABLE_DROP)]
     Drop {
+        /// The table's name
         name: String,
         #[command(flatten)]
         target: Target,
@@ -352,12 +331,13 @@ pub enum TableCommand {
 #[derive(Debug, Subcommand)]
 pub enum JobCommand {
     /// List the jobs, oldest first
+    #[command(after_help = examples::JOB_LIST)]
     List(Target),
     /// Show a job's report
+    #[command(after_help = examples::JOB_SHOW)]
     Show(JobTarget),
     /// Follow a job to its end, and exit as `run` would. Ctrl-C leaves the job running
-    #[command(after_help = "Example:\n  id=$(tidewater run --cluster night -f rollup.sql --detach)\n  \
-        tidewater job wait $id --cluster night --output totals/")]
+    #[command(after_help = examples::JOB_WAIT)]
     Wait {
         #[command(flatten)]
         job: JobTarget,
@@ -365,11 +345,13 @@ pub enum JobCommand {
         delivery: Delivery,
     },
     /// Stop a job
+    #[command(after_help = examples::JOB_CANCEL)]
     Cancel(JobTarget),
 }
 
 #[derive(Debug, Args)]
 pub struct JobTarget {
+    /// Its id, as `run` and `job list` show it
     pub id: JobId,
     #[command(flatten)]
     pub target: Target,

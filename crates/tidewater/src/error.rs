@@ -1,11 +1,9 @@
 //! How a command ends when it does not succeed. Scripts rely on the exit codes.
 
-use std::io;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use tidewater_model::{Failure, FailureKind};
-
-use crate::terminal::note;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -41,7 +39,8 @@ impl Error {
             Self::Unknown(_) => 4,
             Self::Failed(_) | Self::Io(_) => 1,
         };
-        note(format!("error: {self}"));
+        // Its lines are left whole, because they may hold a command to copy.
+        let _ = writeln!(io::stderr(), "{} {self}", console::style("error:").for_stderr().red().bold());
         ExitCode::from(code)
     }
 }

@@ -8,6 +8,7 @@ mod args;
 mod commands;
 mod deadline;
 mod error;
+mod examples;
 mod interrupt;
 mod local;
 mod logging;

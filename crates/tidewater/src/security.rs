@@ -15,21 +15,12 @@ use tidewater_net::{Credentials, credentials};
 use crate::error::Result;
 use crate::terminal::note;
 
-const EXAMPLES: &str = "\
-Example:
-  tidewater credentials new keys --host rollups.example.com
-
-Copy to each machine only what it needs, and give it the folder with --credentials:
-  A worker      ca.pem node.pem
-  A client      ca.pem client.pem
-  The gateway   ca.pem client.pem gateway.pem token
-  Its users     ca.pem token";
-
 #[derive(Debug, Subcommand)]
 pub enum CredentialsCommand {
     /// Make a cluster's keys and certificates, and a token for its gateway, in a new folder
-    #[command(after_help = EXAMPLES)]
+    #[command(after_help = crate::examples::CREDENTIALS)]
     New {
+        /// A new folder
         dir: PathBuf,
         /// A name or IP address by which the gateway is reached, besides loopback. Repeat it for more
         #[arg(long = "host", value_name = "HOST")]
@@ -67,7 +58,7 @@ pub struct Door {
 pub fn execute(CredentialsCommand::New { dir, mut hosts }: CredentialsCommand) -> Result<()> {
     hosts.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
     credentials::make(&dir, &hosts)?;
-    let (_, advice) = EXAMPLES.split_once("\n\n").unwrap_or_default();
+    let (_, advice) = crate::examples::CREDENTIALS.split_once("\n\n").unwrap_or_default();
     note(format!("Made credentials in {}. {advice}", dir.display()));
     Ok(())
 }

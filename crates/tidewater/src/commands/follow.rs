@@ -15,7 +15,7 @@ use crate::args::Delivery;
 use crate::deadline::Deadline;
 use crate::error::{Error, Result, unusable};
 use crate::terminal::note;
-use crate::terminal::progress::Progress;
+use crate::terminal::progress::{Progress, margin};
 use crate::terminal::rows::Format;
 
 /// Reports come five times a second, so this much silence deserves a word.
@@ -73,6 +73,9 @@ impl Follower {
             // A new leader does not count the work that was lost with the last.
             self.report = JobReport { progress: heard.progress.max(self.report.progress), ..heard };
             progress.show(&self.report);
+        }
+        if let (Some(deadline), JobState::Succeeded) = (self.delivery.deadline, self.report.state) {
+            progress.say(&format!("Against the deadline: {}.", margin(deadline.seconds_away())));
         }
         self.verdict()
     }

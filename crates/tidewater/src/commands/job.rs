@@ -9,11 +9,12 @@ use super::follow::Follower;
 use crate::args::{Delivery, JobCommand, JobTarget};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
+use crate::terminal::grid::Grid;
 use crate::terminal::report::{describe, state_name, summary};
-use crate::terminal::{duration, note, print, print_json, table};
+use crate::terminal::{duration, note, print, print_json, screen_width};
 
-/// How much of a job's SQL a list shows.
-const SQL_CHARS: usize = 48;
+/// The least and the most of a job's SQL that a list shows.
+const SQL_WIDTHS: [usize; 2] = [16, 80];
 
 pub async fn execute(command: JobCommand) -> Result<()> {
     match command {
@@ -69,12 +70,16 @@ fn list(jobs: &[JobSummary], as_json: bool) -> Result<()> {
         return Ok(print_json(&jobs.iter().map(entry).collect::<Vec<_>>())?);
     }
     let rows = jobs.iter().map(|job| {
-        let mut sql = job.sql.split_whitespace().collect::<Vec<_>>().join(" ");
-        if let Some((end, _)) = sql.char_indices().nth(SQL_CHARS) {
-            sql.replace_range(end.., "…");
-        }
         let progress = format!("{:.0}%", job.progress * 100.0);
-        vec![job.id.to_string(), state_name(job.state).into(), progress, duration(job.seconds), sql]
+        vec![job.id.to_string(), state_name(job.state).into(), progress, duration(job.seconds), String::new()]
     });
-    Ok(print(table(&["job", "state", ">progress", ">time", "sql"], rows))?)
+    let mut grid = Grid::new(&["job", "state", ">progress", ">time", "sql"], rows);
+    let room =
+        (screen_width().saturating_sub(grid.width()) + "sql".len()).clamp(SQL_WIDTHS[0], SQL_WIDTHS[1]);
+    for (row, job) in grid.rows.iter_mut().zip(jobs) {
+        let words =
+            job.sql.split(|c: char| c.is_whitespace() || c.is_control()).filter(|word| !word.is_empty());
+        row[4] = console::truncate_str(&words.collect::<Vec<_>>().join(" "), room, "…").into();
+    }
+    Ok(print(grid.draw(screen_width()))?)
 }

@@ -20,7 +20,7 @@ use crate::error::{Error, Result};
 use crate::local::LocalCluster;
 use crate::security::Keys;
 use crate::terminal::rows::{Format, Printer};
-use crate::terminal::{note, progress};
+use crate::terminal::{note, progress, screen_width};
 
 /// What `--cluster` names.
 enum Place {
@@ -70,7 +70,7 @@ async fn export(snapshot: &Snapshot, output: &OutputFolder) -> Result<()> {
 async fn print_rows(snapshot: &Snapshot, format: Format, mut most_rows: usize) -> Result<()> {
     let (schema, mut batches) = (snapshot.schema(), snapshot.batches());
     let printing = tokio::task::spawn_blocking(move || {
-        let mut printer = Printer::start(BufWriter::new(io::stdout()), format, schema)?;
+        let mut printer = Printer::start(BufWriter::new(io::stdout()), format, schema, screen_width())?;
         while most_rows > 0
             && let Some(batch) = batches.next().transpose()?
         {

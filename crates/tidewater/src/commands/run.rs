@@ -9,9 +9,12 @@ use crate::args::{Run, Tuning};
 use crate::error::{Error, Result, unusable};
 use crate::interrupt::Interrupts;
 use crate::local::{Temporary, imagined_members};
+use crate::terminal::progress::while_doing;
 use crate::terminal::report::{describe, summary};
 use crate::terminal::rows::Format;
-use crate::terminal::{count, note, print};
+use crate::terminal::{count, note, print, screen_width, wrap};
+
+const PLANNING: &str = "Planning";
 
 pub async fn run(mut args: Run) -> Result<()> {
     let interrupts = Interrupts::listen()?;
@@ -37,7 +40,7 @@ impl Running {
         let explained = prepared.as_ref().filter(|prepared| prepared.explain != Explain::No);
         let analyzing = explained.is_some();
         if let Some(prepared) = explained {
-            print(prepared.explanation().trim_end())?;
+            print(wrap(prepared.explanation().trim_end(), screen_width(), 2))?;
             if prepared.explain == Explain::Plan {
                 return Ok(());
             }
@@ -75,12 +78,12 @@ impl Running {
             Some(path) => std::fs::read_to_string(path).map_err(unusable(path))?,
             None => self.args.sql.clone().unwrap_or_default(),
         };
-        let query = Query::check(sql, self.args.tables.clone()).await;
+        let query = while_doing("Looking at the input", Query::check(sql, self.args.tables.clone())).await;
         let Some(cluster) = &self.args.cluster else { return self.prepare_alone(query?).await };
         // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
         let query = if self.name.repeatable { query } else { Ok(query?) };
         let client = Place::of(cluster)?.connect(&self.args.keys, self.args.patience)?;
-        match async { client.prepare(query?, self.options()).await }.await {
+        match while_doing(PLANNING, async { client.prepare(query?, self.options()).await }).await {
             Ok(prepared) => Ok(Some((client, Some(prepared)))),
             Err(tidewater_client::Error::Failed(_))
                 if self.name.repeatable && client.find_job(self.name.id).await?.is_some() =>
@@ -97,12 +100,13 @@ impl Running {
             return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
         }
         if query.needs_no_cluster() {
-            print(query.explain_for(imagined_members(self.args.size), self.options()).await?.trim_end())?;
+            let explaining = query.explain_for(imagined_members(self.args.size), self.options());
+            print(wrap(while_doing(PLANNING, explaining).await?.trim_end(), screen_width(), 2))?;
             return Ok(None);
         }
         let cluster = self.temporary.insert(Temporary::new()?).start(self.args.size).await?;
         let client = Client::new(cluster.addresses(), self.args.patience.patience);
-        let prepared = client.prepare(query, self.options()).await?;
+        let prepared = while_doing(PLANNING, client.prepare(query, self.options())).await?;
         Ok(Some((client, Some(prepared))))
     }
 

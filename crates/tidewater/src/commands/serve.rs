@@ -14,7 +14,7 @@ use crate::args::Serve;
 use crate::error::Result;
 use crate::security::is_loopback;
 use crate::terminal::print;
-use crate::terminal::report::describe;
+use crate::terminal::report::describe_within;
 
 pub async fn serve(args: Serve) -> Result<()> {
     args.logging.start();
@@ -33,6 +33,7 @@ pub async fn serve(args: Serve) -> Result<()> {
         }
         tracing::info!("stopping");
     };
+    let describe = |report: &_| describe_within(report, usize::MAX);
     Gateway { client, token, tables: args.tables, allowed, most_queries: args.max_queries, describe }
         .serve(flight, http, stop)
         .await;

@@ -1,17 +1,20 @@
 //! What people see. Results go to standard output, and everything else to standard error.
 
+pub mod grid;
 pub mod progress;
 pub mod report;
 pub mod rows;
 
 use std::io::{self, Write};
 
-use comfy_table::{CellAlignment, ContentLineStyle, Table, presets};
+use console::{Term, measure_text_width};
 use indicatif::HumanCount;
+
+use self::grid::Grid;
 
 /// Says something on standard error. Unlike `eprintln!`, it survives a closed terminal.
 pub fn note(text: impl AsRef<str>) {
-    let _ = writeln!(io::stderr(), "{}", text.as_ref());
+    let _ = writeln!(io::stderr(), "{}", wrap(text.as_ref(), width_of(&Term::stderr()), 0));
 }
 
 pub fn print(text: impl std::fmt::Display) -> io::Result<()> {
@@ -22,27 +25,38 @@ pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
     print(serde_json::to_string_pretty(value)?)
 }
 
-/// A table with these headings. Those that start with `>` are aligned to the right.
-pub fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Table {
-    let columns = headings.iter().map(|heading| (heading.trim_start_matches('>'), heading.starts_with('>')));
-    let mut table = empty_table(columns);
-    table.add_rows(rows);
-    table
+/// A table for standard output. Headings that start with `>` are aligned to the right.
+pub fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
+    Grid::new(headings, rows).draw(screen_width())
 }
 
-/// Each column is a name, and whether it is aligned to the right.
-fn empty_table<'a>(columns: impl Iterator<Item = (&'a str, bool)>) -> Table {
-    let (names, to_the_right): (Vec<_>, Vec<_>) = columns.unzip();
-    let solid = ContentLineStyle::new('│', '│', '│');
-    let mut table = Table::new();
-    table.load_style(
-        presets::UTF8_FULL_CONDENSED.with_rounded_corners().header_lines(solid).content_lines(solid),
-    );
-    table.set_header(names);
-    for (column, _) in table.column_iter_mut().zip(to_the_right).filter(|(_, right)| *right) {
-        column.set_cell_alignment(CellAlignment::Right);
+/// The width of standard output. What is piped has no limit, so that each row stays one line.
+pub fn screen_width() -> usize {
+    width_of(&Term::stdout())
+}
+
+fn width_of(output: &Term) -> usize {
+    output.size_checked().map_or(usize::MAX, |(_, columns)| columns.into())
+}
+
+/// Breaks each line that is too long between words, and sets what follows in by `hang` more.
+pub fn wrap(text: &str, width: usize, hang: usize) -> String {
+    let mut lines = Vec::new();
+    for paragraph in text.lines() {
+        let words = paragraph.trim_start();
+        let indent = paragraph.len() - words.len();
+        let mut line = " ".repeat(indent);
+        for word in words.split_inclusive(' ') {
+            if measure_text_width(&line) + measure_text_width(word.trim_end()) > width
+                && !line.trim().is_empty()
+            {
+                lines.push(std::mem::replace(&mut line, " ".repeat(indent + hang)).trim_end().to_string());
+            }
+            line += word;
+        }
+        lines.push(line);
     }
-    table
+    lines.join("\n")
 }
 
 /// "1 row", or "12,345 rows".

@@ -1,44 +1,37 @@
 //! A running job: a bar for each stage on a terminal, and plain lines anywhere else.
 //!
-//! Nothing here has a thread or a timer. It draws when it is given a report.
+//! Each report is drawn as one whole frame, for the width that the terminal has at that moment.
 
 use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
-use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
-use tidewater_model::{ByteCount, JobReport, JobState, StageReport};
+use console::{Style, Term, truncate_str};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tidewater_model::{ByteCount, JobReport, JobState};
 
-use super::{count, duration, note};
+use super::report::{percent, rate};
+use super::{count, duration, note, width_of};
 use crate::deadline::Deadline;
 
-/// How often a plain line is written.
-const LINE_GAP: Duration = Duration::from_secs(2);
+/// Plain lines come this often at first, and then ever less, so that a night's job leaves a short log.
+const LINE_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
+/// What a line of the frame needs beside its name and its bar.
+const DETAIL_WIDTH: usize = 42;
 
 pub struct Progress {
     deadline: Option<Deadline>,
-    /// None when standard error is not a terminal.
-    bars: Option<Bars>,
+    /// None when standard error is not a terminal. It is erased when dropped.
+    screen: Option<ProgressBar>,
     last_line: Instant,
     lost_workers: usize,
 }
 
-struct Bars {
-    all: MultiProgress,
-    heading: ProgressBar,
-    job: ProgressBar,
-    stages: Vec<ProgressBar>,
-}
-
 impl Progress {
     pub fn new(deadline: Option<Deadline>) -> Self {
-        let all = MultiProgress::new();
-        let bars = (io::stderr().is_terminal() && !all.is_hidden()).then(|| Bars {
-            heading: all.add(bar("{prefix:.bold} · {wide_msg}")),
-            job: all.add(bar("  {prefix:16} {bar:20.green/black.bright} {percent:>3}%  {wide_msg:.dim}")),
-            all,
-            stages: Vec::new(),
-        });
-        Self { deadline, bars, last_line: Instant::now(), lost_workers: 0 }
+        let screen =
+            ProgressBar::no_length().with_style(style("{msg}")).with_finish(ProgressFinish::AndClear);
+        let screen = (io::stderr().is_terminal() && !screen.is_hidden()).then_some(screen);
+        Self { deadline, screen, last_line: Instant::now(), lost_workers: 0 }
     }
 
     pub fn show(&mut self, report: &JobReport) {
@@ -48,13 +41,12 @@ impl Progress {
         }
         self.lost_workers = lost.len();
         let outlook = outlook(report, self.deadline.map(Deadline::seconds_away));
-        match &mut self.bars {
-            Some(bars) => bars.draw(report, outlook),
-            None if self.last_line.elapsed() >= LINE_GAP && report.progress < 1.0 => {
+        let gap = Duration::from_secs(report.seconds as u64 / 10).clamp(LINE_GAPS[0], LINE_GAPS[1]);
+        match &self.screen {
+            Some(screen) => screen.set_message(frame(report, &outlook, width_of(&Term::stderr()))),
+            None if self.last_line.elapsed() >= gap && report.progress < 1.0 => {
                 self.last_line = Instant::now();
-                let busy = report.stages.iter().filter(|stage| stage.running > 0);
-                let busy = busy.map(|stage| format!(" · {} {}/{}", stage.name, stage.done, stage.tasks));
-                note(format!("{:3.0}%  {outlook}{}", report.progress * 100.0, busy.collect::<String>()));
+                note(plain_line(report, &outlook));
             }
             None => {}
         }
@@ -62,88 +54,128 @@ impl Progress {
 
     /// Writes a line above the bars.
     pub fn say(&self, text: &str) {
-        match &self.bars {
-            Some(bars) => bars.all.suspend(|| note(text)),
+        match &self.screen {
+            Some(screen) => screen.suspend(|| note(text)),
             None => note(text),
-        }
-    }
-}
-
-impl Bars {
-    fn draw(&mut self, report: &JobReport, outlook: String) {
-        while self.stages.len() < report.stages.len() {
-            let template = "  {prefix:16} {bar:20.cyan/black.bright} {percent:>3}%  {wide_msg:.dim}";
-            self.stages.push(self.all.add(bar(template)));
-        }
-        for (index, (bar, stage)) in self.stages.iter().zip(&report.stages).enumerate() {
-            let read = if index == 0 { report.input.bytes } else { report.stages[index - 1].run_bytes };
-            let share = f64::from(stage.done) / f64::from(stage.tasks.max(1));
-            set(bar, &stage.name, share, stage_detail(stage, read.0 as f64 * share));
-        }
-        set(&self.job, "in all", report.progress, format!("{} read", count(report.input.rows, "row")));
-        set(&self.heading, &format!("Job {}", report.id), report.progress, outlook);
-    }
-}
-
-impl Drop for Bars {
-    fn drop(&mut self) {
-        for bar in self.stages.iter().chain([&self.job, &self.heading]) {
-            bar.finish_and_clear();
         }
     }
 }
 
 /// A bar for bytes on the move. It shows only on a terminal, and is gone when dropped.
 pub fn transfer(name: &str, total: ByteCount) -> ProgressBar {
-    let style =
-        style("{prefix:18.bold} {bar:20.green/black.bright} {percent:>3}%  {bytes} · {bytes_per_sec}");
+    let style = style(
+        "{prefix:.bold} {wide_bar:.green/black.bright} {percent:>3}%  {bytes_per_sec:>13} · {eta} left",
+    );
     ProgressBar::new(total.0).with_style(style).with_prefix(name.to_string())
 }
 
-const STEPS: u64 = 1000;
-
-fn bar(template: &str) -> ProgressBar {
-    ProgressBar::hidden().with_style(style(template))
+/// Shows, on a terminal, that work of unknown length goes on.
+pub async fn while_doing<T>(what: &'static str, work: impl Future<Output = T>) -> T {
+    let spinner =
+        ProgressBar::new_spinner().with_style(style("{spinner:.cyan} {wide_msg}")).with_message(what);
+    let mut work = std::pin::pin!(work);
+    loop {
+        match tokio::time::timeout(Duration::from_millis(100), &mut work).await {
+            Ok(outcome) => return outcome,
+            Err(_) => spinner.tick(),
+        }
+    }
 }
 
 fn style(template: &str) -> ProgressStyle {
     ProgressStyle::with_template(template).expect("a valid template").progress_chars("━╸─")
 }
 
-fn set(bar: &ProgressBar, name: &str, share: f64, message: String) {
-    bar.update(|state| {
-        state.set_len(STEPS);
-        state.set_pos((share * STEPS as f64) as u64);
-    });
-    bar.set_prefix(name.to_string());
-    bar.set_message(message);
-}
-
-fn stage_detail(stage: &StageReport, bytes_read: f64) -> String {
-    let seconds = stage.ended_s - stage.started_s;
-    match (stage.done, stage.running) {
-        (0, 0) => "waiting".into(),
-        (0, _) => format!("0/{} tasks", stage.tasks),
-        (done, _) => {
-            let rate = ByteCount((bytes_read / seconds.max(1e-3)) as u64);
-            format!("{done}/{} tasks · {rate}/s", stage.tasks)
-        }
-    }
-}
-
-/// The time taken and the time left, against the seconds until the deadline.
-fn outlook(report: &JobReport, due_in_s: Option<f64>) -> String {
-    let taken = duration(report.seconds);
-    if report.state == JobState::Queued {
-        return "queued".into();
-    }
-    let Some(left_s) = report.seconds_left() else { return taken };
-    let margin = match due_in_s.map(|due| due - left_s) {
-        None => String::new(),
-        Some(spare) if spare >= 0.0 => format!(" · {} to spare", duration(spare)),
-        Some(spare) => format!(" · LATE by {}", duration(-spare)),
+fn frame(report: &JobReport, outlook: &Outlook, width: usize) -> String {
+    let ink = || Style::new().for_stderr();
+    let name_width = report.stages.iter().map(|stage| stage.name.len()).fold("hottest".len(), usize::max);
+    let bar_width = width.saturating_sub(name_width + DETAIL_WIDTH).clamp(6, 30);
+    let line = |name: &str, colour: Style, share: f64, detail: String| {
+        let done = ((share * bar_width as f64) as usize).min(bar_width);
+        let (done, left) =
+            (colour.apply_to("━".repeat(done)), ink().dim().apply_to("─".repeat(bar_width - done)));
+        format!(
+            "  {name:name_width$} {done}{left} {:>3}%  {}",
+            (share * 100.0) as u32,
+            ink().dim().apply_to(detail)
+        )
     };
-    format!("{taken} · {} left{margin}", duration(left_s))
+    let margin = outlook.margin.as_ref().map(|margin| {
+        let colour = if outlook.is_late { ink().red().bold() } else { ink().green() };
+        colour.apply_to(margin).to_string()
+    });
+    let times = outlook.times.iter().cloned().chain(margin).collect::<Vec<_>>().join(" · ");
+    let title = ink().bold().apply_to(format!("Job {}", report.id));
+    let mut lines = vec![format!("{title} · {times}")];
+    if console::measure_text_width(&lines[0]) >= width {
+        lines = vec![title.to_string(), format!("  {times}")];
+    }
+    lines.push(line(
+        "in all",
+        ink().green(),
+        report.progress,
+        format!("{} read", count(report.input.rows, "row")),
+    ));
+    for (at, stage) in report.stages.iter().enumerate() {
+        let share = f64::from(stage.done) / f64::from(stage.tasks.max(1));
+        let detail =
+            if stage.done + stage.running == 0 { "waiting".into() } else { tasks(report, at, " · ") };
+        lines.push(line(&stage.name, ink().cyan(), share, detail));
+    }
+    if let Some(hot) = report.hot_keys.first().filter(|hot| !hot.exact) {
+        lines.push(format!("  {:name_width$} about {} of rows: {}", "hottest", percent(hot.share), hot.key));
+    }
+    // A line that filled the last column would make some terminals start another.
+    lines
+        .iter()
+        .map(|line| truncate_str(line, width.saturating_sub(1).max(1), "…"))
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+/// ASCII, for a log.
+fn plain_line(report: &JobReport, outlook: &Outlook) -> String {
+    let busy = report.stages.iter().enumerate().filter(|(_, stage)| stage.running > 0);
+    let busy: String =
+        busy.map(|(at, stage)| format!("; {} {}", stage.name, tasks(report, at, ", "))).collect();
+    let times = outlook.times.iter().chain(&outlook.margin).cloned().collect::<Vec<_>>().join(", ");
+    format!("Job {} {:3}%: {times}{busy}", report.id, (report.progress * 100.0) as u32)
+}
+
+fn tasks(report: &JobReport, at: usize, separator: &str) -> String {
+    let stage = &report.stages[at];
+    let redone = (stage.redone > 0).then(|| format!("{} redone", stage.redone));
+    let parts = [Some(format!("{}/{} tasks", stage.done, stage.tasks)), rate(report, at), redone];
+    parts.into_iter().flatten().collect::<Vec<_>>().join(separator)
+}
+
+/// The time taken and the time left, and how those stand against the deadline.
+struct Outlook {
+    times: Vec<String>,
+    margin: Option<String>,
+    is_late: bool,
+}
+
+fn outlook(report: &JobReport, due_in_s: Option<f64>) -> Outlook {
+    let (taken, left_s) = (duration(report.seconds), report.seconds_left());
+    let taken = if report.state == JobState::Queued { format!("queued for {taken}") } else { taken };
+    let spare_s = due_in_s.map(|due| due - left_s.unwrap_or(0.0));
+    Outlook {
+        times: [taken].into_iter().chain(left_s.map(|left| format!("{} left", duration(left)))).collect(),
+        margin: spare_s.map(|spare| match left_s {
+            None if spare >= 0.0 => format!("due in {}", duration(spare)),
+            _ => margin(spare),
+        }),
+        is_late: spare_s.is_some_and(|spare| spare < 0.0),
+    }
+}
+
+pub fn margin(spare_s: f64) -> String {
+    if spare_s >= 0.0 {
+        format!("{} to spare", duration(spare_s))
+    } else {
+        format!("LATE by {}", duration(-spare_s))
+    }
 }
 
 #[cfg(test)]
@@ -152,10 +184,20 @@ mod tests {
 
     #[test]
     fn the_time_left_is_set_against_the_deadline() {
-        let report =
-            JobReport { state: JobState::Running, progress: 0.25, seconds: 10.0, ..Default::default() };
-        assert_eq!(outlook(&report, None), "10.0 s · 30.0 s left");
-        assert_eq!(outlook(&report, Some(50.0)), "10.0 s · 30.0 s left · 20.0 s to spare");
-        assert_eq!(outlook(&report, Some(25.0)), "10.0 s · 30.0 s left · LATE by 5.0 s");
+        let line = |progress, due_in_s| {
+            let report = JobReport {
+                id: "j".into(),
+                state: JobState::Running,
+                progress,
+                seconds: 10.0,
+                ..Default::default()
+            };
+            plain_line(&report, &outlook(&report, due_in_s))
+        };
+        assert_eq!(line(0.25, None), "Job j  25%: 10.0 s, 30.0 s left");
+        assert_eq!(line(0.25, Some(50.0)), "Job j  25%: 10.0 s, 30.0 s left, 20.0 s to spare");
+        assert_eq!(line(0.25, Some(25.0)), "Job j  25%: 10.0 s, 30.0 s left, LATE by 5.0 s");
+        assert_eq!(line(0.0, Some(25.0)), "Job j   0%: 10.0 s, due in 25.0 s");
+        assert_eq!(line(0.0, Some(-2.0)), "Job j   0%: 10.0 s, LATE by 2.0 s");
     }
 }

@@ -3,7 +3,11 @@
 use indicatif::HumanCount;
 use tidewater_model::{ByteCount, JobReport, JobState, Receipt, WorkerReport};
 
-use super::{count, duration, table};
+use super::grid::Grid;
+use super::{count, duration, screen_width, wrap};
+
+/// Facts start in this column, after their names.
+const FACT_COLUMN: usize = 10;
 
 pub fn state_name(state: JobState) -> &'static str {
     match state {
@@ -28,32 +32,72 @@ pub fn summary(report: &JobReport) -> String {
 
 /// The whole report: what `job show` and EXPLAIN ANALYZE print.
 pub fn describe(report: &JobReport) -> String {
+    describe_within(report, screen_width())
+}
+
+pub fn describe_within(report: &JobReport, width: usize) -> String {
     let state = match (&report.error, report.state) {
         (Some(error), _) => format!("failed after {}: {error}", duration(report.seconds)),
         (None, JobState::Succeeded) => format!("succeeded in {}", duration(report.seconds)),
         (None, state) => format!("{}, {:.0}% done", state_name(state), report.progress * 100.0),
     };
-    let mut lines = vec![format!("Job {} {state}", report.id)];
-    if !report.stages.is_empty() {
-        lines.push(stages(report));
+    let mut lines = vec![wrap(&format!("Job {} {state}", report.id), width, 2)];
+    let grids = [stages(report), hot_keys(report)];
+    lines.extend(grids.iter().filter(|grid| !grid.rows.is_empty()).map(|grid| grid.draw(width)));
+    for (name, fact) in facts(report) {
+        let fact = wrap(&fact, width.saturating_sub(FACT_COLUMN), 0);
+        lines.extend(
+            fact.lines()
+                .zip([name].into_iter().chain(std::iter::repeat("")))
+                .map(|(line, name)| format!("{name:FACT_COLUMN$}{line}")),
+        );
     }
-    lines.extend(facts(report).into_iter().map(|(name, fact)| format!("{name:<9} {fact}")));
     lines.join("\n")
 }
 
-fn stages(report: &JobReport) -> String {
-    let rows = report.stages.iter().map(|stage| {
+/// A share from 0 to 1, with two digits where it is small.
+pub fn percent(share: f64) -> String {
+    match share * 100.0 {
+        percent @ 9.95.. => format!("{percent:.0}%"),
+        percent @ 0.095.. => format!("{percent:.1}%"),
+        _ => "<0.1%".into(),
+    }
+}
+
+/// How fast a stage reads the input, or the runs of the stage before.
+pub fn rate(report: &JobReport, at: usize) -> Option<String> {
+    let stage = &report.stages[at];
+    let whole = at.checked_sub(1).map_or(report.input.bytes, |before| report.stages[before].run_bytes);
+    let read = whole.0 as f64 * f64::from(stage.done) / f64::from(stage.tasks.max(1));
+    let seconds = stage.ended_s - stage.started_s;
+    (read > 0.0 && seconds > 0.0).then(|| format!("{}/s", ByteCount((read / seconds) as u64)))
+}
+
+fn stages(report: &JobReport) -> Grid {
+    let rows = report.stages.iter().enumerate().map(|(at, stage)| {
+        let time = |seconds| if stage.done > 0 { duration(seconds) } else { String::new() };
         vec![
             stage.name.clone(),
             format!("{}/{}", stage.done, stage.tasks),
-            duration(stage.started_s),
-            duration(stage.ended_s),
+            time(stage.started_s),
+            time(stage.ended_s),
+            rate(report, at).unwrap_or_default(),
             stage.received_bytes.to_string(),
             stage.run_bytes.to_string(),
             stage.spilled_bytes.to_string(),
         ]
     });
-    table(&["stage", ">tasks", ">from", ">to", ">received", ">runs", ">spilled"], rows).to_string()
+    Grid::new(&["stage", ">tasks", ">from", ">to", ">reading", ">received", ">runs", ">spilled"], rows)
+}
+
+fn hot_keys(report: &JobReport) -> Grid {
+    let rows = report
+        .hot_keys
+        .iter()
+        .map(|hot| vec![hot.key.clone(), HumanCount(hot.rows).to_string(), percent(hot.share)]);
+    let title =
+        if report.hot_keys.iter().all(|hot| hot.exact) { "hottest keys" } else { "hottest keys, estimated" };
+    Grid::new(&[title, ">rows", ">share"], rows)
 }
 
 fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
@@ -75,8 +119,11 @@ fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
             count(shuffle.connections, "connection")
         ),
     ));
-    facts.extend(spread(workers, |worker| worker.received_bytes).map(|fact| ("received", fact)));
-    facts.extend(spread(workers, |worker| worker.peak_rss_bytes).map(|fact| ("memory", fact)));
+    let spilled: ByteCount = report.stages.iter().map(|stage| stage.spilled_bytes).sum();
+    let spill = spread(workers, "wrote", |worker| worker.spilled_bytes);
+    facts.push(("spill", spill.map_or(spilled.to_string(), |spread| format!("{spilled}; {spread}"))));
+    facts.extend(spread(workers, "received", |worker| worker.received_bytes).map(|fact| ("skew", fact)));
+    facts.extend(spread(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|fact| ("memory", fact)));
     let lost =
         if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
     let (tasks, backups) = (count(redone.tasks, "task"), count(redone.backup_attempts, "backup attempt"));
@@ -85,19 +132,26 @@ fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
     facts
 }
 
-/// The skew of one figure over the workers.
-fn spread(workers: &[WorkerReport], figure: impl Fn(&WorkerReport) -> ByteCount) -> Option<String> {
+/// The worker with the most of one figure, against the median. None if no worker has any.
+fn spread(
+    workers: &[WorkerReport],
+    verb: &str,
+    figure: impl Fn(&WorkerReport) -> ByteCount,
+) -> Option<String> {
     let mut sorted: Vec<_> = workers.iter().map(|worker| (figure(worker), &worker.id)).collect();
     sorted.sort();
-    let (most, worker) = sorted.last()?;
-    Some(format!("at most {most} ({worker}); median {}", sorted[sorted.len() / 2].0))
+    let (most, worker) = sorted.last().filter(|(most, _)| most.0 > 0)?;
+    Some(match sorted[(sorted.len() - 1) / 2].0 {
+        ByteCount(0) => format!("{worker} {verb} {most}, and most workers nothing"),
+        median => format!("{worker} {verb} {most}, {:.2} times the median", most.0 as f64 / median.0 as f64),
+    })
 }
 
 fn coverage(receipt: &Receipt) -> String {
     let exchanges = receipt.exchanges.iter().map(|exchange| {
         let (ranges, pieces) =
             (count(exchange.ranges.into(), "range"), count(exchange.pieces.into(), "piece"));
-        format!("{}: {ranges} × {pieces}, each once\n{:10}", exchange.name, "")
+        format!("{}: {ranges} × {pieces}, each once\n", exchange.name)
     });
     format!(
         "{}{} × {} = {} counted",

@@ -3,11 +3,11 @@
 use std::io::{self, Write};
 
 use arrow::array::{Array, RecordBatch};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use clap::ValueEnum;
 
-use super::empty_table;
+use super::grid::Grid;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Format {
@@ -29,13 +29,14 @@ pub struct Printer<W> {
     out: W,
     format: Format,
     schema: SchemaRef,
+    width: usize,
     rows: u64,
     page: Vec<Vec<String>>,
     page_bytes: usize,
 }
 
 impl<W: Write> Printer<W> {
-    pub fn start(mut out: W, format: Format, schema: SchemaRef) -> io::Result<Self> {
+    pub fn start(mut out: W, format: Format, schema: SchemaRef, width: usize) -> io::Result<Self> {
         match format {
             Format::Table => {}
             Format::Csv => {
@@ -43,7 +44,7 @@ impl<W: Write> Printer<W> {
             }
             Format::Json => write!(out, "[")?,
         }
-        Ok(Self { out, format, schema, rows: 0, page: Vec::new(), page_bytes: 0 })
+        Ok(Self { out, format, schema, width, rows: 0, page: Vec::new(), page_bytes: 0 })
     }
 
     pub fn print(&mut self, batch: &RecordBatch) -> io::Result<()> {
@@ -100,12 +101,16 @@ impl<W: Write> Printer<W> {
     }
 
     fn print_page(&mut self) -> io::Result<()> {
-        let columns = self.schema.fields().iter();
-        let mut table =
-            empty_table(columns.map(|field| (field.name().as_str(), field.data_type().is_numeric())));
-        table.add_rows(std::mem::take(&mut self.page));
+        let column = |field: &FieldRef| (printable(field.name().clone()), field.data_type().is_numeric());
+        let mut grid = Grid {
+            columns: self.schema.fields().iter().map(column).collect(),
+            rows: std::mem::take(&mut self.page),
+        };
+        if grid.columns.len() > 1 && grid.width() > self.width {
+            grid.number_rows(self.rows + 1 - grid.rows.len() as u64);
+        }
         self.page_bytes = 0;
-        writeln!(self.out, "{table}")
+        writeln!(self.out, "{}", grid.draw(self.width))
     }
 }
 
@@ -153,7 +158,7 @@ mod tests {
         let columns: [(_, ArrayRef); 2] = [("name", Arc::new(names)), ("size", Arc::new(sizes))];
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         let mut out = Vec::new();
-        let mut printer = Printer::start(&mut out, format, batch.schema()).unwrap();
+        let mut printer = Printer::start(&mut out, format, batch.schema(), usize::MAX).unwrap();
         printer.print(&batch.slice(0, rows)).unwrap();
         printer.finish().unwrap();
         String::from_utf8(out).unwrap()
