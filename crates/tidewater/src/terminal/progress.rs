@@ -2,11 +2,11 @@
 //!
 //! Each report is drawn as one whole frame, for the width that the terminal has at that moment.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use console::{Style, Term, truncate_str};
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use tidewater_model::{ByteCount, JobReport, JobState};
 
 use super::report::{percent, rate};
@@ -20,17 +20,15 @@ const DETAIL_WIDTH: usize = 42;
 
 pub struct Progress {
     deadline: Option<Deadline>,
-    /// None when standard error is not a terminal. It is erased when dropped.
-    screen: Option<ProgressBar>,
+    /// None when standard error is not a terminal.
+    screen: Option<Screen>,
     last_line: Instant,
     lost_workers: usize,
 }
 
 impl Progress {
     pub fn new(deadline: Option<Deadline>) -> Self {
-        let screen =
-            ProgressBar::no_length().with_style(style("{msg}")).with_finish(ProgressFinish::AndClear);
-        let screen = (io::stderr().is_terminal() && !screen.is_hidden()).then_some(screen);
+        let screen = (!ProgressDrawTarget::stderr().is_hidden()).then(Screen::default);
         Self { deadline, screen, last_line: Instant::now(), lost_workers: 0 }
     }
 
@@ -42,8 +40,8 @@ impl Progress {
         self.lost_workers = lost.len();
         let outlook = outlook(report, self.deadline.map(Deadline::seconds_away));
         let gap = Duration::from_secs(report.seconds as u64 / 10).clamp(LINE_GAPS[0], LINE_GAPS[1]);
-        match &self.screen {
-            Some(screen) => screen.set_message(frame(report, &outlook, width_of(&Term::stderr()))),
+        match &mut self.screen {
+            Some(screen) => screen.draw(&frame(report, &outlook, width_of(&Term::stderr()))),
             None if self.last_line.elapsed() >= gap && report.progress < 1.0 => {
                 self.last_line = Instant::now();
                 note(plain_line(report, &outlook));
@@ -52,12 +50,36 @@ impl Progress {
         }
     }
 
-    /// Writes a line above the bars.
-    pub fn say(&self, text: &str) {
-        match &self.screen {
-            Some(screen) => screen.suspend(|| note(text)),
-            None => note(text),
-        }
+    /// Writes a line in place of the bars, which come back below it with the next report.
+    pub fn say(&mut self, text: &str) {
+        self.screen.iter_mut().for_each(|screen| screen.draw(&[]));
+        note(text);
+    }
+}
+
+/// The last few lines of the terminal. They are erased when this is dropped.
+///
+/// The cursor rests at the start of the line below. At the end of the last, which is where indicatif
+/// leaves it, the echo of Ctrl-C would move it down, and the top line would never be erased.
+#[derive(Default)]
+struct Screen {
+    lines: usize,
+}
+
+impl Screen {
+    /// In one write, so that no frame is seen half drawn.
+    fn draw(&mut self, lines: &[String]) {
+        let (up, erase_right, erase_below) = ("\x1b[A", "\x1b[K", "\x1b[J");
+        let room = usize::from(Term::stderr().size().0).saturating_sub(1);
+        let new: String = lines.iter().take(room).map(|line| format!("{line}{erase_right}\n")).collect();
+        let _ = io::stderr().write_all(format!("\r{}{new}{erase_below}", up.repeat(self.lines)).as_bytes());
+        self.lines = lines.len().min(room);
+    }
+}
+
+impl Drop for Screen {
+    fn drop(&mut self) {
+        self.draw(&[]);
     }
 }
 
@@ -86,7 +108,7 @@ fn style(template: &str) -> ProgressStyle {
     ProgressStyle::with_template(template).expect("a valid template").progress_chars("━╸─")
 }
 
-fn frame(report: &JobReport, outlook: &Outlook, width: usize) -> String {
+fn frame(report: &JobReport, outlook: &Outlook, width: usize) -> Vec<String> {
     let ink = || Style::new().for_stderr();
     let name_width = report.stages.iter().map(|stage| stage.name.len()).fold("hottest".len(), usize::max);
     let bar_width = width.saturating_sub(name_width + DETAIL_WIDTH).clamp(6, 30);
@@ -125,12 +147,8 @@ fn frame(report: &JobReport, outlook: &Outlook, width: usize) -> String {
     if let Some(hot) = report.hot_keys.first().filter(|hot| !hot.exact) {
         lines.push(format!("  {:name_width$} about {} of rows: {}", "hottest", percent(hot.share), hot.key));
     }
-    // A line that filled the last column would make some terminals start another.
-    lines
-        .iter()
-        .map(|line| truncate_str(line, width.saturating_sub(1).max(1), "…"))
-        .collect::<Vec<_>>()
-        .join("\n")
+    // A line that ran over would put the count of lines out.
+    lines.iter().map(|line| truncate_str(line, width.saturating_sub(1).max(1), "…").into()).collect()
 }
 
 /// ASCII, for a log.

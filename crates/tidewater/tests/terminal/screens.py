@@ -28,15 +28,11 @@ class Terminal(pyte.Screen):
         if self.pid == 0:
             termios.tcsetwinsize(0, (self.lines, columns))
             path = f"{os.path.dirname(BINARY)}:{os.environ['PATH']}"
-            settings = {"TERM": "xterm", "PATH": path, "TIDEWATER_CLUSTER": os.environ["TIDEWATER_CLUSTER"]}
-            os.execvpe(command[0], command, settings)
+            os.execvpe(command[0], command, {"TERM": "xterm", "PATH": path, "TIDEWATER_CLUSTER": "cluster"})
 
     def draw(self, text):
-        for character in text:
-            # Progress bars end a line by filling it with spaces.
-            is_full = self.cursor.x == self.columns and self.buffer[self.cursor.y][self.columns - 1].data != " "
-            self.overflowed |= is_full
-            super().draw(character)
+        self.overflowed |= self.cursor.x + len(text) > self.columns
+        super().draw(text)
 
     def text(self):
         return "\n".join(line.rstrip() for line in self.display).rstrip()
