@@ -1,26 +1,22 @@
-//! Reading a table or a job's result: as rows, or as Parquet files.
+//! Reading a table or a job's result.
 
-use std::fs::File;
-use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
-use tidewater_format::{Open, ResultWriter, Source, conform, decode_schema, scan};
-use tidewater_model::{ByteCount, Failure, Format, Input, InputFile, Location, Manifest, Slice, StoredFile};
+use tidewater_format::{Open, Source, conform, decode_schema, scan};
+use tidewater_model::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
 
 use crate::lease::Lease;
-use crate::{Client, Error, OutputFolder, Result, blocking, no_table, wrong_reply};
+use crate::{Client, Result, no_table, wrong_reply};
 
-const DOWNLOADS_AT_ONCE: usize = 8;
 const READER_MEMORY: usize = 64 << 20;
 
 /// One version of a table, or a job's result. Its files stay until this is closed or dropped, even
 /// if the table is replaced.
 pub struct Snapshot {
-    client: Client,
+    pub(crate) client: Client,
     pub(crate) version: Version,
     manifest: Manifest,
     schema: SchemaRef,
@@ -71,37 +67,6 @@ impl Snapshot {
         read(self.source(), self.client.remote.clone())
     }
 
-    /// Writes the files into `output`, all of them or none, and calls `fetched` with the size of each.
-    pub async fn export(&self, output: &OutputFolder, fetched: impl Fn(ByteCount)) -> Result<()> {
-        let staged = output.stage()?;
-        if self.manifest.files.is_empty() {
-            self.write_no_rows(&staged.file(0))?;
-        }
-        let (staging, fetched) = (&staged, &fetched);
-        let downloads = stream::iter(self.manifest.files.iter().enumerate()).map(Ok).try_for_each_concurrent(
-            DOWNLOADS_AT_ONCE,
-            |(index, file)| async move {
-                self.download(file, &staging.file(index)).await.map(|()| fetched(file.size))
-            },
-        );
-        self.lease.guard(downloads).await?;
-        staged.publish()
-    }
-
-    async fn download(&self, stored: &StoredFile, path: &Path) -> Result<()> {
-        let file = File::create(path).map_err(|error| Error::local(path, error))?;
-        self.client.remote.download(stored, &file).await?;
-        let path = path.to_owned();
-        blocking(move || file.sync_all().map_err(|error| Error::local(&path, error))).await
-    }
-
-    /// Readers take a folder with no files for a mistake, and could not learn the columns from it.
-    fn write_no_rows(&self, path: &Path) -> Result<()> {
-        let local = |error| Error::local(path, error);
-        let writer = ResultWriter::new(File::create(path).map_err(local)?, self.schema(), READER_MEMORY)?;
-        writer.finish()?.sync_all().map_err(local)
-    }
-
     /// The snapshot as a query's input.
     pub(crate) fn source(&self) -> Source {
         let files = self.manifest.files.iter().map(|file| InputFile {
@@ -109,16 +74,26 @@ impl Snapshot {
             size: file.size,
             cuts: Vec::new(),
         });
-        Source { format: Format::Parquet, files: files.collect(), schema: self.schema() }
+        Source {
+            format: Format::Parquet,
+            files: files.collect(),
+            schema: self.schema(),
+            folders: Folders::default(),
+        }
     }
 }
 
 /// The files one after another, in the logical types of the source's columns.
 pub(crate) fn read(source: Source, open: Arc<dyn Open>) -> impl Iterator<Item = Result<RecordBatch>> + Send {
-    let Source { format, files, schema } = source;
+    let Source { format, files, schema, folders } = source;
     files.into_iter().flat_map(move |file| {
         let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
-        let input = Input { format, split_size: file.size, files: [file].into_iter().collect() };
+        let input = Input {
+            format,
+            split_size: file.size,
+            files: [file].into_iter().collect(),
+            folders: folders.clone().into(),
+        };
         let schema = schema.clone();
         scan(&input, whole, schema.clone(), READER_MEMORY, open.clone())
             .spilling_to(&std::env::temp_dir())

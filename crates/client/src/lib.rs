@@ -11,9 +11,11 @@
 //! - Memory does not grow with the size of a table or a result.
 
 mod error;
+mod export;
 mod fetch;
 mod leader;
 mod lease;
+mod output;
 mod query;
 mod staged;
 mod table;
@@ -30,8 +32,8 @@ use tokio::runtime::Handle;
 
 pub use error::{Error, Result};
 pub use fetch::Snapshot;
+pub use output::Output;
 pub use query::{JobName, Options, Prepared, Query, unix_ms};
-pub use staged::OutputFolder;
 pub use table::Table;
 pub use tidewater_control::protocol::{
     Cluster, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{Readable, Request, Submission, Version, WorkerState};
-use tidewater_format::{Open, Paths, Source, pin};
+use tidewater_format::{Open, Paths, Source, pin_for};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member};
 use tidewater_plan::{Overrides, Planned};
 use tidewater_scans::Night;
-use tidewater_sql::{Explain, Statement};
+use tidewater_sql::{Explain, Sieve, Statement};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Client, Result, Snapshot, blocking, wrong_reply};
@@ -65,7 +65,7 @@ impl Query {
         blocking(move || {
             let table = tidewater_sql::table_name(&sql)?;
             let bound = match find(&paths, &table, |(name, _)| name) {
-                Some((_, path)) => Some(Bound::new(&sql, pin(path)?)?),
+                Some((_, path)) => Some(Bound::to_path(&sql, path)?),
                 None => None,
             };
             Ok(Self { sql, table, bound })
@@ -93,6 +93,17 @@ impl Query {
 impl Bound {
     fn new(sql: &str, source: Source) -> Result<Self> {
         Ok(Self { statement: tidewater_sql::plan(sql, &source.schema)?, source })
+    }
+
+    fn to_path(sql: &str, path: &str) -> Result<Self> {
+        let (source, statement) = pin_for(path, |source| {
+            let statement = tidewater_sql::plan(sql, &source.schema)?;
+            if let Some(sieve) = Sieve::new(&statement.query).filter(|_| !source.folders.columns.is_empty()) {
+                source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
+            }
+            Ok(statement)
+        })?;
+        Ok(Self { source, statement })
     }
 
     async fn plan(

@@ -18,7 +18,7 @@ const LOCKED_WITHIN: Duration = Duration::from_secs(60);
 /// A place for output that was missing or empty when it was checked. Checking makes nothing, so a
 /// job that fails or is killed leaves no trace here.
 #[derive(Clone, Debug)]
-pub struct OutputFolder(PathBuf);
+pub(crate) struct OutputFolder(PathBuf);
 
 /// A hidden folder beside the target. It is removed if dropped before it is published.
 pub(crate) struct Staged {
@@ -51,11 +51,7 @@ impl OutputFolder {
         Ok(Self(target))
     }
 
-    pub fn path(&self) -> &Path {
-        &self.0
-    }
-
-    pub(crate) fn stage(&self) -> Result<Staged> {
+    pub fn stage(&self) -> Result<Staged> {
         let parent = self.0.parent().unwrap_or(&self.0);
         remove_abandoned(parent);
         let stage = || {
@@ -124,8 +120,8 @@ mod tests {
         fs::write(staged.file(7), "kept").unwrap();
         staged.publish().unwrap();
         assert_eq!(names(root.path()), ["out"]);
-        assert_eq!(names(output.path()), ["part-000007.parquet"]);
-        assert!(OutputFolder::check(output.path()).unwrap_err().message.contains("is not empty"));
+        assert_eq!(names(&output.0), ["part-000007.parquet"]);
+        assert!(OutputFolder::check(&output.0).unwrap_err().message.contains("is not empty"));
     }
 
     #[test]
@@ -147,9 +143,9 @@ mod tests {
         let output = OutputFolder::check(&root.path().join("out")).unwrap();
         let staged = output.stage().unwrap();
         fs::write(staged.file(0), "ours").unwrap();
-        fs::create_dir(output.path()).unwrap();
-        fs::write(output.path().join("theirs"), "").unwrap();
+        fs::create_dir(&output.0).unwrap();
+        fs::write(output.0.join("theirs"), "").unwrap();
         assert!(staged.publish().is_err());
-        assert_eq!((names(root.path()), names(output.path())), (vec!["out".into()], vec!["theirs".into()]));
+        assert_eq!((names(root.path()), names(&output.0)), (vec!["out".into()], vec!["theirs".into()]));
     }
 }

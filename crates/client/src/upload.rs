@@ -1,8 +1,9 @@
-//! Making a cluster table from files on the client's machine.
+//! Making a cluster table from files on the client's machine, or in S3.
 //!
 //! The input is cut into splits, and each becomes one file of the table. Every row is decoded before
 //! anything is published, so a table that exists can be read. A split that is one whole Parquet file
-//! is stored byte for byte. Any other (CSV, part of a huge file, many tiny files) is written anew.
+//! is stored byte for byte. Any other (CSV, part of a huge file, many tiny files) is written anew. So is
+//! a file that has columns in the names of its folders, to keep them, and one in S3, to read it only once.
 
 use std::env::temp_dir;
 use std::fs::File;
@@ -125,8 +126,9 @@ impl Uploading {
 
     fn check(&self, split: Split) -> Result<Checked> {
         let whole = match &split[..] {
-            [slice] if self.input.format == Format::Parquet => {
-                Some(self.input.files.get(slice.file)).filter(|file| slice.bytes == (0..file.size.0))
+            [slice] if self.input.format == Format::Parquet && self.input.folders.columns.is_empty() => {
+                Some(self.input.files.get(slice.file))
+                    .filter(|file| slice.bytes == (0..file.size.0) && !file.is_far())
             }
             _ => None,
         };

@@ -29,7 +29,8 @@ impl Job {
     /// one that holds other jobs' long plans.
     pub fn prepare(plan: Arc<JobPlan>, mut program: Program, memory: MemoryPlan) -> Self {
         let longest_block = 4 * Shares::record(&program) + (256 << 10);
-        program.task_memory = program.task_memory.min(tidewater_plan::task_memory(memory, &program.query));
+        let room = tidewater_plan::task_memory(memory, &program.query, program.reads_far);
+        program.task_memory = program.task_memory.min(room);
         Self { grouping: program.grouping(), splits: Splits::of(&plan.input), plan, program, longest_block }
     }
 

@@ -6,7 +6,7 @@ use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lan
 use tidewater_machine::process;
 use tidewater_model::{Failure, TaskError, TaskStats};
 use tidewater_plan::{Program, Route, Shares};
-use tidewater_sql::{RowEvaluator, Rows};
+use tidewater_sql::{RowEvaluator, Rows, Sieve};
 
 use crate::attempt::{Attempt, Job, Made};
 use crate::outlet::Outlet;
@@ -26,7 +26,11 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
     let (columns, inputs) = (program.query.columns(), attempt.engine.inputs.clone());
     let scan =
         tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, inputs);
-    for (number, batch) in scan.spilling_to(&attempt.engine.folder).enumerate() {
+    let mut scan = scan.spilling_to(&attempt.engine.folder);
+    if let Some(sieve) = Sieve::new(&program.query) {
+        scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
+    }
+    for (number, batch) in scan.by_ref().enumerate() {
         attempt.check()?;
         mapper.map(&evaluator, &batch?)?;
         // Building expressions takes far more code than running them. It goes before the buffers fill.
@@ -34,6 +38,9 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
             process::release_program_text();
         }
     }
+    mapper.stats.pruned_row_groups = scan.pruned_row_groups();
+    // Its memory goes before the run is sealed.
+    drop(scan);
     let run = mapper.outlet.finish()?;
     Ok(Made { covers: attempt.task.covers.clone(), run: Some(run), files: Vec::new(), stats: mapper.stats })
 }

@@ -75,7 +75,8 @@ impl Allowed {
     fn admit(&self, file: &InputFile) -> Result<Option<File>, TaskError> {
         match &file.location {
             Location::Stored { .. } => Ok(None),
-            Location::Path { path, .. } if path.starts_with(S3) && self.has_object(path) => Ok(None),
+            Location::Object { url, .. } if self.has_object(url) => Ok(None),
+            Location::Object { url, .. } => Err(refusal(url)),
             Location::Path { path, .. } => self.find(path).map(Some),
         }
     }

@@ -64,6 +64,11 @@ impl Budget {
         }
     }
 
+    /// For a far file, whose speed is what is asked for at once, over the time that an answer takes.
+    pub fn reading_far(&self) -> Self {
+        Self { read_ahead: 2 * self.read_ahead, ..self.clone() }
+    }
+
     /// A buffer for reading the input into.
     pub fn buffer(&self, bytes: usize) -> Result<(Pages, Option<Reservation>)> {
         match self.slab.as_ref().and_then(|(slab, _)| slab.cut(bytes)) {

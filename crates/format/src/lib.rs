@@ -2,7 +2,8 @@
 //!
 //! The client [`pin`]s a path to a list of files with one schema, takes a [`sample`] for the planner,
 //! and [`cut`]s the files into a job's input. Workers [`scan`] its splits, and write the result with
-//! a [`ResultWriter`]. Bytes come through [`ReadAt`], so a file may be on another machine.
+//! a [`ResultWriter`]. Bytes come through [`ReadAt`], so a file may be on another machine or in S3.
+//! A [`Sieve`] lets both ends pass over what a filter rules out: whole files, and row groups.
 //!
 //! Invariants:
 //!
@@ -14,7 +15,9 @@
 mod allowed;
 mod budget;
 mod csv;
+mod folders;
 mod lane;
+mod listing;
 mod open;
 mod parallel;
 mod parquet;
@@ -28,9 +31,10 @@ mod trouble;
 mod writer;
 
 pub use allowed::Allowed;
+pub use listing::{STARTED, SUCCESS};
 pub use open::{Open, Paths, ReadAt};
 pub use sample::{Sample, sample};
-pub use scan::{Scan, scan};
+pub use scan::{Scan, Sieve, scan};
 pub use schema::{conform, decode_schema, encode_schema};
-pub use source::{Source, cut, pin};
+pub use source::{Source, cut, pin, pin_for};
 pub use writer::ResultWriter;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use tidewater_machine::DirectFile;
 use tidewater_model::{Failure, InputFile, Location, TaskError};
+use tidewater_s3::{Object, Url};
 
 /// An open file, on this machine or another.
 pub trait ReadAt: Send + Sync {
@@ -21,13 +22,26 @@ pub trait Open: Send + Sync {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError>;
 }
 
-/// Opens files that were pinned by their path, and fails the job if one has changed since.
+/// Opens files that were pinned by their path or `s3://` location, and fails the job if one has changed since.
 #[derive(Clone, Copy, Debug)]
 pub struct Paths;
 
 impl Open for Paths {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        if let Location::Object { url, etag } = &file.location
+            && let Some(url) = Url::parse(url)?
+        {
+            return Ok(Arc::new(Object { url, size: file.size.0, etag: etag.to_string() }));
+        }
         open_pinned(file, Path::new(&file.name()))
+    }
+}
+
+impl ReadAt for Object {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let place = DirectFile::place_of(&bytes);
+        Object::read(self, bytes.start, &mut buffer[place.clone()])?;
+        Ok(place)
     }
 }
 

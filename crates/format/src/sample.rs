@@ -38,7 +38,8 @@ pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open
     let bound = |place: usize| (u128::from(total) * place as u128 / count as u128) as u64;
     let place = |place| {
         let slices = slices_within(source, bound(place)..bound(place + 1));
-        let slices = Slices::new(source.format, slices, columns.clone(), Budget::for_a_glance());
+        let slices =
+            Slices::new(source.format, slices, columns.clone(), &source.folders, Budget::for_a_glance());
         Place { slices, batches: Vec::new(), rows: 0, bytes: 0, has_more: true }
     };
     let mut places: Vec<Place> = (0..count).map(place).collect();

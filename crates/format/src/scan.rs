@@ -6,14 +6,21 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use tidewater_model::{Failure, Format, Input, InputFile, Split, TaskError};
+use tidewater_model::{Failure, Folders, Format, Input, InputFile, Split, TaskError};
 
 use crate::budget::Budget;
 use crate::csv::CsvSlice;
+use crate::folders;
 use crate::lane::ReadAhead;
 use crate::open::Open;
 use crate::parquet::ParquetSlice;
 use crate::trouble::Result;
+
+/// Says whether any row could be wanted of a file or a row group, from the *extent* of each wanted column.
+///
+/// An extent has a value no greater than any of the column's, one no less, and a NULL if the column may
+/// have any. An extent of one row is the column's only value. None says that nothing is known.
+pub type Sieve<'a> = dyn Fn(&[Option<ArrayRef>]) -> bool + Send + 'a;
 
 /// Reads these columns of a split, within `memory` or 6 MiB, whichever is more.
 ///
@@ -22,7 +29,8 @@ use crate::trouble::Result;
 /// `Decimal64`. The form can change from one batch to the next. After an error there is nothing.
 pub fn scan(input: &Input, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn Open>) -> Scan {
     let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
-    Scan { slices: Slices::new(input.format, slices.collect(), columns, Budget::new(memory)), open }
+    let slices = Slices::new(input.format, slices.collect(), columns, &input.folders, Budget::new(memory));
+    Scan { slices, open }
 }
 
 pub struct Scan {
@@ -36,6 +44,17 @@ impl Scan {
     pub fn spilling_to(mut self, folder: &Path) -> Self {
         self.slices.budget.spill_folder = folder.into();
         self
+    }
+
+    /// Passes over the row groups that the sieve rules out. Its extents are of the scan's columns.
+    pub fn pruning_by(mut self, sieve: Box<Sieve<'static>>) -> Self {
+        self.slices.sieve = Some(sieve);
+        self
+    }
+
+    /// How many it has passed over so far.
+    pub fn pruned_row_groups(&self) -> u64 {
+        self.slices.pruned_row_groups
     }
 }
 
@@ -88,8 +107,13 @@ pub(crate) struct Slices {
     current: Option<Box<dyn SliceReader>>,
     /// Of the file that was opened last.
     pub name: String,
-    read_ahead: Option<ReadAhead>,
+    read_ahead: ReadAhead,
     logical: SchemaRef,
+    folder_columns: Vec<String>,
+    /// For each column that is in the names of folders, its value in the current file.
+    from_folders: Vec<Option<ArrayRef>>,
+    sieve: Option<Box<Sieve<'static>>>,
+    pruned_row_groups: u64,
     /// The forms of the last batch.
     physical: SchemaRef,
     budget: Budget,
@@ -101,6 +125,7 @@ impl Slices {
         format: Format,
         slices: Vec<(InputFile, Range<u64>)>,
         columns: SchemaRef,
+        folders: &Folders,
         budget: Budget,
     ) -> Self {
         Self {
@@ -108,7 +133,11 @@ impl Slices {
             waiting: slices.into_iter(),
             current: None,
             name: String::new(),
-            read_ahead: None,
+            read_ahead: ReadAhead::new(),
+            folder_columns: folders.columns.clone(),
+            from_folders: Vec::new(),
+            sieve: None,
+            pruned_row_groups: 0,
             physical: Arc::new(Schema::empty()),
             logical: columns,
             budget,
@@ -142,15 +171,27 @@ impl Slices {
         bytes: &Range<u64>,
         open: &dyn Open,
     ) -> Result<Box<dyn SliceReader>> {
-        let read_ahead = self.read_ahead.take().map_or_else(ReadAhead::start, Ok)?;
-        let file = self.read_ahead.insert(read_ahead).open(file, open)?;
-        Ok(match self.format {
-            Format::Parquet => Box::new(ParquetSlice::open(file, bytes, &self.logical, &self.budget)?),
-            Format::Csv => Box::new(CsvSlice::open(&file, bytes, &self.logical, &self.budget)?),
-        })
+        self.from_folders = folders::values(file, &self.logical, &self.folder_columns)?;
+        let fields = self.logical.fields().iter().zip(&self.from_folders);
+        let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
+        let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let file = self.read_ahead.open(file, in_file.fields().len(), open)?;
+        let budget = &if file.is_far { self.budget.reading_far() } else { self.budget.clone() };
+        if self.format == Format::Csv {
+            return Ok(Box::new(CsvSlice::open(&file, bytes, &in_file, budget)?));
+        }
+        let sieve = self.sieve.as_ref().map(|sieve| {
+            |extents: Vec<Option<ArrayRef>>| {
+                sieve(&interleave(&self.from_folders, extents, |value| Some(value.clone())))
+            }
+        });
+        let slice = ParquetSlice::open(file, bytes, &in_file, sieve.as_ref().map(|it| it as _), budget)?;
+        self.pruned_row_groups += slice.pruned_row_groups;
+        Ok(Box::new(slice))
     }
 
     fn batch(&mut self, Columns { rows, arrays }: Columns) -> Result<RecordBatch, TaskError> {
+        let arrays = interleave(&self.from_folders, arrays, |value| folders::repeat(value, rows));
         let forms = arrays.iter().map(|array| array.data_type());
         if !forms.clone().eq(self.physical.fields().iter().map(|field| field.data_type())) {
             let fields = self.logical.fields().iter().zip(forms);
@@ -161,4 +202,10 @@ impl Slices {
         RecordBatch::try_new_with_options(self.physical.clone(), arrays, &options)
             .map_err(|error| Failure::internal(format!("a scan made a bad batch: {error}")).into())
     }
+}
+
+/// Something for each wanted column: made from its folder's value, or else the next of the file's own.
+fn interleave<T>(from_folders: &[Option<ArrayRef>], own: Vec<T>, make: impl Fn(&ArrayRef) -> T) -> Vec<T> {
+    let mut own = own.into_iter();
+    from_folders.iter().filter_map(|value| value.as_ref().map(&make).or_else(|| own.next())).collect()
 }

@@ -1,23 +1,21 @@
 //! From a path to a job's input: which files, with what columns, cut where. This runs in the client.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use tidewater_model::{ByteCount, Failure, Format, Input, InputFile, Location};
+use tidewater_model::{ByteCount, Failure, Folders, Format, Input, InputFile};
 
 use crate::budget::Budget;
 use crate::csv::{self, Evidence};
+use crate::folders;
 use crate::lane::{OpenFile, ReadAhead};
-use crate::open::{Open, Paths, modified_ns};
+use crate::listing::list;
+use crate::open::{Open, Paths};
 use crate::parallel::{THREADS, in_parallel};
-use crate::parquet::{Footer, MAGIC};
+use crate::parquet::Footer;
+use crate::scan::Sieve;
 use crate::trouble::{Result, for_good};
 
-/// Folders within folders. A loop of links ends here.
-const DEEPEST_FOLDER: u32 = 32;
 /// CSV types are inferred from about this many rows, shared among the files.
 const INFERENCE_ROWS: usize = 40_960;
 /// The columns of this many files are held at once.
@@ -28,30 +26,68 @@ const FILES_AT_ONCE: usize = 256;
 pub struct Source {
     pub format: Format,
     pub files: Vec<InputFile>,
+    /// Those that are in the names of folders come last.
     pub schema: SchemaRef,
+    pub folders: Folders,
 }
 
-/// Lists a file, a folder with all below it, or a glob, and makes sure that the files agree on their
-/// columns. In a folder, names that start with `.` or `_` are passed over, as are other kinds of file.
+/// Lists a file, a folder with all below it, or a glob, on this machine or in S3, and makes sure that
+/// the files agree on their columns.
 pub fn pin(path: &str) -> Result<Source, Failure> {
-    if path.starts_with("s3://") {
-        return Err(Failure::invalid(format!("{path}: S3 is not supported yet, so give a local path")));
-    }
+    pin_for(path, |_| Ok(())).map(|(source, ())| source)
+}
+
+/// As [`pin`], but `plan` may [`Source::prune`] first. Parquet files that it rules out are never opened.
+pub fn pin_for<T>(
+    path: &str,
+    plan: impl FnOnce(&mut Source) -> Result<T, Failure>,
+) -> Result<(Source, T), Failure> {
     let found = list(path)?;
-    let format = found.first().map_or(Format::Parquet, |(format, _)| *format);
-    if let Some((_, other)) = found.iter().find(|(other, _)| *other != format) {
-        let names = format!("{} and {}", found[0].1.name(), other.name());
+    let format = found.first().map_or(Format::Parquet, |found| found.format);
+    if let Some(other) = found.iter().find(|other| other.format != format) {
+        let names = format!("{} and {}", found[0].file.name(), other.file.name());
         return Err(Failure::invalid(format!(
             "{path} mixes Parquet and CSV, such as {names}: pick one with a glob"
         )));
     }
-    let files: Vec<InputFile> = found.into_iter().map(|(_, file)| file).collect();
-    let columns = match format {
-        Format::Parquet => parquet_columns(&files)?,
-        Format::Csv => csv_columns(&files)?,
+    let mut in_folders = folders::columns(found.iter().map(|found| found.path.as_str()));
+    let files: Vec<InputFile> = found.into_iter().map(|found| found.file).collect();
+    // Types never depend on the filter: if the first file does not settle them, all are read.
+    let mut first = Vec::from_iter(files.first().cloned());
+    let mut columns = if format == Format::Parquet { parquet_columns(&first)? } else { csv_columns(&files)? };
+    if format == Format::Csv {
+        first.clear();
+    } else if columns.iter().any(|(_, kind)| kind.is_null()) {
+        (columns, first) = (parquet_columns(&files)?, Vec::new());
+    }
+    in_folders.retain(|field| !columns.iter().any(|(name, _)| name.eq_ignore_ascii_case(field.name())));
+    let folders = Folders {
+        columns: in_folders.iter().map(|field| field.name().clone()).collect(),
+        ..Folders::default()
     };
-    let fields: Vec<Field> = columns.into_iter().map(|(name, kind)| Field::new(name, kind, true)).collect();
-    Ok(Source { format, files, schema: Arc::new(Schema::new(fields)) })
+    let fields = columns.into_iter().map(|(name, kind)| Field::new(name, kind, true)).chain(in_folders);
+    let mut source = Source { format, files, schema: Arc::new(Schema::new(Vec::from_iter(fields))), folders };
+    let planned = plan(&mut source);
+    if let Some(first) = first.pop() {
+        let others = source.files.iter().filter(|file| **file != first).cloned();
+        parquet_columns(&[first.clone()].into_iter().chain(others).collect::<Vec<_>>())?;
+    }
+    Ok((source, planned?))
+}
+
+impl Source {
+    /// Leaves out the files whose folders the sieve rules out. Its extents are of the `wanted` columns.
+    pub fn prune(&mut self, wanted: &Schema, sieve: &Sieve) {
+        let Folders { columns, pruned_files, pruned_bytes } = &mut self.folders;
+        self.files.retain(|file| {
+            let is_kept = folders::values(file, wanted, columns).map_or(true, |values| sieve(&values));
+            if !is_kept {
+                *pruned_files += 1;
+                *pruned_bytes += file.size;
+            }
+            is_kept
+        });
+    }
 }
 
 /// Makes a job's input. A CSV file of more than one split is read from end to end for it.
@@ -64,88 +100,11 @@ pub fn cut(source: &Source, split_size: ByteCount, open: &dyn Open) -> Result<In
         let cuts = each_file(&pinned, open, |file, budget| csv::find_cuts(&file, spacing, budget))?;
         large.iter_mut().zip(cuts).for_each(|(file, cuts)| file.cuts = cuts);
     }
-    Ok(Input { format: source.format, files: files.into_iter().collect(), split_size })
-}
-
-fn list(given: &str) -> Result<Vec<(Format, InputFile)>, Failure> {
-    let (mut found, path) = (Vec::new(), Path::new(given));
-    if path.is_file() {
-        found.push(pin_file(path, format_of(path)?.unwrap_or(Format::Csv))?);
-    } else if path.exists() || !given.contains(['*', '?', '[']) {
-        let passed_over = walk(path, 0, &mut found)?;
-        if found.is_empty() && passed_over > 0 {
-            return Err(Failure::invalid(format!("{given} holds no Parquet or CSV file")));
-        }
-    } else {
-        let options = glob::MatchOptions { require_literal_leading_dot: true, ..glob::MatchOptions::new() };
-        let matches =
-            glob::glob_with(given, options).map_err(|error| Failure::invalid(format!("{given}: {error}")))?;
-        for entry in matches {
-            let entry = entry.map_err(|error| unreadable(error.path(), error.error()))?;
-            walk(&entry, 0, &mut found)?;
-        }
-        if found.is_empty() {
-            return Err(Failure::invalid(format!("no Parquet or CSV file matches {given}")));
-        }
-    }
-    // A glob such as `**/*` matches a file both by itself and through its folder.
-    found.sort_by_cached_key(|(_, file)| file.name());
-    found.dedup();
-    Ok(found)
-}
-
-/// Adds the data files at or below `path`, and counts the other files.
-fn walk(path: &Path, depth: u32, found: &mut Vec<(Format, InputFile)>) -> Result<usize, Failure> {
-    let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
-    if !metadata.is_dir() {
-        let format = if metadata.is_file() { format_of(path)? } else { None };
-        found.extend(format.map(|format| pin_file(path, format)).transpose()?);
-        return Ok(format.is_none().into());
-    }
-    if depth == DEEPEST_FOLDER {
-        return Err(Failure::invalid(format!("{} is too deep: its links may form a loop", path.display())));
-    }
-    let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
-    let entries = entries.map_err(|error| unreadable(path, &error))?;
-    let shown =
-        entries.iter().filter(|entry| !matches!(entry.file_name().as_encoded_bytes(), [b'.' | b'_', ..]));
-    shown.map(|entry| walk(&entry.path(), depth + 1, found)).sum()
-}
-
-/// By its name, or failing that by its first bytes. To pass over compressed data would lose rows.
-fn format_of(path: &Path) -> Result<Option<Format>, Failure> {
-    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
-    match name.rsplit('.').take(2).collect::<Vec<_>>()[..] {
-        ["parquet" | "parq" | "pq", _] => return Ok(Some(Format::Parquet)),
-        ["csv", _] => return Ok(Some(Format::Csv)),
-        ["gz" | "zst" | "bz2" | "xz" | "zip" | "lz4", "csv" | "parquet"] => {
-            return Err(Failure::invalid(format!(
-                "{} is compressed as a whole: unpack it first",
-                path.display()
-            )));
-        }
-        _ => {}
-    }
-    let mut start = Vec::new();
-    let read = File::open(path).and_then(|file| file.take(MAGIC.len() as u64).read_to_end(&mut start));
-    read.map_err(|error| unreadable(path, &error))?;
-    Ok((start == MAGIC).then_some(Format::Parquet))
-}
-
-fn pin_file(path: &Path, format: Format) -> Result<(Format, InputFile), Failure> {
-    // Workers do not share the client's working folder.
-    let absolute: PathBuf = std::path::absolute(path).map_err(|error| unreadable(path, &error))?;
-    let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
-    let name =
-        absolute.to_str().ok_or_else(|| Failure::invalid(format!("{} is not UTF-8", path.display())))?;
-    let location = Location::Path { path: name.into(), modified_ns: modified_ns(&metadata) };
-    Ok((format, InputFile { location, size: ByteCount(metadata.len()), cuts: Vec::new() }))
-}
-
-fn unreadable(path: &Path, error: &io::Error) -> Failure {
-    Failure::invalid(match error.kind() {
-        io::ErrorKind::NotFound => format!("{} does not exist", path.display()),
-        _ => format!("cannot read {}: {error}", path.display()),
+    Ok(Input {
+        format: source.format,
+        files: files.into_iter().collect(),
+        split_size,
+        folders: source.folders.clone().into(),
     })
 }
 
@@ -216,9 +175,9 @@ fn each_file<T: Send>(
     read: impl Fn(OpenFile, &Budget) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
     let shares = in_parallel(files.chunks(files.len().div_ceil(THREADS).max(1)), |share| {
-        let (read_ahead, budget) = (ReadAhead::start()?, Budget::for_a_glance());
+        let (mut read_ahead, budget) = (ReadAhead::new(), Budget::for_a_glance());
         let one = |file: &InputFile| {
-            read(read_ahead.open(file, open)?, &budget).map_err(|error| error.in_file(&file.name()))
+            read(read_ahead.open(file, 1, open)?, &budget).map_err(|error| error.in_file(&file.name()))
         };
         share.iter().map(one).collect::<Result<Vec<T>, _>>()
     });

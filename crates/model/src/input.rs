@@ -13,6 +13,17 @@ pub struct Input {
     pub files: FileList,
     /// About how much of the input one map task reads.
     pub split_size: ByteCount,
+    pub folders: Box<Folders>,
+}
+
+/// What the names of the input's folders say, where they are like `day=2027-01-01`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Folders {
+    /// The columns whose values are in those names, and not in the files.
+    pub columns: Vec<String>,
+    /// The files that are not in the input, because the filter rules their folders out.
+    pub pruned_files: u64,
+    pub pruned_bytes: ByteCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,21 +47,30 @@ pub enum Location {
     Path { path: String, modified_ns: i64 },
     /// A file of a cluster table, with its holders at the time of submitting.
     Stored { id: FileId, holders: Vec<WorkerId> },
+    /// `s3://bucket/key`, at the endpoint that each worker has been given. The job fails if the object's
+    /// size or ETag changes.
+    Object { url: Box<str>, etag: Box<str> },
 }
 
 impl InputFile {
     /// The workers that can read this file from their own disk. Empty when all are equally near.
     pub fn holders(&self) -> &[WorkerId] {
         match &self.location {
-            Location::Path { .. } => &[],
+            Location::Path { .. } | Location::Object { .. } => &[],
             Location::Stored { holders, .. } => holders,
         }
+    }
+
+    /// Whether each read of it waits tens of milliseconds, however small it is.
+    pub fn is_far(&self) -> bool {
+        matches!(self.location, Location::Object { .. })
     }
 
     /// What to call the file in a message.
     pub fn name(&self) -> String {
         match &self.location {
             Location::Path { path, .. } => path.clone(),
+            Location::Object { url, .. } => url.to_string(),
             Location::Stored { id, .. } => format!("table file {id}"),
         }
     }
@@ -83,6 +103,7 @@ struct Group {
 
 /// Opening a file costs about as much as reading this many bytes.
 const OPEN_COST_BYTES: u64 = 64 << 10;
+const FAR_OPEN_COST_BYTES: u64 = 1 << 20;
 
 impl Splits {
     /// An input with no files still has one split, an empty one, so that every job runs alike.
@@ -95,7 +116,7 @@ impl Splits {
                 Format::Parquet => ((file.size.0 + target / 2) / target).max(1) as u32,
                 Format::Csv => file.cuts.len() as u32 + 1,
             };
-            let cost = file.size.0 + OPEN_COST_BYTES;
+            let cost = file.size.0 + if file.is_far() { FAR_OPEN_COST_BYTES } else { OPEN_COST_BYTES };
             let joins = |group: &&mut Group| {
                 (splits, group.splits) == (1, 1) && filled + cost <= target && holders == file.holders()
             };
@@ -171,7 +192,7 @@ mod tests {
                 cuts: vec![],
             };
             let files = sizes.iter().map(file).collect();
-            let input = Input { format: Format::Parquet, files, split_size: ByteCount(target) };
+            let input = Input { format: Format::Parquet, files, split_size: ByteCount(target), folders: Box::default() };
             let splits = Splits::of(&input);
             let mut read = vec![0; sizes.len()];
             for slice in (0..splits.count()).flat_map(|split| splits.get(&input, split)) {

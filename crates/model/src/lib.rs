@@ -27,12 +27,12 @@ pub use file_list::FileList;
 pub use function::{Aggregate, Function};
 pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
-pub use input::{Format, Input, InputFile, Location, Slice, Split, Splits};
+pub use input::{Folders, Format, Input, InputFile, Location, Slice, Split, Splits};
 pub use member::{LEADER_RESTS_FROM, Member, MemoryPlan};
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use report::{
-    ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, Receipt, RedoneReport,
-    ShuffleReport, StageReport, WorkerReport,
+    ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, PrunedReport, Receipt,
+    RedoneReport, ShuffleReport, StageReport, WorkerReport,
 };
 pub use table::{Manifest, StoredFile};
 pub use task::{Sealed, Source, Task, TaskStats};

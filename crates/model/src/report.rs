@@ -63,8 +63,21 @@ pub struct JobLabel {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InputReport {
+    /// Those that were read.
     pub rows: u64,
+    /// Of the files that were opened.
     pub bytes: ByteCount,
+    pub pruned: PrunedReport,
+}
+
+/// What was not read, because no row of it could pass the filter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PrunedReport {
+    /// By the names of their folders.
+    pub files: u64,
+    pub file_bytes: ByteCount,
+    /// By their statistics, in the other files.
+    pub row_groups: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -51,6 +51,8 @@ pub struct Sealed {
 pub struct TaskStats {
     /// Rows that a map task read, before the filter.
     pub input_rows: u64,
+    /// Row groups that it had no need to read.
+    pub pruned_row_groups: u64,
     /// Rows that a map task let through its filter.
     pub kept_rows: u64,
     /// For a task that finishes groups, the sum of their row counts, before HAVING. Over a job, it

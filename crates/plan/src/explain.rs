@@ -1,6 +1,7 @@
 //! A plan in words: its stages, its memory, and the reason for each choice.
 
-use tidewater_model::{ByteCount, JobPlan, Member, MemoryPlan, Splits};
+use tidewater_model::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Splits};
+use tidewater_sql::Sieve;
 
 use crate::sample::Sample;
 use crate::shape::{Cluster, Shaped};
@@ -57,8 +58,9 @@ pub fn explain(
             .into(),
     ];
     lines.extend(
-        groups(program, sample)
+        pruning(&plan.input, program)
             .into_iter()
+            .chain(groups(program, sample))
             .chain(strategy.reasons.iter().cloned())
             .map(|line| format!("  {line}")),
     );
@@ -75,6 +77,27 @@ pub fn explain(
         worker.memory, program.task_memory,
     ));
     lines.join("\n") + "\n"
+}
+
+fn pruning(input: &Input, program: &Program) -> Vec<String> {
+    let Folders { columns, pruned_files, pruned_bytes } = &*input.folders;
+    let mut lines = Vec::new();
+    if !columns.is_empty() {
+        let files = counted((pruned_files + input.files.len() as u64) as u32, "file");
+        let columns = columns.join(", ");
+        lines.push(format!(
+            "Folders give {columns}, by which the filter prunes {pruned_files} of {files} ({pruned_bytes})."
+        ));
+    }
+    let mut bounded = Sieve::new(&program.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
+    bounded.retain(|column| !columns.contains(column));
+    if input.format == Format::Parquet && !bounded.is_empty() {
+        let columns = bounded.join(", ");
+        lines.push(format!(
+            "Row groups are pruned by their statistics of {columns}. EXPLAIN ANALYZE counts them."
+        ));
+    }
+    lines
 }
 
 fn groups(program: &Program, sample: &Sample) -> Vec<String> {

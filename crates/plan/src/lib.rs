@@ -30,6 +30,8 @@ use crate::strategy::Strategy;
 
 /// The code that evaluates expressions is resident while it runs, and counts against the cap.
 const EXPRESSION_TEXT: ByteCount = ByteCount::mib(4);
+/// So do the code of HTTP and TLS, the trusted certificates, and the buffers of a map task's connections.
+const S3_CLIENT: ByteCount = ByteCount::mib(5);
 
 /// The user's word against the planner's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,8 +66,9 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     overrides.check()?;
     let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
+    let reads_far = source.files.iter().any(|file| file.is_far());
     let list = source.files.iter().cloned().collect::<FileList>().packed_size();
-    let task_memory = task_memory(memory_of(smallest).beside_plans(list), &query)
+    let task_memory = task_memory(memory_of(smallest).beside_plans(list), &query, reads_far)
         .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
     let cluster = Cluster { workers: working.len() as u32, slots: working.iter().map(Member::slots).sum() };
@@ -76,6 +79,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let splits = Splits::of(&input).count();
 
     let mut program = Program::new(query, task_memory, cluster.workers);
+    program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open)?;
     let strategy = Strategy::choose(&sample, &mut program, splits);
     let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
@@ -99,9 +103,10 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
 }
 
 /// What is left for a task, once the job's own code is in the process.
-pub fn task_memory(memory: MemoryPlan, query: &Query) -> ByteCount {
+pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCount {
     let text = if query.computes() { EXPRESSION_TEXT.0 } else { 0 };
-    ByteCount(memory.task.0 - text.min(memory.task.0 / 2))
+    let s3 = if reads_far { S3_CLIENT.0 } else { 0 };
+    ByteCount(memory.task.0 - (text + s3).min(memory.task.0 / 2))
 }
 
 fn memory_of(worker: &Member) -> MemoryPlan {

@@ -40,6 +40,8 @@ pub struct Program {
     /// Whether the map is expected to combine enough to deserve a large table. If not, a small one
     /// catches hot keys, and the run buffer gets the rest.
     pub(crate) map_combines: bool,
+    /// Whether the input is in S3, where the map reads only as fast as it has room to ask ahead.
+    pub reads_far: bool,
     /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
     pub exchanges: Vec<(Purpose, u32)>,
     pub task_memory: ByteCount,
@@ -83,6 +85,7 @@ impl Program {
             routes: Vec::new(),
             carrier: None,
             map_combines: true,
+            reads_far: false,
             exchanges: Vec::new(),
             task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),

@@ -20,7 +20,12 @@ pub fn plan_scans(night: Night, destination: Destination) -> Result<Planned, Fai
     }
     let plan = JobPlan {
         sql: format!("-- {} sample scans, from seed {}", night.rows, night.seed),
-        input: Input { format: Format::Parquet, files: Default::default(), split_size: ByteCount(1) },
+        input: Input {
+            format: Format::Parquet,
+            files: Default::default(),
+            split_size: ByteCount(1),
+            folders: Default::default(),
+        },
         exchanges: vec![Exchange {
             name: "generate".into(),
             ranges: night.files() as u32,

@@ -181,7 +181,7 @@ impl Schedule {
             let files = (0..).zip(self.splits.starts(&self.plan.input)).filter_map(|(home, (_, file))| {
                 match file?.location {
                     Location::Stored { id, .. } => Some((id, home)),
-                    Location::Path { .. } => None,
+                    Location::Path { .. } | Location::Object { .. } => None,
                 }
             });
             self.directory.homes = files.collect();

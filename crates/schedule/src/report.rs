@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_model::{
-    ByteCount, Hottest, InputReport, JobReport, OutputReport, RedoneReport, ShuffleReport, StageReport,
-    TaskStats, WorkerReport,
+    ByteCount, Hottest, Input, InputReport, JobReport, OutputReport, PrunedReport, RedoneReport,
+    ShuffleReport, StageReport, TaskStats, WorkerReport,
 };
 
 use crate::Schedule;
@@ -40,12 +40,20 @@ pub struct Totals {
     pub kept_rows: u64,
     pub grouped_rows: u64,
     input_rows: u64,
+    pruned: PrunedReport,
     hottest: Hottest,
     /// The input of every map attempt that this schedule has begun.
     input_begun: ByteCount,
     redone: RedoneReport,
     /// How many transfers there were of each size.
     transfers: BTreeMap<ByteCount, u64>,
+}
+
+impl Totals {
+    pub fn new(input: &Input) -> Self {
+        let (files, file_bytes) = (input.folders.pruned_files, input.folders.pruned_bytes);
+        Self { pruned: PrunedReport { files, file_bytes, row_groups: 0 }, ..Self::default() }
+    }
 }
 
 impl Tally {
@@ -117,6 +125,7 @@ impl Schedule {
         if self.count_task(task, stats.run_bytes.0) {
             let totals = &mut self.totals;
             totals.input_rows = totals.input_rows.saturating_add(stats.input_rows);
+            totals.pruned.row_groups = totals.pruned.row_groups.saturating_add(stats.pruned_row_groups);
             totals.kept_rows = totals.kept_rows.saturating_add(stats.kept_rows);
             totals.grouped_rows = totals.grouped_rows.saturating_add(stats.grouped_rows);
             totals.hottest.add(&stats.hottest);
@@ -201,7 +210,11 @@ impl Schedule {
         JobReport {
             id: self.job.to_string(),
             progress: self.progress(),
-            input: InputReport { rows: self.totals.input_rows, bytes: self.input_size },
+            input: InputReport {
+                rows: self.totals.input_rows,
+                bytes: self.input_size,
+                pruned: self.totals.pruned,
+            },
             output: OutputReport {
                 rows: files().map(|file| file.rows).sum(),
                 bytes: files().map(|file| file.size).sum(),

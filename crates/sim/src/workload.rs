@@ -92,6 +92,7 @@ pub fn plan(
         sql: "SELECT 1".into(),
         input: Input {
             format: Format::Parquet,
+            folders: Default::default(),
             files: files.collect(),
             split_size: ByteCount(FILE_SIZE.0 / 2),
         },

@@ -20,8 +20,10 @@ mod query;
 mod room;
 mod scalar;
 mod selection;
+mod sieve;
 
 pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};
 pub use plan::{CATALOG, Placeholders, Reading, SCHEMA, any_table_name, plan, plan_reading, table_name};
 pub use query::{Explain, Query, Statement};
 pub use selection::Selection;
+pub use sieve::Sieve;

@@ -283,7 +283,7 @@ impl ReadAt for RemoteFile {
 impl Open for Remote {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         match &file.location {
-            Location::Path { .. } => Paths.open(file),
+            Location::Path { .. } | Location::Object { .. } => Paths.open(file),
             Location::Stored { id, holders } => Ok(self.file(*id, holders)),
         }
     }

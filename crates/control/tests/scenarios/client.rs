@@ -23,7 +23,12 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
     };
     JobPlan {
         sql: task_ms.to_string(),
-        input: Input { format: Format::Parquet, files: [file].into_iter().collect(), split_size: size },
+        input: Input {
+            format: Format::Parquet,
+            files: [file].into_iter().collect(),
+            split_size: size,
+            folders: Default::default(),
+        },
         exchanges: vec![Exchange { name: "group".into(), ranges: splits.min(4) as u32, merges: Vec::new() }],
         program: Bytes::new(),
         result_schema: Bytes::new(),

@@ -15,7 +15,7 @@ use arrow::datatypes::SchemaRef;
 
 use self::records::Records;
 pub(crate) use self::records::find_cuts;
-pub(crate) use self::types::Evidence;
+pub(crate) use self::types::{Evidence, parse};
 use crate::budget::{BATCH_ROWS, Budget};
 use crate::lane::OpenFile;
 use crate::scan::{Columns, Density, SliceReader};

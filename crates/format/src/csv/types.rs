@@ -61,7 +61,7 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
-    pub(super) fn see(&mut self, field: &[u8]) {
+    pub fn see(&mut self, field: &[u8]) {
         if field.is_empty() {
             return;
         }
@@ -84,7 +84,7 @@ impl Evidence {
 }
 
 /// A column's fields as values of its type, or the first row whose field is not one.
-pub(super) fn parse(fields: BinaryArray, kind: &DataType) -> Result<ArrayRef, usize> {
+pub(crate) fn parse(fields: BinaryArray, kind: &DataType) -> Result<ArrayRef, usize> {
     fn each<'a, T>(
         text: &'a StringArray,
         parse: impl Fn(&str) -> Option<T> + 'a,

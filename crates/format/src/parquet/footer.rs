@@ -13,6 +13,7 @@ use parquet::schema::types::ColumnDescriptor;
 use tidewater_machine::Reservation;
 
 use super::inflate::Codec;
+use super::statistics::{Statistics, has_known_orders, is_sound_writer};
 use super::thrift::{Kind, Thrift, required};
 use crate::budget::Budget;
 use crate::lane::{Lane, OpenFile};
@@ -24,6 +25,8 @@ pub(crate) const MAGIC: &[u8; 4] = b"PAR1";
 const TAIL_BYTES: usize = 64 << 10;
 /// About what the library allocates for each element of a schema.
 const ELEMENT_BYTES: usize = 640;
+/// What Spark calls the root of every schema.
+const SPARK: &str = "spark_schema";
 /// The library decodes a schema by recursion.
 const DEEPEST_SCHEMA: usize = 64;
 
@@ -62,10 +65,15 @@ pub(super) struct Layout {
     /// For each wanted leaf, its chunks in the file's order.
     pub chunks: Vec<Vec<Chunk>>,
     pub rows: u64,
-    /// These two are of the whole file.
+    pub pruned_row_groups: u64,
+    /// These three are of the whole file.
     pub file_rows: u64,
     pub wanted_bytes: u64,
+    pub has_sound_statistics: bool,
 }
+
+/// Says whether a row group is needed, from the statistics of each leaf and its count of rows.
+type IsNeeded<'a> = &'a dyn Fn(&[Statistics], u64) -> bool;
 
 pub(crate) struct Footer {
     pub columns: Vec<FileColumn>,
@@ -111,18 +119,32 @@ impl Footer {
     }
 
     /// Finds the row groups whose middle lies in `slice`, so that each belongs to exactly one.
-    pub(super) fn layout(mut self, wanted: &[Leaf], slice: &Range<u64>, budget: &Budget) -> Result<Layout> {
+    pub(super) fn layout(
+        mut self,
+        wanted: &[Leaf],
+        slice: &Range<u64>,
+        is_needed: Option<IsNeeded>,
+        budget: &Budget,
+    ) -> Result<Layout> {
         let mut layout = Layout { chunks: vec![Vec::new(); wanted.len()], ..Layout::default() };
         let (mut last, mut stated_rows) = (2, None);
-        let mut chunks = Vec::new();
+        let (mut chunks, mut statistics) = (Vec::new(), Vec::new());
+        let (mut has_orders, mut has_sound_writer) = (false, true);
         while let Some((id, kind)) = self.lane.field(last)? {
             last = id;
-            match id {
-                3 => stated_rows = Some(required(Some(self.lane.zigzag()?))?),
-                4 => {
+            match (id, kind) {
+                (3, _) => stated_rows = Some(required(Some(self.lane.zigzag()?))?),
+                (4, _) => {
                     for _ in 0..self.lane.list()?.0 {
-                        let Some((rows, middle)) = self.row_group(&mut chunks)? else { continue };
-                        layout.add(wanted, &chunks, rows, slice.contains(&middle))?;
+                        statistics.clear();
+                        statistics.resize(is_needed.map_or(0, |_| self.leaves), Statistics::default());
+                        let Some((rows, middle)) = self.row_group(&mut chunks, &mut statistics)? else {
+                            continue;
+                        };
+                        let is_here = slice.contains(&middle);
+                        let is_pruned = is_here && is_needed.is_some_and(|it| !it(&statistics, rows));
+                        layout.pruned_row_groups += u64::from(is_pruned);
+                        layout.add(wanted, &chunks, rows, is_here && !is_pruned)?;
                         let kept_bytes =
                             layout.chunks.iter().map(|kept| kept.capacity() * size_of::<Chunk>()).sum();
                         if kept_bytes > 2 * budget.read_ahead {
@@ -130,23 +152,33 @@ impl Footer {
                         }
                     }
                 }
+                (6, Kind::BINARY) => has_sound_writer = is_sound_writer(&mut self.lane)?,
+                (7, Kind::LIST) if is_needed.is_some() => {
+                    has_orders = has_known_orders(&mut self.lane, wanted)?
+                }
                 _ => self.lane.pass(kind)?,
             }
         }
+        layout.has_sound_statistics = has_orders && has_sound_writer;
         if stated_rows != Some(layout.file_rows) {
             return Err(corrupt("its row groups do not add up to its count of rows"));
         }
         Ok(layout)
     }
 
-    /// Reads a row group's chunks, and gives its rows and its middle, unless it is empty.
-    fn row_group(&mut self, chunks: &mut Vec<[Option<i64>; 12]>) -> Result<Option<(u64, u64)>> {
+    /// Reads a row group's chunks, and the statistics that there is a place for. Gives its rows and its
+    /// middle, unless it is empty.
+    fn row_group(
+        &mut self,
+        chunks: &mut Vec<[Option<i64>; 12]>,
+        statistics: &mut [Statistics],
+    ) -> Result<Option<(u64, u64)>> {
         let (mut rows, leaves) = (None, self.leaves);
         chunks.clear();
         self.lane.fields(|lane, id, kind| match id {
-            1 if lane.list()?.0 == leaves as u64 && chunks.is_empty() => {
-                (0..leaves).try_for_each(|_| column_chunk(lane).map(|chunk| chunks.push(chunk)))
-            }
+            1 if lane.list()?.0 == leaves as u64 && chunks.is_empty() => (0..leaves).try_for_each(|leaf| {
+                column_chunk(lane, statistics.get_mut(leaf)).map(|chunk| chunks.push(chunk))
+            }),
             1 => Err(corrupt("a row group's columns are not the schema's")),
             3 => lane.zigzag().map(|count| rows = Some(count)),
             _ => lane.pass(kind),
@@ -192,14 +224,21 @@ const INFLATED_SIZE: usize = 6;
 const COMPRESSED_SIZE: usize = 7;
 const DATA_OFFSET: usize = 9;
 const DICTIONARY_OFFSET: usize = 11;
+const STATISTICS: i64 = 12;
 
-fn column_chunk(lane: &mut Lane) -> Result<[Option<i64>; 12]> {
+fn column_chunk(lane: &mut Lane, mut statistics: Option<&mut Statistics>) -> Result<[Option<i64>; 12]> {
     let mut numbers = [None; 12];
     lane.fields(|lane, id, kind| match (id, kind) {
         (1, _) if lane.fill(1)?.first() != Some(&0) => {
             Err(Trouble::Unsupported("a column in another file".into()))
         }
-        (3, Kind::STRUCT) => lane.numbers().map(|read| numbers = read),
+        (3, Kind::STRUCT) => {
+            let read = lane.numbers_and(|lane, id, kind| match (id, kind, &mut statistics) {
+                (STATISTICS, Kind::STRUCT, Some(place)) => Statistics::read(lane).map(|read| **place = read),
+                _ => lane.pass(kind),
+            });
+            read.map(|read| numbers = read)
+        }
         _ => lane.pass(kind),
     })?;
     Ok(numbers)
@@ -240,8 +279,9 @@ fn decode_schema(encoded: &[u8]) -> Result<(Vec<FileColumn>, usize)> {
         flat.filter(|(_, leaf)| leaf.path().parts().len() == 1 && leaf.max_rep_level() == 0).peekable();
     let columns = fields.iter().map(|field| {
         let leaf = flat.next_if(|(_, leaf)| leaf.name() == field.name() && !field.data_type().is_nested());
-        let logical =
-            leaf.map_or(field.data_type().clone(), |(_, leaf)| logical_type(field.data_type(), leaf));
+        let logical = leaf.map_or(field.data_type().clone(), |(_, leaf)| {
+            logical_type(field.data_type(), leaf, schema.name())
+        });
         let leaf = leaf.map(|(index, leaf)| Leaf {
             index,
             physical: leaf.physical_type(),
@@ -261,11 +301,12 @@ fn decode_schema(encoded: &[u8]) -> Result<(Vec<FileColumn>, usize)> {
     Ok((columns.collect(), schema.num_columns()))
 }
 
-fn logical_type(arrow: &DataType, leaf: &ColumnDescriptor) -> DataType {
+fn logical_type(arrow: &DataType, leaf: &ColumnDescriptor, root: &str) -> DataType {
     match *arrow {
-        // Spark's timestamps. Nanoseconds would not reach its years 1 and 9999.
+        // Spark's timestamps. Nanoseconds would not reach its years 1 and 9999. The file does not say that
+        // they are instants, as Spark's are, and Spark would take a result with no zone for local time.
         DataType::Timestamp(..) if leaf.physical_type() == Type::INT96 => {
-            DataType::Timestamp(TimeUnit::Microsecond, None)
+            DataType::Timestamp(TimeUnit::Microsecond, (root == SPARK).then(|| "UTC".into()))
         }
         DataType::Binary if leaf.converted_type() == ConvertedType::ENUM => DataType::Utf8,
         DataType::FixedSizeBinary(_) => DataType::Binary,

@@ -14,6 +14,7 @@ mod footer;
 mod hybrid;
 mod inflate;
 mod snappy;
+mod statistics;
 mod thrift;
 mod values;
 
@@ -26,6 +27,7 @@ use self::column::Column;
 use self::footer::{FileColumn, Leaf};
 pub(crate) use self::footer::{Footer, MAGIC};
 use self::inflate::Codec;
+use self::statistics::Statistics;
 use crate::budget::{BATCH_ROWS, Budget};
 use crate::lane::OpenFile;
 use crate::scan::{Columns, Density, SliceReader};
@@ -39,22 +41,48 @@ pub(crate) struct ParquetSlice {
     rows_left: u64,
     batch_rows: usize,
     density: Density,
+    pub pruned_row_groups: u64,
 }
 
+/// As [`Sieve`](crate::Sieve), for the columns that are read from the file.
+type FileSieve<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
+
 impl ParquetSlice {
-    pub fn open(mut file: OpenFile, slice: &Range<u64>, wanted: &SchemaRef, budget: &Budget) -> Result<Self> {
+    pub fn open(
+        mut file: OpenFile,
+        slice: &Range<u64>,
+        wanted: &SchemaRef,
+        sieve: Option<FileSieve>,
+        budget: &Budget,
+    ) -> Result<Self> {
         let footer = Footer::read(&mut file, budget)?;
         let find =
             |field: &Field| find_leaf(&footer.columns, field).map_err(|error| error.in_column(field.name()));
         let leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
-        let layout = footer.layout(&leaves.iter().flatten().copied().collect::<Vec<_>>(), slice, budget)?;
+        let may_be_wanted = |statistics: &[Statistics], rows: u64| {
+            let extents = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
+                Some(leaf) => statistics[leaf.index].extent(leaf, field.data_type(), rows),
+                None => Some(new_null_array(field.data_type(), 1)),
+            });
+            sieve.is_none_or(|sieve| sieve(extents.collect()))
+        };
+        let present: Vec<Leaf> = leaves.iter().flatten().copied().collect();
+        let mut layout = footer.layout(&present, slice, sieve.and(Some(&may_be_wanted)), budget)?;
+        // Only the footer's end tells whether its statistics can be believed.
+        if layout.pruned_row_groups > 0 && !layout.has_sound_statistics {
+            layout = Footer::read(&mut file, budget)?.layout(&present, slice, None, budget)?;
+        }
 
         // Lanes are as large as their columns, so that all of them look equally many rows ahead.
         let size = |chunks: &[footer::Chunk]| {
             chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>()
         };
         let total = layout.chunks.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
-        let budget = &if is_light(&layout.chunks) { budget.reading_faster(total) } else { budget.clone() };
+        let budget = &if is_light(&layout.chunks) && !file.is_far {
+            budget.reading_faster(total)
+        } else {
+            budget.clone()
+        };
         let varying =
             wanted.fields().iter().filter(|field| field.data_type().primitive_width().is_none()).count();
         let share = budget.batch / 2 / varying.max(1);
@@ -75,6 +103,7 @@ impl ParquetSlice {
             columns: columns.collect::<Result<_>>()?,
             wanted: wanted.clone(),
             rows_left: layout.rows,
+            pruned_row_groups: layout.pruned_row_groups,
             batch_rows: (budget.batch / 2 / row_bytes.max(1)).clamp(1, BATCH_ROWS),
             density: Density {
                 file_bytes: file.size,

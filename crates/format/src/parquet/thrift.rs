@@ -13,10 +13,10 @@ impl Kind {
     const BYTE: Self = Self(3);
     const I16: Self = Self(4);
     const I32: Self = Self(5);
-    const I64: Self = Self(6);
+    pub const I64: Self = Self(6);
     const DOUBLE: Self = Self(7);
-    const BINARY: Self = Self(8);
-    const LIST: Self = Self(9);
+    pub const BINARY: Self = Self(8);
+    pub const LIST: Self = Self(9);
     const SET: Self = Self(10);
     pub const STRUCT: Self = Self(12);
 }
@@ -48,12 +48,20 @@ pub(super) trait Thrift: Stream + Sized {
 
     /// Reads a structure for its whole numbers and flags, each put at its field's id.
     fn numbers<const N: usize>(&mut self) -> Result<[Option<i64>; N]> {
+        self.numbers_and(|input, _, kind| input.pass(kind))
+    }
+
+    /// As [`Thrift::numbers`]. `visit` must read or pass the value of every other field.
+    fn numbers_and<const N: usize>(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, i64, Kind) -> Result<()>,
+    ) -> Result<[Option<i64>; N]> {
         let mut numbers = [None; N];
         self.fields(|input, id, kind| {
             match (numbers.get_mut(id as usize), kind) {
                 (Some(number), Kind::I16 | Kind::I32 | Kind::I64) => *number = Some(input.zigzag()?),
                 (Some(number), Kind::TRUE | Kind::FALSE) => *number = Some((kind == Kind::TRUE).into()),
-                _ => input.pass(kind)?,
+                _ => visit(input, id, kind)?,
             }
             Ok(())
         })?;

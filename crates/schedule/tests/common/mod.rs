@@ -23,7 +23,12 @@ pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: B
         size: ByteCount(split_size.0 * splits_per_file),
         cuts: Vec::new(),
     };
-    Input { format: Format::Parquet, files: (0..files).map(file).collect(), split_size }
+    Input {
+        format: Format::Parquet,
+        files: (0..files).map(file).collect(),
+        split_size,
+        folders: Default::default(),
+    }
 }
 
 /// Each level is its parts, its fan-in and the pieces in a batch.

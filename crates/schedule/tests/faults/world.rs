@@ -107,7 +107,7 @@ impl World {
         let plan = Arc::new(plan);
         let stored = plan.input.files.iter().filter_map(|file| match &file.location {
             Location::Stored { id, holders } => Some((*id, holders.clone())),
-            Location::Path { .. } => None,
+            Location::Path { .. } | Location::Object { .. } => None,
         });
         let mut world = Self {
             schedule: Schedule::new(JobId(seed), 1, plan.clone(), members, Duration::ZERO),

@@ -66,7 +66,7 @@ async fn ask(
         interrupts.guard(async { client.prepare(Query::check(sql, tables).await?, options).await }).await?;
     let name = JobName::new(None);
     let format = save.is_none().then_some(Format::Table);
-    let mut follower = Follower::new(name.id, Delivery { format, ..Delivery::default() })?;
+    let mut follower = Follower::new(name.id, Delivery { format, ..Delivery::default() }).await?;
     see_through(client, name, Some(prepared), &mut follower, interrupts).await?;
     Ok(follower)
 }

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_client::{Client, OutputFolder, Readable};
+use tidewater_client::{Client, Output, Readable};
 use tidewater_model::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
@@ -24,21 +24,23 @@ const QUIET: Duration = Duration::from_secs(2);
 pub struct Follower {
     id: JobId,
     delivery: Delivery,
-    output: Option<OutputFolder>,
+    output: Option<Output>,
     /// The latest that was heard.
     report: JobReport,
 }
 
 impl Follower {
     /// Refuses, before anything runs, a place that the result or the report could not be put in.
-    pub fn new(id: JobId, delivery: Delivery) -> Result<Self> {
+    pub async fn new(id: JobId, delivery: Delivery) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
         let mut follower = Self { id, delivery, output: None, report };
         // This also replaces an earlier job's report, which must not pass for this one's.
         follower.write_report()?;
-        match follower.delivery.output.as_deref().map(OutputFolder::check).transpose() {
-            Ok(output) => follower.output = output,
-            Err(failure) => return Err(follower.note_failure(failure.into())),
+        if let Some(given) = &follower.delivery.output {
+            match Output::check(given, format!("job {id}")).await {
+                Ok(output) => follower.output = Some(output),
+                Err(error) => return Err(follower.note_failure(error.into())),
+            }
         }
         Ok(follower)
     }
@@ -98,9 +100,10 @@ impl Follower {
 
     /// Exports and prints the result of a job that has succeeded, as far as either was asked for.
     pub async fn deliver(&self, client: &Client) -> Result<()> {
-        if self.output.is_some() || self.delivery.format.is_some() {
+        let output = self.output.as_ref().filter(|output| !output.is_whole());
+        if output.is_some() || self.delivery.format.is_some() {
             let snapshot = client.open(Readable::Result(self.id)).await?;
-            if let Some(output) = &self.output {
+            if let Some(output) = output {
                 export(&snapshot, output).await?;
             }
             if let Some(format) = self.delivery.format {

@@ -37,7 +37,7 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 
 async fn wait(JobTarget { id, target }: JobTarget, delivery: Delivery) -> Result<()> {
     let interrupts = Interrupts::listen()?;
-    let mut follower = Follower::new(id, delivery)?;
+    let mut follower = Follower::new(id, delivery).await?;
     let following = async {
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, and no unknown outcome.

@@ -13,7 +13,7 @@ pub mod table;
 use std::io::{self, BufWriter};
 use std::path::Path;
 
-use tidewater_client::{Client, OutputFolder, Snapshot};
+use tidewater_client::{Client, Output, Snapshot};
 
 use crate::args::{Patience, Target};
 use crate::error::{Error, Result};
@@ -62,7 +62,7 @@ fn warn_of_a_lone_copy(copies: usize) {
     }
 }
 
-async fn export(snapshot: &Snapshot, output: &OutputFolder) -> Result<()> {
+async fn export(snapshot: &Snapshot, output: &Output) -> Result<()> {
     let bar = progress::transfer("fetching", snapshot.manifest().size());
     Ok(snapshot.export(output, |size| bar.inc(size.0)).await?)
 }

@@ -56,7 +56,7 @@ pub async fn write(night: Night, folder: &Path) -> Result<()> {
 async fn save(night: Night, destination: Destination, target: &Target) -> Result<()> {
     let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobName::new(None));
     let prepared = interrupts.guard(client.prepare_scans(night, destination)).await?;
-    let mut follower = Follower::new(name.id, Delivery::default())?;
+    let mut follower = Follower::new(name.id, Delivery::default()).await?;
     see_through(&client, name, Some(prepared), &mut follower, &interrupts).await?;
     let (output, seconds) = (&follower.report().output, follower.report().seconds);
     let copies = count(output.copies.into(), "copy");

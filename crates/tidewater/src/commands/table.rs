@@ -1,7 +1,7 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{OutputFolder, Readable, TableSummary};
+use tidewater_client::{Output, Readable, TableSummary};
 use tidewater_model::{ByteCount, Manifest};
 
 use super::{connect, export, print_rows, warn_of_a_lone_copy};
@@ -25,11 +25,14 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             announce(&format!("Stored {name}"), &name, &manifest, &target)
         }
         TableCommand::Get { name, dir, target } => {
-            let (output, client, interrupts) =
-                (OutputFolder::check(&dir)?, connect(&target)?, Interrupts::listen()?);
+            let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
             let snapshot = interrupts.guard(client.open(Readable::Table(name.clone()))).await?;
-            let exported = interrupts.guard(export(&snapshot, &output)).await;
             let manifest = snapshot.manifest().clone();
+            // No other version of a table, in this cluster or another, starts with the same file.
+            let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
+            let owner = format!("table {name}, with {version}");
+            let exported =
+                interrupts.guard(async { export(&snapshot, &Output::check(&dir, owner).await?).await }).await;
             snapshot.close().await;
             exported?;
             announce(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)

@@ -1,7 +1,7 @@
 //! A job's report, for people.
 
 use indicatif::HumanCount;
-use tidewater_model::{ByteCount, JobReport, JobState, Receipt, WorkerReport};
+use tidewater_model::{ByteCount, JobReport, JobState, PrunedReport, Receipt, WorkerReport};
 
 use super::grid::Grid;
 use super::{count, duration, screen_width, wrap};
@@ -103,6 +103,12 @@ fn hot_keys(report: &JobReport) -> Grid {
 fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
     let JobReport { input, output, shuffle, redone, workers, .. } = report;
     let mut facts = vec![("input", format!("{}, {}", count(input.rows, "row"), input.bytes))];
+    if input.pruned != PrunedReport::default() {
+        let PrunedReport { files, file_bytes, row_groups } = input.pruned;
+        let (files, row_groups) = (count(files, "file"), count(row_groups, "row group"));
+        facts
+            .push(("pruned", format!("{files} ({file_bytes}) by their folders, {row_groups} by statistics")));
+    }
     if report.state == JobState::Succeeded {
         let copies = count(output.copies.into(), "copy");
         facts.push(("output", format!("{}, {}, {copies}", count(output.rows, "row"), output.bytes)));

@@ -1,0 +1,128 @@
+//! Output in S3, which has no way to make a folder appear at once.
+//!
+//! The rule for readers is Hadoop's: **a folder is whole once it has `_SUCCESS`**. An export goes:
+//!
+//! 1. Create `_STARTED`, unless it exists. It names the folder's one owner, for good.
+//! 2. Remove what that owner left there of another result, and send the files that are not there yet.
+//! 3. Make sure that the folder holds those files and no others, and create `_SUCCESS`, which lists them.
+//!
+//! A file's name has the id of its bytes in it, so a step that is done twice changes nothing, and an
+//! owner that was killed at any point starts again from the first.
+
+use tidewater_format::{STARTED, SUCCESS};
+use tidewater_model::{Failure, FailureKind, StoredFile};
+use tidewater_s3::{ErrorKind, Listed, Url};
+
+use crate::{Error, Result};
+
+const PART: &str = "part-";
+
+/// A folder that was empty or its owner's when it was checked. Every call blocks.
+#[derive(Clone, Debug)]
+pub(crate) struct Export {
+    folder: Url,
+    owner: String,
+    /// Whether the owner had ended an export here already.
+    pub is_whole: bool,
+}
+
+/// One file of an export.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Part {
+    name: String,
+    size: u64,
+}
+
+impl Part {
+    /// The names sort in the order of `index`, which is the order of the rows.
+    pub fn of(index: usize, file: &StoredFile) -> Self {
+        Self { name: format!("{PART}{index:06}-{}.parquet", file.id), size: file.size.0 }
+    }
+
+    /// The one file of a result that has no rows.
+    pub fn empty(size: usize) -> Self {
+        Self { name: format!("{PART}000000.parquet"), size: size as u64 }
+    }
+}
+
+impl Export {
+    /// It writes nothing, so a job that fails leaves no trace.
+    pub fn check(folder: Url, owner: String) -> Result<Self, Failure> {
+        let mut export = Self { folder, owner, is_whole: false };
+        let there = export.list().map_err(tidewater_s3::Error::of_argument)?;
+        let has = |name| there.iter().any(|part| part.name == name);
+        export.is_whole = has(SUCCESS);
+        if has(STARTED) {
+            let owner = export.folder.join(STARTED).text().map_err(tidewater_s3::Error::of_argument)?;
+            export.check_owner(&owner)?;
+        } else if !there.is_empty() {
+            return Err(export.refuse("is not empty"));
+        }
+        Ok(export)
+    }
+
+    /// Takes the folder, and gives those of `parts` that it holds already.
+    pub fn begin(&self, parts: &[Part]) -> Result<Vec<Part>> {
+        self.check_owner(&self.folder.join(STARTED).create(&format!("{}\n", self.owner))?)?;
+        let there = self.list()?;
+        if there.iter().any(|part| part.name == SUCCESS) {
+            return Ok(parts.to_vec());
+        }
+        let (sent, others): (Vec<_>, Vec<_>) =
+            there.into_iter().partition(|part| parts.binary_search(part).is_ok());
+        for stale in others.iter().filter(|part| part.name.starts_with(PART) && !part.name.contains('/')) {
+            self.folder.join(&stale.name).delete()?;
+        }
+        Ok(sent)
+    }
+
+    /// `source` gives the bytes from an offset on, as many as it is asked for.
+    pub fn send(&self, part: &Part, source: impl Fn(u64, usize) -> Result<Vec<u8>>) -> Result<()> {
+        self.folder.join(&part.name).upload(part.size, source)
+    }
+
+    pub fn end(&self, parts: &[Part]) -> Result<()> {
+        let mut there = self.list()?;
+        if there.iter().any(|part| part.name == SUCCESS) {
+            return Ok(());
+        }
+        there.retain(|part| part.name != STARTED);
+        if there != parts {
+            return Err(self.refuse("was changed by someone else while it was being written").into());
+        }
+        let names: String = parts.iter().map(|part| format!("{}\n", part.name)).collect();
+        Ok(self.folder.join(SUCCESS).create(&names).map(drop)?)
+    }
+
+    /// In order, and without the empty object that some tools stand in for the folder itself.
+    fn list(&self) -> tidewater_s3::Result<Vec<Part>> {
+        let part = |listed: Listed| {
+            let name = listed.url.key().strip_prefix(self.folder.key())?.trim_start_matches('/');
+            (!name.is_empty()).then(|| Part { name: name.into(), size: listed.size })
+        };
+        let mut parts: Vec<Part> = self.folder.list()?.into_iter().filter_map(part).collect();
+        parts.sort();
+        Ok(parts)
+    }
+
+    fn check_owner(&self, found: &str) -> Result<(), Failure> {
+        match found.trim_end() {
+            found if found == self.owner => Ok(()),
+            found => {
+                let state = if self.is_whole { "" } else { "unfinished " };
+                Err(self.refuse(&format!("is not empty, as it holds the {state}output of {found:.100}")))
+            }
+        }
+    }
+
+    fn refuse(&self, why: &str) -> Failure {
+        Failure::invalid(format!("the output folder {} {why}: remove it, or choose another", self.folder))
+    }
+}
+
+impl From<tidewater_s3::Error> for Error {
+    fn from(error: tidewater_s3::Error) -> Self {
+        let kind = if error.kind == ErrorKind::Unavailable { FailureKind::Faults } else { FailureKind::Data };
+        Failure::new(kind, error.to_string()).into()
+    }
+}

@@ -1,0 +1,152 @@
+//! What a column chunk's statistics prove about its values.
+//!
+//! A row group that is passed over by mistake gives a wrong answer and no error, so whatever is in
+//! doubt is taken for unknown:
+//!
+//! - The old `min` and `max` are never read. Writers compared them as signed bytes, whatever the type.
+//! - The new ones count only if the footer names the order that they were taken in.
+//! - Bounds that contradict each other, their type or the count of NULLs prove nothing.
+//! - Bounds leave NaN out, and NaN is the greatest float here. It is assumed, unless it was counted.
+//! - A bound may have been cut short, so it is never taken for a value, unless the two are equal.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayData, ArrayRef, BinaryArray, BooleanArray, Float32Array, Float64Array, StringArray, make_array,
+    new_null_array,
+};
+use arrow::buffer::Buffer;
+use arrow::compute::{cast, concat};
+use arrow::datatypes::DataType;
+use parquet::basic::Type;
+
+use super::footer::Leaf;
+use super::thrift::{Kind, Thrift};
+use super::values::big_endian;
+use crate::lane::Lane;
+use crate::schema::stored_type;
+use crate::stream::Stream;
+use crate::trouble::Result;
+
+/// A longer bound is passed over, so that a footer cannot make a scan grow.
+const LONGEST_BOUND: usize = 128;
+/// Before Arrow 4, which has another name, this writer compared the bytes of decimals wrongly.
+const UNSOUND_WRITER: &[u8] = b"parquet-cpp version";
+
+#[derive(Clone, Default)]
+pub(super) struct Statistics {
+    least: Option<Vec<u8>>,
+    greatest: Option<Vec<u8>>,
+    nulls: Option<i64>,
+    nans: Option<i64>,
+}
+
+impl Statistics {
+    pub fn read(lane: &mut Lane) -> Result<Self> {
+        let mut read = Self::default();
+        lane.fields(|lane, id, kind| match (id, kind) {
+            (3, Kind::I64) => lane.zigzag().map(|count| read.nulls = Some(count)),
+            (5, Kind::BINARY) => short_bytes(lane).map(|bound| read.greatest = bound),
+            (6, Kind::BINARY) => short_bytes(lane).map(|bound| read.least = bound),
+            (9, Kind::I64) => lane.zigzag().map(|count| read.nans = Some(count)),
+            _ => lane.pass(kind),
+        })?;
+        Ok(read)
+    }
+
+    /// The chunk's extent, as [`Sieve`](crate::Sieve) takes it.
+    pub fn extent(&self, leaf: &Leaf, logical: &DataType, rows: u64) -> Option<ArrayRef> {
+        let null = new_null_array(logical, 1);
+        let (least, greatest) = match (&self.least, &self.greatest) {
+            (Some(least), Some(greatest)) => (least, greatest),
+            (None, None) if leaf.is_optional && self.nulls == Some(rows as i64) => return Some(null),
+            _ => return None,
+        };
+        let bounds = self.bounds([least, greatest], leaf, &stored_type(logical))?;
+        // A cast that fails gives NULL, which is no bound.
+        let bounds = cast(&bounds, logical).ok().filter(|bounds| bounds.null_count() == 0)?;
+        let is_constant = least == greatest && !logical.is_floating();
+        match (leaf.is_optional && self.nulls != Some(0), is_constant) {
+            (true, _) => concat(&[&bounds, &null]).ok(),
+            (false, true) => Some(bounds.slice(0, 1)),
+            (false, false) => Some(bounds),
+        }
+    }
+
+    fn bounds(&self, bounds: [&[u8]; 2], leaf: &Leaf, kind: &DataType) -> Option<ArrayRef> {
+        fn ordered<T: PartialOrd>([least, greatest]: [Option<T>; 2]) -> Option<Vec<T>> {
+            Some(vec![least?, greatest?]).filter(|bounds| bounds[0] <= bounds[1])
+        }
+        let has_nans = self.nans != Some(0);
+        Some(match (leaf.physical, kind) {
+            (Type::BOOLEAN, _) => {
+                let truth = |bound: &[u8]| matches!(bound, [0 | 1]).then(|| bound == [1]);
+                Arc::new(BooleanArray::from(ordered(bounds.map(truth))?))
+            }
+            (Type::FLOAT, _) => {
+                let floats = ordered(bounds.map(|bound| bound.try_into().map(f32::from_le_bytes).ok()))?;
+                Arc::new(Float32Array::from(vec![floats[0], if has_nans { f32::NAN } else { floats[1] }]))
+            }
+            (Type::DOUBLE, _) => {
+                let floats = ordered(bounds.map(|bound| bound.try_into().map(f64::from_le_bytes).ok()))?;
+                Arc::new(Float64Array::from(vec![floats[0], if has_nans { f64::NAN } else { floats[1] }]))
+            }
+            (_, DataType::Utf8) => {
+                Arc::new(StringArray::from(ordered(bounds.map(|it| str::from_utf8(it).ok()))?))
+            }
+            (_, DataType::Binary) => Arc::new(BinaryArray::from(ordered(bounds.map(Some))?)),
+            _ => {
+                let width = kind.primitive_width()?;
+                let numbers = ordered(bounds.map(|bound| whole_number(bound, leaf, kind)))?;
+                let bytes: Vec<u8> =
+                    numbers.iter().flat_map(|it| it.to_le_bytes().into_iter().take(width)).collect();
+                let data = ArrayData::builder(kind.clone()).len(2).add_buffer(Buffer::from_slice_ref(bytes));
+                make_array(data.build().ok()?)
+            }
+        })
+    }
+}
+
+/// An integer, a decimal's digits, or a time in its unit. None if the column's type cannot hold it.
+fn whole_number(bound: &[u8], leaf: &Leaf, kind: &DataType) -> Option<i128> {
+    let is_unsigned = kind.is_unsigned_integer();
+    let number: i128 = match (leaf.physical, kind) {
+        (Type::INT32, _) if is_unsigned => u32::from_le_bytes(bound.try_into().ok()?).into(),
+        (Type::INT64, _) if is_unsigned => u64::from_le_bytes(bound.try_into().ok()?).into(),
+        (Type::INT32, _) => i32::from_le_bytes(bound.try_into().ok()?).into(),
+        (Type::INT64, _) => i64::from_le_bytes(bound.try_into().ok()?).into(),
+        (_, DataType::Decimal128(..)) if (1..=16).contains(&bound.len()) => {
+            return leaf.width.is_none_or(|width| width == bound.len()).then(|| big_endian(bound));
+        }
+        _ => return None,
+    };
+    let bits = 8 * kind.primitive_width().filter(|&width| width <= 16)? - usize::from(!is_unsigned);
+    matches!(number >> bits, 0 | -1).then_some(number)
+}
+
+fn short_bytes(lane: &mut Lane) -> Result<Option<Vec<u8>>> {
+    let (length, mut bytes) = (lane.varint()? as usize, Vec::new());
+    if length > LONGEST_BOUND {
+        return lane.skip(length).map(|()| None);
+    }
+    lane.append_to(&mut bytes, length).map(|()| Some(bytes))
+}
+
+/// Reads the footer's `created_by`.
+pub(super) fn is_sound_writer(lane: &mut Lane) -> Result<bool> {
+    Ok(!short_bytes(lane)?.is_some_and(|writer| writer.starts_with(UNSOUND_WRITER)))
+}
+
+/// Reads the footer's `column_orders`, and says whether it gives these leaves the order of their types
+/// or, for floats, IEEE's total order.
+pub(super) fn has_known_orders(lane: &mut Lane, leaves: &[Leaf]) -> Result<bool> {
+    let mut known = 0;
+    for index in 0..lane.list()?.0 as usize {
+        let mut is_known = false;
+        lane.fields(|lane, id, kind| lane.pass(kind).map(|()| is_known = matches!(id, 1 | 2)))?;
+        // The bounds of INT96 are never used.
+        let is_here = |leaf: &&Leaf| leaf.index == index && (is_known || leaf.physical == Type::INT96);
+        known += leaves.iter().filter(is_here).count();
+    }
+    Ok(known == leaves.len())
+}
