@@ -9,7 +9,7 @@ Usage: cargo xtask CHORE
 
   test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
   bench [ARGS]  Time Tidewater against the floor, DuckDB and Spark. See `cargo xtask bench --help`
-  setup         Only install what the tests need: DuckDB and pyarrow, in target/venv
+  setup         Only install what the tests need: Python packages in target/venv, Java and an S3 server
   lint          Check the formatting, and run clippy";
 
 type Outcome = Result<(), String>;
@@ -60,7 +60,21 @@ fn lint() -> Outcome {
 }
 
 fn setup() -> Outcome {
-    install("target/venv", "xtask/requirements.txt")
+    install("target/venv", "xtask/requirements.txt")?;
+    install_for_storage()
+}
+
+/// Spark's Java, and an S3 server. The server's later versions need a newer Rust.
+fn install_for_storage() -> Outcome {
+    if !succeeds("java", &["-version"]) {
+        run("apt-get", &["update"])?;
+        run("apt-get", &["install", "--yes", "--no-install-recommends", "default-jre-headless"])?;
+    }
+    if Path::new("target/tools/bin/s3s-fs").exists() {
+        return Ok(());
+    }
+    let server = ["s3s-fs", "--version", "0.14.1", "--locked", "--features", "binary"];
+    run("cargo", &[&["install", "--root", "target/tools"], &server[..]].concat())
 }
 
 /// Needs no network once the requirements are met.

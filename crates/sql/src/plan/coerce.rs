@@ -1,13 +1,14 @@
-//! Implicit casts. They are DataFusion's, but for three that fail or round on ordinary values:
+//! Implicit casts. They are DataFusion's, but for four that fail or round on ordinary values:
 //!
 //! | Operands | DataFusion casts to | Here |
 //! |---|---|---|
 //! | a float and a decimal, as in `price > 1.5` | DECIMAL(30, 15), which has no NaN and no 1e-20 | the float |
 //! | a timestamp and a date or a string | nanoseconds, which end in 2262 | microseconds |
+//! | a timestamp made from no nanoseconds, as by `date_trunc` of a date | nanoseconds, which Spark cannot read | microseconds |
 //! | compared decimals that need over 38 digits | 38 digits, which may overflow | 76 digits |
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
-use datafusion_common::tree_node::{TransformedResult, TreeNode, TreeNodeRewriter};
+use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
 use datafusion_common::{DFSchema, Result, plan_datafusion_err};
 use datafusion_expr::expr::{Between, BinaryExpr, InList};
 use datafusion_expr::{Expr, ExprSchemable, Operator, cast};
@@ -24,7 +25,27 @@ const INTEGER_DIGITS: i16 = 20;
 
 pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut rewriter = TypeCoercionRewriter::new(schema);
-    expr.transform_up(|expr| rewriter.f_up(align(expr, schema)?)).data()
+    let coerced = expr.transform_up(|expr| {
+        let is_coarse = takes_no_nanoseconds(&expr, schema);
+        let coerced = rewriter.f_up(align(expr, schema)?)?.data;
+        Ok(Transformed::yes(match is_coarse.then(|| coerced.get_type(schema)) {
+            Some(Ok(DataType::Timestamp(TimeUnit::Nanosecond, zone))) => {
+                cast(coerced, DataType::Timestamp(TimeUnit::Microsecond, zone))
+            }
+            _ => coerced,
+        }))
+    });
+    coerced.data()
+}
+
+/// Whether this is a call or an operator that neither is given nanoseconds nor asks for them.
+fn takes_no_nanoseconds(expr: &Expr, schema: &DFSchema) -> bool {
+    let is_fine = |it: &Expr| matches!(it.get_type(schema), Ok(DataType::Timestamp(TimeUnit::Nanosecond, _)));
+    match expr {
+        Expr::ScalarFunction(call) => call.name() != "to_timestamp_nanos" && !call.args.iter().any(is_fine),
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus, right }) => !is_fine(left) && !is_fine(right),
+        _ => false,
+    }
 }
 
 pub fn coerced_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {

@@ -200,6 +200,8 @@ impl Worker {
 /// A local cluster in a scratch folder. It is stopped, and the folder removed, when this is dropped.
 pub struct Cluster {
     root: TempDir,
+    /// For its workers and its clients.
+    environment: Vec<(&'static str, String)>,
 }
 
 impl Cluster {
@@ -210,7 +212,12 @@ impl Cluster {
 
     #[track_caller]
     pub fn with_memory(workers: usize, memory: &str) -> Self {
-        let cluster = Self { root: scratch() };
+        Self::with_environment(workers, memory, Vec::new())
+    }
+
+    #[track_caller]
+    pub fn with_environment(workers: usize, memory: &str, environment: Vec<(&'static str, String)>) -> Self {
+        let cluster = Self { root: scratch(), environment };
         cluster.run(&["cluster", "up", "--workers", &workers.to_string(), "--memory", memory]).succeeded();
         cluster
     }
@@ -232,7 +239,9 @@ impl Cluster {
 
     /// The binary, with these arguments and `--cluster`.
     pub fn command(&self, arguments: &[&str]) -> Command {
-        command(&[arguments, &["--cluster", &self.folder()]].concat())
+        let mut command = command(&[arguments, &["--cluster", &self.folder()]].concat());
+        command.envs(self.environment.clone());
+        command
     }
 
     pub fn spawn(&self, arguments: &[&str]) -> Running {
@@ -280,5 +289,18 @@ impl Drop for Cluster {
         if thread::panicking() {
             self.print_logs();
         }
+    }
+}
+
+/// No worker has died, and none has ever been over 64 MiB as the kernel counts it.
+#[track_caller]
+pub fn check_workers(cluster: &Cluster) {
+    const CAP_KIB: u64 = 64 << 10;
+    for worker in cluster.workers() {
+        let pid = worker.pid.unwrap_or_else(|| panic!("{worker:?} has died"));
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        let peak_kib: u64 = peak.trim().trim_end_matches(" kB").parse().unwrap();
+        assert!(peak_kib <= CAP_KIB, "{worker:?} reached {peak_kib} KiB");
     }
 }

@@ -11,23 +11,30 @@ use std::process::Command;
 
 #[test]
 fn answers_agree_with_duckdb() {
-    check(
-        &env::var("TIDEWATER_SEED").unwrap_or("0".into()),
-        &env::var("TIDEWATER_CASES").unwrap_or("160".into()),
-    );
+    check_chosen_seeds("run.py", "160");
+}
+
+#[test]
+fn pruning_never_loses_a_row() {
+    check_chosen_seeds("pruning.py", "300");
 }
 
 /// One worker with the smallest cap runs these in turn.
 #[test]
 fn the_code_of_many_expressions_stays_within_the_cap() {
-    check("1320", "10");
+    check("run.py", "1320", "10");
 }
 
-fn check(first_seed: &str, cases: &str) {
+fn check_chosen_seeds(script: &str, cases: &str) {
+    let chosen = |name, otherwise: &str| env::var(name).unwrap_or(otherwise.into());
+    check(script, &chosen("TIDEWATER_SEED", "0"), &chosen("TIDEWATER_CASES", cases));
+}
+
+fn check(script: &str, first_seed: &str, cases: &str) {
     let scratch = common::scratch();
     let status = Command::new(common::python_path())
         .arg("-B")
-        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/differential/run.py"))
+        .arg(format!("{}/tests/differential/{script}", env!("CARGO_MANIFEST_DIR")))
         .arg(env!("CARGO_BIN_EXE_tidewater"))
         .arg(scratch.path())
         .args([first_seed, cases])

@@ -1,0 +1,121 @@
+//! Hive's folders as columns, and what a filter prunes.
+
+use std::fs;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde_json::json;
+
+use crate::common::{Cluster, python};
+use crate::proxy::Fault;
+use crate::server::Server;
+use crate::{answer, reference};
+
+#[test]
+fn folders_are_typed_columns_that_prune_files_here_in_s3_and_in_a_table() {
+    let server = Server::start();
+    server.python(
+        r#"
+rows = duckdb.sql("""SELECT i AS n, DATE '2026-12-30' + (i % 4)::INT AS day,
+    ['Tromsø', 'a/b=c d%', NULL][1 + i % 3] AS city FROM range(1200) t(i)""").to_arrow_table()
+pq.write_table(rows, 'flat.parquet')
+pq.write_to_dataset(rows, 'in', partition_cols=['day', 'city'])
+pathlib.Path('in/_SUCCESS').touch()
+duckdb.sql("COPY rows TO 'csv' (FORMAT csv, PARTITION_BY (day, city))")
+upload('in'); upload('csv')"#,
+    );
+    let cluster = server.cluster(2);
+    cluster.run(&["table", "put", "t", &server.path("in")]).succeeded();
+    let (local, flat) = (format!("t={}", server.path("in")), format!("'{}'", server.path("flat.parquet")));
+    for (filter, pruned) in [
+        ("true", 0),
+        ("day = '2027-01-01' AND n > 5", 9),
+        ("year(day) = 2026 AND city LIKE 'a/%'", 10),
+        ("city IS NULL OR day < DATE '2026-12-31'", 6),
+        ("city <> 'Tromsø' OR n = 3", 0),
+    ] {
+        let sql = format!("SELECT day + 1, city, count(*), sum(n) FROM t WHERE {filter} GROUP BY day, city");
+        let wanted = reference(&flat, &sql);
+        for table in [&local, "t=s3://lake/in", "t=s3://lake/csv", "t=s3://lake/in/day=202*/*/*.parquet"] {
+            let (rows, report) = answer(&cluster, &sql, &["--table", table]);
+            assert_eq!(
+                (&rows, &report["input"]["pruned"]["files"]),
+                (&wanted, &json!(pruned)),
+                "{table}: {sql}"
+            );
+        }
+        assert_eq!(answer(&cluster, &sql, &[]).0, wanted, "{sql}");
+    }
+    let nothing = "SELECT count(*), max(day) FROM t WHERE day > '2030-01-01'";
+    assert_eq!(answer(&cluster, nothing, &["--table", &local]).0, ["0,"]);
+
+    let asked = Arc::new(Mutex::new(String::new()));
+    let noted = asked.clone();
+    server.proxy.set(move |head| {
+        noted.lock().extend(head.lines().next().filter(|line| line.starts_with("GET")));
+        Fault::None
+    });
+    let sql = "EXPLAIN ANALYZE SELECT count(*) FROM t WHERE day = '2027-01-02' AND n < 0";
+    let told = cluster.run(&["run", sql, "--table", "t=s3://lake/in"]).succeeded().stdout;
+    for words in
+        ["prunes 9 of 12 files", "by their statistics of n.", "9 files (", "3 row groups by statistics"]
+    {
+        assert!(told.contains(words), "{told}");
+    }
+    assert!(asked.lock().contains("2027-01-02") && !asked.lock().contains("2027-01-01"));
+}
+
+#[test]
+fn a_column_in_the_file_wins_over_a_folder_of_its_name() {
+    let cluster = Cluster::start(1);
+    fs::create_dir_all(cluster.path("in/k=1/_m=7")).unwrap();
+    fs::write(cluster.path("in/k=1/_m=7/a.csv"), "k\n2\n").unwrap();
+    let table = format!("t={}", cluster.path("in"));
+    assert_eq!(answer(&cluster, "SELECT DISTINCT * FROM t WHERE k = 2", &["--table", &table]).0, ["2,7"]);
+}
+
+/// Each case writes statistics that would hide a matching row from a reader who believed them.
+#[test]
+fn statistics_that_are_in_doubt_prune_nothing() {
+    let cluster = Cluster::start(1);
+    let script = r#"
+import os, sys, struct, pyarrow as pa, pyarrow.parquet as pq
+os.chdir(sys.argv[1])
+def write(name, values, kind, *changes):
+    pq.write_table(pa.table({'x': pa.array(values, kind)}), name, store_schema=False)
+    data = open(name, 'rb').read()
+    start = len(data) - 8 - struct.unpack('<I', data[-8:-4])[0]
+    footer = data[start:-8]
+    for old, new in changes:
+        assert old in footer, (name, old, footer)
+        footer = footer.replace(old, new)
+    open(name, 'wb').write(data[:start] + footer + struct.pack('<I', len(footer)) + b'PAR1')
+def bound(old, new): return struct.pack('<i', old), struct.pack('<i', new)
+lie, orders = bound(7777, 5555), b'\x19\x1c\x1c\x00\x00'
+write('believed', [1111, 7777], pa.int32(), lie)
+write('unordered', [1111, 7777], pa.int32(), lie, (orders + b'\x00', b'\x00'))
+write('unknown_order', [1111, 7777], pa.int32(), lie, (orders, b'\x19\x1c\x9c\x00\x00'))
+write('old_writer', [1111, 7777], pa.int32(), lie, (b'parquet-cpp-arrow v', b'parquet-cpp version'))
+write('crossed', [1111, 7777], pa.int32(), bound(1111, 9999))
+write('too_wide', [1111, 7777], pa.int16(), bound(7777, 65536 + 5555))
+write('unsigned', [1111, 2**32 - 1], pa.uint32())
+write('nan', [1111, float('nan')], pa.float64())
+write('long', ['a', 'a' * 200 + 'z'], pa.string())
+write('bytes', ['a', 'é'], pa.string())
+write('null', [1111, None], pa.int32())
+"#;
+    python(script, &[&cluster.path("")]);
+    let count = |file: &str, filter: &str| {
+        let sql = format!("SELECT count(*) FROM t WHERE {filter}");
+        answer(&cluster, &sql, &["--table", &format!("t={}", cluster.path(file))]).0
+    };
+    assert_eq!(count("believed", "x > 6000"), ["0"], "the lie must be one that a reader could fall for");
+    for file in ["unordered", "unknown_order", "old_writer", "too_wide", "unsigned", "nan"] {
+        assert_eq!(count(file, "x > 6000"), ["1"], "{file}");
+    }
+    for (file, filter) in
+        [("crossed", "x < 6000"), ("long", "x > 'aa'"), ("bytes", "x > 'z'"), ("null", "x IS NULL")]
+    {
+        assert_eq!(count(file, filter), ["1"], "{file}");
+    }
+}

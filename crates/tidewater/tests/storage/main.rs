@@ -1,0 +1,34 @@
+//! Tidewater beside a team's storage: a real S3 server, Hive's folders, pruning, and Spark.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod folders;
+mod output;
+mod proxy;
+mod reading;
+mod server;
+mod spark;
+
+use common::{Cluster, duckdb};
+use serde_json::Value;
+
+/// Runs a query that gives no text with a comma in it. Gives its rows, sorted, and its report.
+#[track_caller]
+fn answer(cluster: &Cluster, sql: &str, flags: &[&str]) -> (Vec<String>, Value) {
+    let report = cluster.path("report.json");
+    let outcome = cluster.run(&[&["run", sql, "--format", "csv", "--report", &report], flags].concat());
+    let mut rows: Vec<String> = outcome.succeeded().stdout.lines().skip(1).map(String::from).collect();
+    rows.sort();
+    (rows, serde_json::from_str(&std::fs::read_to_string(report).unwrap()).unwrap())
+}
+
+/// DuckDB's rows for a query, with `t` standing for `source`, as [`answer`] gives them.
+#[track_caller]
+fn reference(source: &str, sql: &str) -> Vec<String> {
+    let as_text = "SELECT coalesce(COLUMNS(*)::VARCHAR, '')";
+    let mut rows = duckdb(&format!("CREATE VIEW t AS FROM {source}; {as_text} FROM ({sql})"));
+    assert!(!rows.is_empty(), "{sql} checks nothing");
+    rows.sort();
+    rows
+}

@@ -1,0 +1,114 @@
+//! Output to S3: whole or not at all, to a reader who waits for `_SUCCESS`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use crate::answer;
+use crate::common::{Running, command, eventually};
+use crate::proxy::Fault;
+use crate::server::Server;
+
+const ROWS: &str = "SELECT n, word, count(*) AS copies FROM t GROUP BY n, word";
+
+/// Its 600,000 rows are all different, and as one file they take an upload of several parts.
+fn server_with_input() -> (Server, String) {
+    let server = Server::start();
+    server.python("duckdb.sql(\"COPY (SELECT i AS n, md5(i::VARCHAR) AS word FROM range(600000) t(i)) TO 'in.parquet'\")");
+    let table = format!("t={}", server.path("in.parquet"));
+    (server, table)
+}
+
+/// Reads a folder as pyarrow does, and also by the list in its `_SUCCESS`.
+#[track_caller]
+fn check_whole(server: &Server, folder: &str) {
+    let told = server.python(&format!(
+        r#"
+got, want = read('{folder}').select(['n', 'word']), pq.read_table('in.parquet')
+assert got.sort_by('n').equals(want), got
+print(s3.open_input_stream('lake/{folder}/_SUCCESS').read().decode(), end='')"#
+    ));
+    assert_eq!(
+        Vec::from_iter(["_STARTED", "_SUCCESS"].into_iter().chain(told.lines())),
+        server.names(folder)
+    );
+}
+
+/// Starts a client, and kills it once it has written so many objects and is waiting to write another.
+fn kill_after(server: &Server, writes: usize, start: impl FnOnce() -> Running) {
+    let seen = Arc::new(AtomicUsize::new(0));
+    let counted = seen.clone();
+    server.proxy.set(move |head| {
+        let is_new = head.starts_with("PUT") && !head.contains("_STARTED");
+        let is_held = is_new && (head.contains("_SUCCESS") || counted.load(SeqCst) >= writes);
+        counted.fetch_add(if is_held { 1000 } else { is_new.into() }, SeqCst);
+        if is_held { Fault::Ignore } else { Fault::None }
+    });
+    let client = start();
+    eventually("a write to be held", || (seen.load(SeqCst) >= 1000).then_some(()));
+    drop(client);
+    server.proxy.set(|_| Fault::None);
+}
+
+#[test]
+fn results_and_tables_go_out_through_errors_and_lost_answers() {
+    let (server, table) = server_with_input();
+    let (cluster, writes) = (server.cluster(3), AtomicUsize::new(0));
+    server.proxy.set(move |head| match head.starts_with("PUT").then(|| writes.fetch_add(1, SeqCst) % 4) {
+        Some(0) => Fault::LoseAnswer,
+        Some(2) => Fault::error("503 Service Unavailable", "SlowDown"),
+        _ => Fault::None,
+    });
+    let run = |sql: &str, output| cluster.run(&["run", sql, "--table", &table, "--output", output]);
+    run(ROWS, "s3://lake/night/a=1").succeeded();
+    check_whole(&server, "night/a=1");
+    run(ROWS, "s3://lake/night/a=1").ended_with(2, "is not empty, as it holds the output of job");
+    run(ROWS, "s3://lake/night").ended_with(2, "is not empty");
+
+    run(&format!("{ROWS} HAVING count(*) > 1"), "s3://lake/none/").succeeded();
+    let none = server.python("t = read('none'); print(len(t), *t.column_names)");
+    assert_eq!(none, "0 n word copies\n");
+    run("SELECT sum(1 / (n - 7)) FROM t", "s3://lake/failed").ended_with(1, "ivide by zero");
+    assert!(server.names("failed").is_empty());
+
+    cluster.run(&["table", "put", "t", &server.path("in.parquet")]).succeeded();
+    cluster.run(&["table", "get", "t", "s3://lake/t"]).succeeded();
+    check_whole(&server, "t");
+    assert_eq!(answer(&cluster, "SELECT count(*) FROM u", &["--table", "u=s3://lake/t"]).0, ["600000"]);
+}
+
+#[test]
+fn a_client_that_was_killed_is_finished_by_its_retry_and_by_nobody_else() {
+    let (server, table) = server_with_input();
+    let cluster = server.cluster(3);
+    let run = |id| ["run", ROWS, "--table", &table, "--output", "s3://lake/out", "--request-id", id];
+    for writes in [0, 1, 999] {
+        kill_after(&server, writes, || cluster.spawn(&run("tonight")));
+        assert!(!server.names("out").contains(&"_SUCCESS".into()));
+    }
+    assert!(server.names("out").len() > 2, "{:?}", server.names("out"));
+    cluster.run(&run("another")).ended_with(2, "holds the unfinished output of job");
+    cluster.run(&["run", "SELECT count(*) FROM t", "--table", "t=s3://lake/out"]).ended_with(2, "not whole");
+
+    for retry in [(); 2].map(|()| cluster.spawn(&run("tonight"))) {
+        retry.wait().succeeded();
+    }
+    cluster.run(&run("tonight")).succeeded();
+    check_whole(&server, "out");
+    assert_eq!(cluster.ask(&["job", "list"]).as_array().unwrap().len(), 1);
+}
+
+/// With no cluster to remember it, the job runs again, and its files are others.
+#[test]
+fn a_retry_on_a_new_cluster_leaves_nothing_of_the_first_result() {
+    let (server, table) = server_with_input();
+    let start = |workers| {
+        let mut run = command(&["run", ROWS, "--table", &table, "--output", "s3://lake/out"]);
+        run.args(["--request-id", "tonight", "--workers", workers, "--memory", "64MiB"]);
+        Running::start(run.envs(server.environment()))
+    };
+    kill_after(&server, 999, || start("3"));
+    let first = server.names("out");
+    start("2").wait().succeeded();
+    check_whole(&server, "out");
+    assert!(first.len() > 1 && !server.names("out").contains(&first[1]));
+}
