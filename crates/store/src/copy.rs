@@ -61,14 +61,18 @@ impl CopyWriter {
         Self { file, id, size: 0, sums: Sums::new() }
     }
 
+    /// Clears the rest of the page in which the first `bytes` end, so that nothing stale is stored.
+    pub fn pad(buffer: &mut [u8], bytes: usize) {
+        buffer[bytes..align_up(bytes as u64) as usize].fill(0);
+    }
+
     /// Appends the first `bytes` of an aligned buffer. Only the last call may end inside a page.
-    pub fn append(&mut self, buffer: &mut [u8], bytes: usize) -> io::Result<()> {
+    pub fn append(&mut self, buffer: &[u8], bytes: usize) -> io::Result<()> {
         assert!(self.size.is_multiple_of(PAGE), "an append after the last");
-        let mut pages = &mut buffer[..align_up(bytes as u64) as usize];
-        pages[bytes..].fill(0);
+        let mut pages = &buffer[..align_up(bytes as u64) as usize];
         let mut offset = self.size;
         while !pages.is_empty() {
-            let (piece, rest) = pages.split_at_mut(within_segment(offset, pages.len()));
+            let (piece, rest) = pages.split_at(within_segment(offset, pages.len()));
             self.file.write(on_disk(offset), piece)?;
             for page in piece.chunks(ALIGN) {
                 self.sums.of_page(offset).copy_from_slice(&checksum(self.id, offset, page));

@@ -12,6 +12,7 @@
 
 mod buffers;
 mod copy;
+mod put;
 mod remote;
 mod shelf;
 mod store;

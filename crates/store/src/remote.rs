@@ -24,8 +24,9 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use crate::buffers::{Buffers, on_disk};
+use crate::put::Put;
 use crate::shelf::Tag;
-use crate::transfer::{Digest, Request, Source, TransferError, hear, send_body};
+use crate::transfer::{Digest, Request, Source, TransferError, hear};
 
 /// How long a holder has to answer before the next is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
@@ -106,51 +107,13 @@ impl Remote {
             let count = (bytes.end - bytes.start) as usize;
             file.read_exact_at(&mut buffer[..count], bytes.start).map(|()| 0..count)
         });
-        self.put(Tag { id, owner, size }, source, holders, &Buffers::within(UPLOAD_BUFFER_BYTES)).await?;
-        Ok(size)
-    }
-
-    pub(crate) async fn put(
-        &self,
-        tag: Tag,
-        source: Source,
-        holders: &[WorkerId],
-        buffers: &Buffers,
-    ) -> Result<(), TaskError> {
+        let buffers = Buffers::within(UPLOAD_BUFFER_BYTES);
         let puts = holders.iter().map(async |&peer| {
-            self.put_one(peer, tag, source.clone(), buffers).await.map_err(|error| match error {
-                TransferError::Disk(error) => {
-                    TaskError::Local(format!("could not read file {}: {error}", tag.id))
-                }
-                error => {
-                    TaskError::Peer { peer, detail: format!("it took no copy of file {}: {error}", tag.id) }
-                }
-            })
+            let mut put = Put::open(&self.dialer, peer, Tag { id, owner, size }).await?;
+            put.send_all(source.clone(), size.0, &buffers).await?;
+            put.confirm(&self.dialer).await
         });
-        try_join_all(puts.collect::<Vec<_>>()).await.map(drop)
-    }
-
-    async fn put_one(
-        &self,
-        peer: WorkerId,
-        tag: Tag,
-        source: Source,
-        buffers: &Buffers,
-    ) -> Result<(), TransferError> {
-        let mut connection = self.dialer.call(peer, Service::Store, &Request::Put(tag)).await?;
-        hear::<()>(&mut connection).await?;
-        let sent = send_body(&mut connection, buffers, source, 0..tag.size.0, None).await;
-        // A taker whose disk fails says why before it hangs up.
-        if matches!(sent, Err(TransferError::Net(_))) {
-            connection.set_patience(Duration::ZERO);
-            if let Err(reason @ TransferError::Peer(_)) = hear::<()>(&mut connection).await {
-                return Err(reason);
-            }
-        }
-        sent?;
-        hear::<()>(&mut connection).await?;
-        self.dialer.release(connection);
-        Ok(())
+        try_join_all(puts.collect::<Vec<_>>()).await.map(|_| size)
     }
 
     /// Fills the buffer with the file's bytes from `offset` on.

@@ -10,17 +10,18 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_format::{Open, ReadAt};
-use tidewater_machine::ALIGN;
+use tidewater_machine::{ALIGN, Cancel};
 use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
 use tidewater_net::{Connection, Dialer, PATIENCE};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::buffers::{Buffers, on_disk};
+use crate::copy::CopyWriter;
 use crate::remote::{Candidates, Remote};
-use crate::shelf::{Change, Held, Shelf, Shelved, Tag};
-use crate::transfer::{Answer, MESSAGE_BYTES, Request, TransferError, send_body, take_body};
+use crate::shelf::{Change, Draft, Held, Shelf, Shelved, Tag};
+use crate::transfer::{Answer, MESSAGE_BYTES, Request, Section, TransferError, send_body, take_body};
 use crate::writer::FileWriter;
 
 /// What a transfer holds between blocks: a page of checksums, and less than a page of data.
@@ -48,7 +49,7 @@ pub struct Store {
     shelf: Arc<Shelf>,
     remote: Remote,
     /// Apart from `incoming`, so that taking a copy never waits for sending one.
-    outgoing: Arc<Buffers>,
+    outgoing: Buffers,
     incoming: Buffers,
     /// Bounds the transfers being served. Callers hold none of these, so they form no cycle.
     turns: Semaphore,
@@ -63,7 +64,7 @@ impl Store {
         Ok(Arc::new(Self {
             shelf: Shelf::open(config.folder, config.on_change)?,
             remote: Remote::new(config.dialer, config.runtime),
-            outgoing: Arc::new(Buffers::within(3 * eighth)),
+            outgoing: Buffers::within(3 * eighth),
             incoming: Buffers::within(3 * eighth),
             turns: Semaphore::new((2 * eighth / TRANSFER_BYTES).max(1)),
             request_room: Semaphore::new(MESSAGE_BYTES),
@@ -97,9 +98,15 @@ impl Store {
         *self.relocated.lock() = holders;
     }
 
-    /// Starts a new file of a job's result. It blocks.
-    pub fn create(&self, job: JobId) -> Result<FileWriter, TaskError> {
-        FileWriter::new(self.shelf.clone(), self.remote.clone(), self.outgoing.clone(), job)
+    /// Starts a new file of a job's result, here and on each of `copies`. It blocks.
+    pub fn create(
+        &self,
+        job: JobId,
+        copies: &[WorkerId],
+        memory: usize,
+        cancel: &Cancel,
+    ) -> Result<FileWriter, TaskError> {
+        FileWriter::new(self.shelf.clone(), self.remote.clone(), job, copies, memory, cancel)
     }
 
     /// Makes a durable copy here from one of the file's holders, unless a sound one is here already.
@@ -114,8 +121,9 @@ impl Store {
             let (mut connection, tag) = self.remote.first_to_answer(&mut candidates, 0..file.size.0).await?;
             let (shelf, tag) = (self.shelf.clone(), Tag { id: file.id, size: file.size, ..tag });
             let taking = async {
-                let draft = on_disk(move || shelf.draft(tag.id)).await?;
-                take_body(&mut connection, &self.incoming, draft, tag).await
+                let (draft, writer) = on_disk(move || shelf.draft(tag.id)).await?;
+                conclude(draft, take_body(&mut connection, &self.incoming, writer, tag.size.0).await, tag)
+                    .await
             };
             match taking.await {
                 Ok(()) => {
@@ -136,7 +144,6 @@ impl Store {
     /// Answers a connection for [`tidewater_net::Service::Store`] until it ends.
     pub async fn serve(&self, mut connection: Connection) {
         while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES, &self.request_room).await {
-            let Ok(_turn) = timeout(PATIENCE, self.turns.acquire()).await else { return };
             // Boxed, so that an idle connection does not carry the state of a transfer.
             let served = match request {
                 Request::Read { file, bytes } => {
@@ -150,12 +157,18 @@ impl Store {
         }
     }
 
+    async fn turn(&self) -> Result<SemaphorePermit<'_>, TransferError> {
+        let turn = timeout(PATIENCE, self.turns.acquire()).await.ok().and_then(Result::ok);
+        turn.ok_or_else(|| TransferError::Peer("its turn did not come".into()))
+    }
+
     async fn serve_read(
         &self,
         connection: &mut Connection,
         id: FileId,
         bytes: Range<u64>,
     ) -> Result<(), TransferError> {
+        let _turn = self.turn().await?;
         let (shelf, held) = (self.shelf.clone(), self.shelf.find(id));
         let opened = match held {
             Some(Held { tag, .. }) => on_disk(move || Ok((shelf.read(tag, 1)?, tag))).await,
@@ -168,17 +181,32 @@ impl Store {
 
     async fn serve_put(&self, connection: &mut Connection, tag: Tag) -> Result<(), TransferError> {
         let shelf = self.shelf.clone();
-        let drafted = on_disk(move || {
-            if tidewater_machine::measure_disk(&shelf.folder)?.free_bytes < tag.size.0 {
-                return Err(io::Error::new(io::ErrorKind::StorageFull, "its disk is full"));
-            }
-            shelf.draft(tag.id)
-        });
-        let draft = or_refuse(connection, drafted.await.map_err(TransferError::Disk)).await?;
-        connection.send_message(&Answer::Ok(())).await?;
-        let taken = take_body(connection, &self.incoming, draft, tag).await;
-        or_refuse(connection, taken).await?;
+        let drafted = on_disk(move || check_room(&shelf, tag.size.0).and_then(|()| shelf.draft(tag.id)));
+        let (draft, writer) = or_refuse(connection, drafted.await.map_err(TransferError::Disk)).await?;
+        let taken = self.take_sections(connection, writer).await;
+        or_refuse(connection, conclude(draft, taken, tag).await).await?;
         Ok(connection.send_message(&Answer::Ok(())).await?)
+    }
+
+    /// A put can last as long as its task, so it holds a turn only while a section is arriving.
+    async fn take_sections(
+        &self,
+        connection: &mut Connection,
+        mut writer: CopyWriter,
+    ) -> Result<CopyWriter, TransferError> {
+        connection.send_message(&Answer::Ok(())).await?;
+        loop {
+            let Section { bytes, is_last } = connection.receive_message(MESSAGE_BYTES).await?;
+            if !is_last && !bytes.is_multiple_of(ALIGN as u64) {
+                return Err(TransferError::Peer("a section ends inside a page".into()));
+            }
+            let (_turn, shelf) = (self.turn().await?, self.shelf.clone());
+            on_disk(move || check_room(&shelf, bytes)).await?;
+            writer = take_body(connection, &self.incoming, writer, bytes).await?;
+            if is_last {
+                return Ok(writer);
+            }
+        }
     }
 
     /// Reads every copy now and then, so that damage is found while other copies are still sound.
@@ -214,6 +242,26 @@ impl Store {
         }
         Ok(())
     }
+}
+
+fn check_room(shelf: &Shelf, bytes: u64) -> io::Result<()> {
+    match tidewater_machine::measure_disk(&shelf.folder)?.free_bytes {
+        free if free < bytes => Err(io::Error::new(io::ErrorKind::StorageFull, "its disk is full")),
+        _ => Ok(()),
+    }
+}
+
+/// Commits a copy that has come whole. Removing one that has not is a call to the disk too.
+async fn conclude(
+    draft: Draft,
+    taken: Result<CopyWriter, TransferError>,
+    tag: Tag,
+) -> Result<(), TransferError> {
+    let ending = move || match taken {
+        Ok(mut writer) => draft.commit(Tag { size: ByteCount(writer.finish()?), ..tag }).map(Ok),
+        Err(error) => Ok(Err(error)),
+    };
+    on_disk(ending).await?
 }
 
 /// Tells the caller about trouble with the disk, before it is passed on.

@@ -3,7 +3,7 @@
 //! ```text
 //! Read(file, bytes) ->                    Put(tag) ->
 //!        <- Answer<Tag>, body, digest              <- Answer<()>
-//!                                         body, digest ->
+//!                                         Section, body, digest ->   until the last section
 //!                                                  <- Answer<()>, once fsynced
 //! ```
 //!
@@ -25,7 +25,7 @@ use tidewater_net::{Connection, NetError};
 
 use crate::buffers::{Buffers, on_disk};
 use crate::copy::CopyWriter;
-use crate::shelf::{Draft, Tag};
+use crate::shelf::Tag;
 
 pub(crate) const MESSAGE_BYTES: usize = 4 << 10;
 
@@ -40,6 +40,13 @@ const MOST_IDLE_TURNS: u32 = 32;
 pub(crate) enum Request {
     Read { file: FileId, bytes: Range<u64> },
     Put(Tag),
+}
+
+/// Announces the next body of a put. A file that is sent as it is written has no size to announce.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Section {
+    pub bytes: u64,
+    pub is_last: bool,
 }
 
 /// A refusal gives its reason in words.
@@ -106,43 +113,35 @@ pub(crate) async fn send_body(
     Ok(connection.send_message(&digest.0.finalize()).await?)
 }
 
-/// Takes a whole file and its digest, and commits the copy.
+/// Takes a body and its digest, and adds it to a copy.
 pub(crate) async fn take_body(
     connection: &mut Connection,
     buffers: &Buffers,
-    (draft, mut writer): (Draft, CopyWriter),
-    tag: Tag,
-) -> Result<(), TransferError> {
-    let taking = async {
-        let mut digest = Digest::default();
-        // The start of a page whose end has yet to come.
-        let mut partial = Vec::new();
-        let (mut left, mut idle_turns) = (tag.size.0, 0);
-        while left > 0 {
-            connection.readable().await?;
-            let mut buffer = buffers.lend().await?;
-            let (head, room) = buffer.split_at_mut(partial.len());
-            head.copy_from_slice(&partial);
-            let wanted = left.min(room.len() as u64) as usize;
-            let count = connection.receive_some(&mut room[..wanted], TAKE_STALL).await?;
-            digest.add(&room[..count]);
-            left -= count as u64;
-            let filled = partial.len() + count;
-            let ready = if left == 0 { filled } else { filled - filled % ALIGN };
-            partial = buffer[ready..filled].to_vec();
-            idle_turns = if ready == 0 { idle_turns + 1 } else { 0 };
-            if idle_turns > MOST_IDLE_TURNS {
-                return Err(TransferError::Peer("it sends too slowly".into()));
-            }
-            writer = on_disk(move || writer.append(&mut buffer, ready).map(|()| writer)).await?;
+    mut writer: CopyWriter,
+    mut left: u64,
+) -> Result<CopyWriter, TransferError> {
+    let mut digest = Digest::default();
+    // The start of a page whose end has yet to come.
+    let mut partial = Vec::new();
+    let mut idle_turns = 0;
+    while left > 0 {
+        connection.readable().await?;
+        let mut buffer = buffers.lend().await?;
+        let (head, room) = buffer.split_at_mut(partial.len());
+        head.copy_from_slice(&partial);
+        let wanted = left.min(room.len() as u64) as usize;
+        let count = connection.receive_some(&mut room[..wanted], TAKE_STALL).await?;
+        digest.add(&room[..count]);
+        left -= count as u64;
+        let filled = partial.len() + count;
+        let ready = if left == 0 { filled } else { filled - filled % ALIGN };
+        partial = buffer[ready..filled].to_vec();
+        idle_turns = if ready == 0 { idle_turns + 1 } else { 0 };
+        if idle_turns > MOST_IDLE_TURNS {
+            return Err(TransferError::Peer("it sends too slowly".into()));
         }
-        digest.check(connection).await.map(|()| writer)
-    };
-    let taken = taking.await;
-    // Removing a failed draft is a call to the disk too.
-    let ending = move || match taken {
-        Ok(mut writer) => writer.finish().and_then(|_| draft.commit(tag)).map(Ok),
-        Err(error) => Ok(Err(error)),
-    };
-    on_disk(ending).await?
+        CopyWriter::pad(&mut buffer, ready);
+        writer = on_disk(move || writer.append(&buffer, ready).map(|()| writer)).await?;
+    }
+    digest.check(connection).await.map(|()| writer)
 }

@@ -12,7 +12,7 @@ use tidewater_format::Open;
 use tidewater_machine::{Cancel, DirectFile, Pages};
 use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
 use tidewater_net::{ClusterId, Dialer, Identity, Listener, Service};
-use tidewater_store::{Change, Remote, Store, StoreConfig};
+use tidewater_store::{Change, FileWriter, Remote, Store, StoreConfig};
 use tokio::runtime::Runtime;
 
 const JOB: JobId = JobId(5);
@@ -102,10 +102,14 @@ fn content(size: usize) -> Vec<u8> {
     (0..size as u64).map(|n| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
 }
 
+fn create(store: &Store, copies: &[u64]) -> FileWriter {
+    store.create(JOB, &workers(copies), 1 << 20, &Cancel::default()).unwrap()
+}
+
 fn save(store: &Store, bytes: &[u8], copies: &[u64]) -> Result<StoredFile, TaskError> {
-    let mut writer = store.create(JOB)?;
+    let mut writer = create(store, copies);
     writer.write_all(bytes).unwrap();
-    writer.save(1, &workers(copies), &Cancel::default())
+    writer.save(1)
 }
 
 fn check_ranges(open: &dyn Open, file: &StoredFile, bytes: &[u8]) {
@@ -140,7 +144,7 @@ fn an_upload_is_found_after_a_restart_and_a_draft_is_not() {
     fs::write(&path, content(1_000_001)).unwrap();
     let (remote, holders) = (cluster.remote(), workers(&[1, 2]));
     let size = cluster.runtime.block_on(remote.upload(&path, JOB, FileId(3), &holders)).unwrap();
-    std::mem::forget(cluster.stores[1].create(JOB).unwrap());
+    std::mem::forget(create(&cluster.stores[1], &[]));
     let restarted = Store::new(StoreConfig {
         folder: cluster.folder.path().join("w2"),
         memory: ByteCount::mib(1),
@@ -209,9 +213,49 @@ fn a_save_that_fails_or_is_cancelled_leaves_nothing_here() {
     assert!(matches!(refused, Err(TaskError::Peer { peer: WorkerId(2), .. })), "{refused:?}");
     let cancel = Cancel::default();
     cancel.cancel();
-    assert_eq!(cluster.stores[0].create(JOB).unwrap().save(0, &[FROZEN], &cancel), Err(TaskError::Cancelled));
-    drop(cluster.stores[0].create(JOB).unwrap());
+    assert_eq!(
+        cluster.stores[0].create(JOB, &[FROZEN], 0, &cancel).unwrap().save(0),
+        Err(TaskError::Cancelled)
+    );
+    drop(create(&cluster.stores[0], &[]));
     assert!(cluster.stores[0].inventory().is_empty() && cluster.on_disk(1).is_empty());
+}
+
+/// Waits for something that another thread is about to bring about.
+fn eventually(is_so: impl Fn() -> bool) {
+    assert!((0..3000).any(|_| is_so() || {
+        std::thread::sleep(Duration::from_millis(10));
+        false
+    }));
+}
+
+#[test]
+fn a_copy_grows_as_the_file_does_and_counts_only_once_saved() {
+    let (cluster, bytes) = (Cluster::new(3), content(SEGMENT + 77));
+    let start = |holder| {
+        let mut writer = create(&cluster.stores[0], &[holder]);
+        writer.write_all(&bytes[..SEGMENT / 2]).unwrap();
+        eventually(|| cluster.on_disk(holder).iter().any(|draft| draft.metadata().unwrap().len() > 1 << 20));
+        writer
+    };
+    let (mut slow, abandoned) = (start(2), start(3));
+    drop(abandoned);
+    eventually(|| cluster.on_disk(3).is_empty());
+    // A task may have nothing to write for longer than a holder waits for a silent peer.
+    std::thread::sleep(tidewater_net::PATIENCE + Duration::from_secs(1));
+    assert!(cluster.stores.iter().all(|store| store.inventory().is_empty()));
+    slow.write_all(&bytes[SEGMENT / 2..]).unwrap();
+    assert!(cluster.download(&slow.save(1).unwrap(), &[2]).unwrap() == bytes);
+}
+
+#[test]
+fn a_writer_that_waits_for_a_frozen_holder_can_be_called_off() {
+    let (cluster, cancel) = (Cluster::new(1), Cancel::default());
+    let mut writer = cluster.stores[0].create(JOB, &[FROZEN], 0, &cancel).unwrap();
+    let writing = std::thread::spawn(move || writer.write_all(&content(SEGMENT)).map(|()| writer.save(1)));
+    cancel.cancel();
+    assert_eq!(writing.join().unwrap().unwrap(), Err(TaskError::Cancelled));
+    assert!(cluster.on_disk(1).is_empty());
 }
 
 #[test]

@@ -29,28 +29,28 @@ impl<'a> ResultFiles<'a> {
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<(), TaskError> {
         let Reduce { attempt, shares, .. } = self.reduce;
+        // A row group leaves its encoder all at once. Room for most of one lets the task go on meanwhile.
+        let leaving = shares.result / 8 * 3;
+        let encoding = shares.result - leaving;
         let file = match &mut self.open {
             _ if rows.num_rows() == 0 => return Ok(()),
             Some(file) => file,
             None => {
-                let writer = ResultWriter::new(
-                    attempt.engine.store.create(attempt.task.job)?,
-                    rows.schema(),
-                    shares.result,
-                )?;
+                let task = attempt.task;
+                let file = attempt.engine.store.create(task.job, &task.copies, leaving, attempt.cancel)?;
+                let writer = ResultWriter::new(file, rows.schema(), encoding)?;
                 self.open.insert(OpenFile { writer, rows: 0, bytes: 0 })
             }
         };
         file.writer.write(rows)?;
         file.rows += rows.num_rows() as u64;
         file.bytes += rows.get_array_memory_size();
-        if file.bytes / ROW_GROUPS_PER_FILE >= shares.result { self.save() } else { Ok(()) }
+        if file.bytes / ROW_GROUPS_PER_FILE >= encoding { self.save() } else { Ok(()) }
     }
 
     fn save(&mut self) -> Result<(), TaskError> {
         let Some(OpenFile { writer, rows, .. }) = self.open.take() else { return Ok(()) };
-        let attempt = self.reduce.attempt;
-        self.saved.push(writer.finish()?.save(rows, &attempt.task.copies, attempt.cancel)?);
+        self.saved.push(writer.finish()?.save(rows)?);
         Ok(())
     }
 
