@@ -110,7 +110,10 @@ impl Sum {
         };
         let limit = 10u128.pow(DECIMAL128_MAX_PRECISION.into());
         let total = |row| limbs.integer(row).to_i128().filter(|total| total.unsigned_abs() < limit);
-        let totals: Option<Vec<i128>> = (0..counts.len()).map(total).collect();
+        let totals: Option<Vec<i128>> = match &limbs.limbs[..] {
+            [(0, words)] => Some(words.iter().map(|&word| word.into()).collect()),
+            _ => (0..counts.len()).map(total).collect(),
+        };
         let totals =
             totals.ok_or_else(|| Failure::data(format!("{name} overflows: it needs more than 38 digits")))?;
         Ok(ordinal::primitive(&DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale), totals, nulls))

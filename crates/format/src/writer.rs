@@ -46,6 +46,10 @@ impl<W: Write + Send> ResultWriter<W> {
                 | DataType::Decimal128(..=18, _) => properties
                     .set_column_encoding(column(), Encoding::DELTA_BINARY_PACKED)
                     .set_column_compression(column(), Compression::UNCOMPRESSED),
+                // Comparing these as strings of bytes is slow, and they are sums, which nobody looks up.
+                DataType::Decimal128(..) => {
+                    properties.set_column_statistics_enabled(column(), EnabledStatistics::None)
+                }
                 _ => properties,
             };
         }
