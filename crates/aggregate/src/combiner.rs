@@ -4,6 +4,7 @@
 //! next step, so the output may hold a key many times. How much is combined depends on timing and
 //! memory, but what the output adds up to does not.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_model::TaskError;
@@ -31,12 +32,15 @@ pub struct Combiner {
     memory: usize,
     /// What the tables held when each was last touched.
     held: usize,
+    /// The streams that have tables, by size, and those whose tables are empty. A CUBE has thousands.
+    by_size: BTreeSet<(usize, usize)>,
+    idle: BTreeSet<usize>,
     hot_share: f64,
 }
 
 #[derive(Default)]
 struct Combining {
-    table: Option<Table>,
+    table: Option<Box<Table>>,
     bytes: usize,
     /// Records that went into the table since it was empty.
     taken: usize,
@@ -56,6 +60,8 @@ impl Combiner {
             shapes,
             memory,
             held: 0,
+            by_size: BTreeSet::new(),
+            idle: BTreeSet::new(),
             hot_share,
         }
     }
@@ -96,8 +102,8 @@ impl Combiner {
         let state = &mut self.streams[at];
         state.taken += batch.rows;
         state.small_rows = state.small_rows.saturating_sub(batch.rows);
-        let bytes = state.table.as_ref().map_or(0, Table::bytes);
-        self.held = self.held - std::mem::replace(&mut state.bytes, bytes) + bytes;
+        let bytes = self.table(at).bytes();
+        self.resized(at, bytes);
         // An empty table grows whatever the limit, so others may have to make way for it.
         while self.held > bytes.max(self.memory + self.memory / 8) {
             self.release(self.largest_but(stream), emit)?;
@@ -105,22 +111,30 @@ impl Combiner {
         Ok(())
     }
 
+    /// Notes that a table is in use and now holds `bytes`, or with none, that it is gone.
+    fn resized(&mut self, at: usize, bytes: usize) {
+        self.idle.remove(&at);
+        let before = std::mem::replace(&mut self.streams[at].bytes, bytes);
+        if before != bytes {
+            self.held = self.held - before + bytes;
+            self.by_size.remove(&(before, at));
+            self.by_size.extend((bytes > 0).then_some((bytes, at)));
+        }
+    }
+
     fn table(&mut self, at: usize) -> &mut Table {
-        self.streams[at].table.get_or_insert_with(|| Table::new(self.shapes[at].clone()))
+        self.streams[at].table.get_or_insert_with(|| Table::new(self.shapes[at].clone()).into())
     }
 
     /// The stream with the largest table, other than this one if there is any other.
     fn largest_but(&self, stream: StreamId) -> StreamId {
-        let others = (0..self.streams.len()).filter(|&at| at != stream.index());
-        others.max_by_key(|&at| self.streams[at].bytes).map_or(stream, StreamId::at)
+        let mut largest_first = self.by_size.iter().rev().map(|&(_, at)| StreamId::at(at));
+        largest_first.find(|&other| other != stream).unwrap_or(stream)
     }
 
     /// Frees memory for a table that is full. Tables that all want more end with about equal shares.
     fn relieve(&mut self, stream: StreamId, emit: Emit) -> Result<(), TaskError> {
-        let is_idle = |at: &usize| {
-            *at != stream.index() && self.streams[*at].table.as_ref().is_some_and(|table| table.groups() == 0)
-        };
-        if let Some(idle) = (0..self.streams.len()).find(is_idle) {
+        if let Some(&idle) = self.idle.iter().find(|&&at| at != stream.index()) {
             return self.release(StreamId::at(idle), emit);
         }
         let largest = self.largest_but(stream);
@@ -151,8 +165,8 @@ impl Combiner {
     }
 
     fn release(&mut self, stream: StreamId, emit: Emit) -> Result<(), TaskError> {
+        self.resized(stream.index(), 0);
         let state = &mut self.streams[stream.index()];
-        self.held -= std::mem::take(&mut state.bytes);
         (state.taken, state.is_settled) = (0, false);
         state.table.take().map_or(Ok(()), |mut table| table.drain(|batch| emit(stream, batch)))
     }
@@ -163,6 +177,7 @@ impl Combiner {
             (state.taken, state.small_rows, state.bypass_rows) = (0, 0, 0);
             if let Some(table) = state.table.as_mut().filter(|table| table.groups() > 0) {
                 table.drain(|batch| emit(StreamId::at(at), batch))?;
+                self.idle.insert(at);
             }
         }
         Ok(())

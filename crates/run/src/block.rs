@@ -60,6 +60,11 @@ impl Block<'_> {
         self.rows().is_empty()
     }
 
+    /// Its size, were no row shorter than `row_bytes`. Strings count as further rows.
+    pub fn size_at_least(&self, row_bytes: usize) -> usize {
+        self.rows().len() / self.layout.row_bytes * self.layout.row_bytes.max(row_bytes)
+    }
+
     pub(crate) fn rows(&self) -> &[u8] {
         &self.padded[..self.padded.len() - CHECKSUM_BYTES]
     }

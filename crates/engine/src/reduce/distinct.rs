@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use tidewater_aggregate::{BATCH_BYTES, Batch, DistinctCounter, Grouping, Stream, StreamId};
 use tidewater_model::TaskError;
-use tidewater_run::{Buckets, Partitioner, Run, Unpacker};
+use tidewater_run::{Block, Buckets, Partitioner, Run, Unpacker};
 
 use super::complete::Completer;
 use super::{Reduce, read_batches};
@@ -74,9 +74,14 @@ struct Counter<'a> {
 
 impl Counter<'_> {
     fn count_sheaves(&mut self, buffer: &Partitioner, sheaves: Range<u32>) -> Result<(), TaskError> {
-        for sheaf in sheaves {
+        // Sheaves are nearly empty where most records were pairs, and each costs a visit to every set's table.
+        let size = |block: Block| block.size_at_least((SHEAF_BYTES / SHEAF_ROWS) as usize) as u64;
+        let sizes: Vec<u64> = sheaves.clone().map(|sheaf| buffer.blocks(sheaf).map(size).sum()).collect();
+        for joined in tidewater_run::spans(sheaves.start, &sizes, SHEAF_BYTES) {
             self.reduce.attempt.check()?;
-            let mut blocks = buffer.blocks(sheaf).peekable();
+            let mut blocks: Vec<_> = joined.flat_map(|sheaf| buffer.blocks(sheaf)).collect();
+            blocks.sort_by_key(|block| block.stream.0);
+            let mut blocks = blocks.into_iter().peekable();
             while let Some(id) = blocks.peek().map(|block| block.stream) {
                 let mut is_whole = true;
                 while let Some(mut block) = blocks.next_if(|block| block.stream == id) {
