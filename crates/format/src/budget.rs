@@ -13,6 +13,8 @@ pub(crate) const BATCH_ROWS: usize = 4096;
 /// With less, a decompressor's window would not fit.
 const SMALLEST: usize = 6 << 20;
 const LARGEST_SLAB: usize = 16 << 20;
+/// Clearing huge pages for less than this costs more than they save.
+const SMALLEST_SLICE: u64 = 4 << 20;
 
 /// One scan's memory. Clones share it.
 #[derive(Clone)]
@@ -52,9 +54,9 @@ impl Budget {
     /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
     /// huge pages. The disk then moves it a third faster.
     pub fn reading_faster(&self, slice_bytes: u64) -> Self {
-        let bytes = (self.total / 20 * 9 / HUGE_PAGE * HUGE_PAGE).min(LARGEST_SLAB);
-        let is_worthwhile = bytes > 0 && slice_bytes > bytes as u64;
-        let Some(reserved) = self.all.try_reserve(bytes).filter(|_| is_worthwhile) else {
+        let useful = if slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
+        let bytes = (self.total / 20 * 9 / HUGE_PAGE * HUGE_PAGE).min(LARGEST_SLAB).min(useful);
+        let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();
         };
         Self {

@@ -1,4 +1,4 @@
-//! Large buffers that come straight from the kernel and go straight back.
+//! Large buffers that come straight from the kernel.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
@@ -7,36 +7,94 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{ALIGN, align_up};
+use crate::{ALIGN, align_up, spare};
 
 pub const HUGE_PAGE: usize = 2 << 20;
+/// Up to this size, copying a buffer costs less than moving its mapping.
+const CHEAP_COPY: usize = 256 << 10;
 
-/// A zeroed buffer, aligned for direct I/O.
+/// A buffer that is aligned for direct I/O. It starts with any contents.
 ///
-/// A page counts against the cap only once it is touched, and stops counting when this is dropped.
-/// The allocator promises neither. Making one costs system calls and page faults, so reuse it.
+/// It counts against the cap for no more than its length, and stops counting when this is dropped.
+/// The allocator promises neither. Making one may cost system calls and page faults, so reuse it.
 #[derive(Debug)]
 pub struct Pages {
     start: NonNull<u8>,
     len: usize,
-    /// The slab that it was cut from, if it is not a mapping of its own.
-    slab: Option<Slab>,
+    owner: Owner,
 }
 
-// SAFETY: the mapping is owned by this value alone, like a `Box<[u8]>`.
+#[derive(Debug)]
+enum Owner {
+    /// It is empty.
+    Nobody,
+    Reusable(Mapping),
+    Sparse(#[expect(dead_code, reason = "held until dropped")] Mapping),
+    Slab(#[expect(dead_code, reason = "held until dropped")] Slab),
+}
+
+/// Memory from the kernel, which goes back when this is dropped.
+#[derive(Debug)]
+pub(crate) struct Mapping {
+    start: NonNull<u8>,
+    pub len: usize,
+    pub is_huge: bool,
+}
+
+// SAFETY: the memory is owned by this value alone, like a `Box<[u8]>`.
 unsafe impl Send for Pages {}
 // SAFETY: as above; shared references only read.
 unsafe impl Sync for Pages {}
+// SAFETY: as above.
+unsafe impl Send for Mapping {}
+
+impl Mapping {
+    fn new(len: usize, is_huge: bool) -> Self {
+        let (slack, flags) = (
+            if is_huge { HUGE_PAGE } else { 0 },
+            libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE,
+        );
+        // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
+        let first = unsafe {
+            libc::mmap(ptr::null_mut(), len + slack, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0)
+        };
+        let first = mapped(first, len);
+        if !is_huge {
+            return Self { start: first, len, is_huge };
+        }
+        let before = first.align_offset(HUGE_PAGE);
+        // SAFETY: the ends are cut off our own new mapping, and the middle is kept.
+        // The advice changes no contents, and a refusal is harmless.
+        unsafe {
+            let start = first.add(before);
+            libc::munmap(first.as_ptr().cast(), before);
+            libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
+            libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
+            Self { start, len, is_huge }
+        }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping that `new` made, and no borrow of it is left.
+        unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };
+    }
+}
+
+fn whole_pages(bytes: usize) -> usize {
+    align_up(bytes.max(1) as u64) as usize
+}
 
 impl Pages {
     /// At least `bytes` long, rounded up to whole pages.
     pub fn new(bytes: usize) -> Self {
-        let len = align_up(bytes.max(1) as u64) as usize;
-        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
-        // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
-        let start =
-            unsafe { libc::mmap(ptr::null_mut(), len, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0) };
-        Self { start: mapped(start, len), len, slab: None }
+        Self::reusable(whole_pages(bytes), false)
+    }
+
+    /// No bytes, at no cost, until it is resized.
+    pub fn empty() -> Self {
+        Self { start: NonNull::<i64>::dangling().cast(), len: 0, owner: Owner::Nobody }
     }
 
     /// Like [`Pages::new`], but on huge pages as far as they fit, so it becomes resident 2 MiB at a time.
@@ -44,30 +102,48 @@ impl Pages {
     /// They are far cheaper to fault in and to address at random. And a disk moves one stretch of
     /// physical memory up to twice as fast as hundreds of scattered pages.
     pub fn huge(bytes: usize) -> Self {
-        if bytes < HUGE_PAGE {
-            return Self::new(bytes);
-        }
-        let mut pages = Self::new(bytes + HUGE_PAGE);
-        let (before, len) = (pages.start.align_offset(HUGE_PAGE), pages.len - HUGE_PAGE);
-        // SAFETY: the ends are cut off our own new mapping, and `pages` is left owning the middle.
-        // The advice changes no contents, and a refusal is harmless.
-        unsafe {
-            let start = pages.start.add(before);
-            libc::munmap(pages.start.as_ptr().cast(), before);
-            libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
-            libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
-            (pages.start, pages.len) = (start, len);
-        }
-        pages
+        Self::reusable(whole_pages(bytes), bytes >= HUGE_PAGE)
     }
 
-    /// Keeps the contents without copying them. New bytes are zero.
+    /// Like [`Pages::new`], but always fresh, so that only the pages that are touched count.
+    pub fn sparse(bytes: usize) -> Self {
+        Self::of(Mapping::new(whole_pages(bytes), false), Owner::Sparse)
+    }
+
+    /// Both [`Pages::sparse`] and [`Pages::huge`].
+    pub fn sparse_huge(bytes: usize) -> Self {
+        Self::of(Mapping::new(whole_pages(bytes), bytes >= HUGE_PAGE), Owner::Sparse)
+    }
+
+    fn reusable(len: usize, is_huge: bool) -> Self {
+        Self::of(spare::take(len, is_huge).unwrap_or_else(|| Mapping::new(len, is_huge)), Owner::Reusable)
+    }
+
+    fn of(mapping: Mapping, owner: fn(Mapping) -> Owner) -> Self {
+        Self { start: mapping.start, len: mapping.len, owner: owner(mapping) }
+    }
+
+    /// Keeps the contents, and never holds a large buffer twice.
     pub fn resize(&mut self, bytes: usize) {
-        assert!(self.slab.is_none());
-        let len = align_up(bytes.max(1) as u64) as usize;
-        // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
-        let start = unsafe { libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE) };
-        (self.start, self.len) = (mapped(start, len), len);
+        let len = whole_pages(bytes);
+        if len == self.len {
+            return;
+        }
+        let is_cheap = spare::is_kept() && self.len <= CHEAP_COPY;
+        let mapping = match (spare::take(len, false), &mut self.owner) {
+            (Some(kept), _) => kept,
+            (None, Owner::Reusable(mapping)) if !is_cheap => {
+                // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
+                let start =
+                    unsafe { libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE) };
+                (self.start, self.len) = (mapped(start, len), len);
+                (mapping.start, mapping.len) = (self.start, len);
+                return;
+            }
+            (None, _) => Mapping::new(len, false),
+        };
+        let old = std::mem::replace(self, Self::of(mapping, Owner::Reusable));
+        self[..old.len.min(len)].copy_from_slice(&old[..old.len.min(len)]);
     }
 
     pub fn half_words_mut(&mut self) -> &mut [u32] {
@@ -97,12 +173,12 @@ impl Slab {
 
     /// A buffer, if there is room. Its room is not used again.
     pub fn cut(&self, bytes: usize) -> Option<Pages> {
-        let ((whole, used), len) = (&*self.0, align_up(bytes.max(1) as u64) as usize);
+        let ((whole, used), len) = (&*self.0, whole_pages(bytes));
         let at =
             used.fetch_update(Relaxed, Relaxed, |at| Some(at + len).filter(|&end| end <= whole.len)).ok()?;
         // SAFETY: within the mapping, which the buffer keeps alive, and apart from every other buffer.
         // The slab itself never reads or writes it.
-        Some(Pages { start: unsafe { whole.start.add(at) }, len, slab: Some(self.clone()) })
+        Some(Pages { start: unsafe { whole.start.add(at) }, len, owner: Owner::Slab(self.clone()) })
     }
 }
 
@@ -150,10 +226,8 @@ impl AsRef<[u8]> for Pages {
 
 impl Drop for Pages {
     fn drop(&mut self) {
-        if self.slab.is_some() {
-            return;
+        if let Owner::Reusable(mapping) = std::mem::replace(&mut self.owner, Owner::Nobody) {
+            spare::give(mapping);
         }
-        // SAFETY: this is the mapping that `new` made, and no borrow of it is left.
-        unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };
     }
 }

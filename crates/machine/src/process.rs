@@ -13,6 +13,10 @@ pub fn tame_allocator(slots: u32, task_bytes: usize) {
         libc::mallopt(libc::M_ARENA_MAX, slots as i32);
         libc::mallopt(libc::M_MMAP_THRESHOLD, kept / 2);
         libc::mallopt(libc::M_TRIM_THRESHOLD, kept);
+        if slots > 1 {
+            // Or an arena grows a few pages at a time, and each time stops every task that maps memory.
+            libc::mallopt(libc::M_TOP_PAD, kept / 2);
+        }
     }
 }
 

@@ -40,6 +40,8 @@ pub struct MemoryPlan {
     pub store: ByteCount,
     /// The indexes of runs, and whole runs while they fit.
     pub runs: ByteCount,
+    /// Pages that one task has finished with, kept for the next.
+    pub spare: ByteCount,
     pub slots: u32,
     /// Everything that one task holds.
     pub task: ByteCount,
@@ -101,12 +103,15 @@ impl MemoryPlan {
         let slots = (for_tasks / Self::ROOMY_TASK).clamp(1, u64::from(cores.max(1)));
         let share = for_tasks / slots;
         let task = share.min(Self::AMPLE_TASK.max(share / 4));
+        let rest = shared - task * slots;
+        let spare = if slots > 1 { rest / 12 } else { 0 };
         Self {
             process: ByteCount(process),
             frames,
             serving: ByteCount(serving),
             store: ByteCount(store),
-            runs: ByteCount(shared - task * slots),
+            runs: ByteCount(rest - spare),
+            spare: ByteCount(spare),
             slots: slots as u32,
             task: ByteCount(task),
         }

@@ -180,6 +180,7 @@ impl Shared {
             Chore::DropRun(job, attempt) => self.engine.drop_run(job, attempt),
             Chore::DropJob(job) => {
                 self.engine.drop_job(job);
+                tidewater_machine::release_spare_pages();
                 process::release_free_memory();
             }
             Chore::DeleteFiles(files) => {

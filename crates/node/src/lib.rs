@@ -69,6 +69,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     MemoryPlan::check_cap(config.memory)?;
     let memory = MemoryPlan::divide(config.memory, config.cores);
     process::tame_allocator(memory.slots, memory.task.as_usize());
+    tidewater_machine::keep_spare_pages(memory.spare.as_usize());
     process::raise_open_file_limit();
     abort_on_panic();
 

@@ -25,7 +25,7 @@ struct Entry {
 
 impl Buffer {
     pub fn new(memory: usize) -> Self {
-        Self { bytes: Pages::new(memory), filled: 0, touched: 0, entries: Vec::new(), most_entries: 0 }
+        Self { bytes: Pages::sparse(memory), filled: 0, touched: 0, entries: Vec::new(), most_entries: 0 }
     }
 
     pub fn len(&self) -> usize {

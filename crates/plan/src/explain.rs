@@ -68,8 +68,9 @@ pub fn explain(
     for shaped in shaped {
         lines.extend(exchange(shaped, cluster));
     }
-    let MemoryPlan { process, frames, serving, store, runs, slots, task } =
+    let MemoryPlan { process, frames, serving, store, runs, spare, slots, task } =
         MemoryPlan::divide(worker.memory, worker.cores);
+    let process = process + spare;
     lines.push(format!(
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes,\n  \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \

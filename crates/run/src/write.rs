@@ -115,7 +115,7 @@ impl RunWriter {
         // Only the pages that are touched count, and when writing that is about `WRITE_BYTES`.
         let room = most_bytes + index_bytes + CHECKSUM_BYTES;
         let fills_a_page = file.is_some() && room > HUGE_PAGE / 2;
-        let bytes = Pages::huge(if fills_a_page { room.max(HUGE_PAGE) } else { room });
+        let bytes = Pages::sparse_huge(if fills_a_page { room.max(HUGE_PAGE) } else { room });
         let mut staging = Staging { bytes, filled: 0, written: 0, file };
 
         let mut ends = Vec::with_capacity(self.run.buckets.span.len());

@@ -93,10 +93,10 @@ impl Table {
             stamp: Place::Absent,
             stamps_used: 0,
             blank: Vec::new(),
-            rows: Pages::new(0),
-            index: Pages::new(0),
+            rows: Pages::empty(),
+            index: Pages::empty(),
             shortcut: Shortcut::default(),
-            heap: Heap { bytes: Pages::new(0), used: 0 },
+            heap: Heap { bytes: Pages::empty(), used: 0 },
             groups: 0,
             capacity: 0,
             hashes: Vec::new(),
@@ -135,7 +135,7 @@ impl Table {
         let spare = limit.min(MOST_BYTES).saturating_sub(least_groups * group_bytes + least_heap);
         // Its capacity was granted to narrower groups. Filled with these, it would be far over the limit.
         if self.groups == 0 && self.capacity > 0 && new_lanes > 0 && spare == 0 {
-            (self.rows, self.index, self.capacity) = (Pages::new(0), Pages::new(0), 0);
+            (self.rows, self.index, self.capacity) = (Pages::empty(), Pages::empty(), 0);
             return self.make_room(batch, limit);
         }
         // Growing by a sliver would rebuild the index for almost nothing.
@@ -155,7 +155,8 @@ impl Table {
             }
         }
         if groups > self.capacity {
-            self.grow((groups + groups.min(spare_groups)).min(MOST_GROUPS));
+            // Round sizes, so that the next task can use this one's pages.
+            self.grow((groups + spare_groups).min((groups + 1).next_power_of_two()).min(MOST_GROUPS));
         }
         true
     }
@@ -177,9 +178,9 @@ impl Table {
     fn grow(&mut self, capacity: usize) {
         self.capacity = capacity;
         self.rows.resize(capacity * self.blank.len() * 8);
-        self.index = Pages::new(0);
+        self.index = Pages::empty();
         self.index = Pages::huge(capacity * SLOTS_PER_GROUP * SLOT_BYTES);
-        // A fresh page that is read before it is written faults twice, and interrupts every other core.
+        // Even a fresh page is cleared: if read before it is written, it faults twice, and interrupts every core.
         self.index.fill(0);
         self.rebuild_index();
     }
@@ -230,7 +231,7 @@ impl Table {
     pub fn settle(&mut self) {
         assert_eq!(self.groups, 0);
         let bytes = self.rows.len();
-        self.rows = Pages::new(0);
+        self.rows = Pages::empty();
         self.rows = Pages::huge(bytes);
     }
 }
