@@ -72,7 +72,7 @@ pub fn explain(
         MemoryPlan::divide(worker.memory, worker.cores);
     let process = process + spare;
     lines.push(format!(
-        "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes,\n  \
+        "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
          This job's tasks use up to {} each, and spill what does not fit.",
         worker.memory, program.task_memory,

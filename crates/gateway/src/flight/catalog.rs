@@ -18,6 +18,29 @@ use crate::Gateway;
 /// Outside tables are of this type too, because tools ask for it by name and hide what has another.
 const TABLE_TYPE: &str = "TABLE";
 
+/// The JDBC driver throws when it is asked about a feature that is in neither list.
+const OFFERED: [SqlInfo; 9] = [
+    SqlInfo::FlightSqlServerReadOnly,
+    SqlInfo::FlightSqlServerSql,
+    SqlInfo::SqlAllTablesAreSelectable,
+    SqlInfo::SqlCatalogAtStart,
+    SqlInfo::SqlNullPlusNullIsNull,
+    SqlInfo::SqlSupportsColumnAliasing,
+    SqlInfo::SqlSupportsExpressionsInOrderBy,
+    SqlInfo::SqlSupportsLikeEscapeClause,
+    SqlInfo::SqlSupportsTableCorrelationNames,
+];
+const NOT_OFFERED: [SqlInfo; 8] = [
+    SqlInfo::FlightSqlServerSubstrait,
+    SqlInfo::SqlBatchUpdatesSupported,
+    SqlInfo::SqlCorrelatedSubqueriesSupported,
+    SqlInfo::SqlNamedParametersSupported,
+    SqlInfo::SqlSavepointsSupported,
+    SqlInfo::SqlSelectForUpdateSupported,
+    SqlInfo::SqlStoredProceduresSupported,
+    SqlInfo::SqlTransactionsSupported,
+];
+
 pub fn schema(question: Command) -> Result<SchemaRef, Status> {
     Ok(batch(question, &[])?.schema())
 }
@@ -100,16 +123,13 @@ fn server() -> Result<SqlInfoData, FlightError> {
     info.append(SqlInfo::FlightSqlServerName, "Tidewater");
     info.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
     info.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
-    info.append(SqlInfo::FlightSqlServerReadOnly, true);
-    info.append(SqlInfo::FlightSqlServerSql, true);
-    info.append(SqlInfo::FlightSqlServerSubstrait, false);
     info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
-    info.append(SqlInfo::SqlTransactionsSupported, false);
     info.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
     info.append(SqlInfo::SqlSearchStringEscape, "\\");
     info.append(SqlInfo::SqlCatalogTerm, "catalog");
     info.append(SqlInfo::SqlSchemaTerm, "schema");
-    info.append(SqlInfo::SqlCatalogAtStart, true);
+    OFFERED.into_iter().for_each(|feature| info.append(feature, true));
+    NOT_OFFERED.into_iter().for_each(|feature| info.append(feature, false));
     info.build()
 }
 

@@ -163,7 +163,7 @@ fn plain_line(report: &JobReport, outlook: &Outlook) -> String {
 fn tasks(report: &JobReport, at: usize, separator: &str) -> String {
     let stage = &report.stages[at];
     let redone = (stage.redone > 0).then(|| format!("{} redone", stage.redone));
-    let parts = [Some(format!("{}/{} tasks", stage.done, stage.tasks)), rate(report, at), redone];
+    let parts = [Some(format!("{}/{} tasks", stage.done, stage.tasks)), redone, rate(report, at)];
     parts.into_iter().flatten().collect::<Vec<_>>().join(separator)
 }
 

@@ -83,11 +83,10 @@ fn stages(report: &JobReport) -> Grid {
             time(stage.ended_s),
             rate(report, at).unwrap_or_default(),
             stage.received_bytes.to_string(),
-            stage.run_bytes.to_string(),
             stage.spilled_bytes.to_string(),
         ]
     });
-    Grid::new(&["stage", ">tasks", ">from", ">to", ">reading", ">received", ">runs", ">spilled"], rows)
+    Grid::new(&["stage", ">tasks", ">from", ">to", ">reading", ">received", ">spilled"], rows)
 }
 
 fn hot_keys(report: &JobReport) -> Grid {

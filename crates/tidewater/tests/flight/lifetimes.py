@@ -35,7 +35,7 @@ def cancelling():
     with connect() as connection, connect() as other, connection.cursor() as cursor, ThreadPoolExecutor() as thread:
         query = thread.submit(cursor.execute, ENDLESS)
         job = running_job()
-        with raises(dbapi.Error, "busy with 1 quer"):
+        with raises(dbapi.InternalError, "busy with 1 quer"):
             rows(other, "SELECT 1")
         cursor.adbc_cancel()
         with raises(dbapi.OperationalError, "CANCELLED"):

@@ -37,6 +37,11 @@ fn tables_are_listed_and_read_without_a_job() {
 }
 
 #[test]
+fn the_example_runs() {
+    check(3, &[], "reading", "example");
+}
+
+#[test]
 fn what_is_refused_says_why() {
     check(3, &[], "reading", "refusals");
 }

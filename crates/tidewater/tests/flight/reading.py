@@ -1,8 +1,11 @@
 """What an analyst does: query, browse the tables, and make mistakes. DuckDB gives the right answers."""
 
 import datetime
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from pathlib import Path
 
 import duckdb
 import pandas
@@ -145,7 +148,7 @@ def refusals():
         ]:
             with raises(dbapi.ProgrammingError, words):
                 cursor.execute(sql)
-        with raises(dbapi.DatabaseError, "cannot compute"):
+        with raises(dbapi.OperationalError, "cannot compute"):
             cursor.execute("SELECT sum(CAST(city AS INT)) FROM trips")
         with raises(Exception, "cannot compute"):
             cursor.execute("SELECT 1 / (id - 40000) FROM trips").fetchall()
@@ -165,3 +168,11 @@ def refusals():
                 with raises(pyarrow.ArrowException, words):
                     raw.do_get(pyarrow.flight.Ticket(garbage), bearer).read_all()
         same(rows(connection, "SELECT 1"), [(1,)])
+
+
+def example():
+    tidewater("scans", "save", "scans", "--rows", "100000")
+    tidewater("run", tidewater("scans", "sql"), "--save", "totals")
+    script = Path(__file__).parents[4] / "examples/analyst.py"
+    shown = subprocess.run([sys.executable, script, URI, "token"], check=True, stdout=subprocess.PIPE).stdout
+    assert shown.count(b"HUB-MEM") == 2 and b"median_scans" in shown, shown
