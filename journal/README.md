@@ -46,6 +46,12 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Finding the leader when some workers are frozen](finding-the-leader.md)
 - [Knowing which processes are a local cluster's](local-cluster-processes.md)
 
+**Clients**
+
+- [Flight SQL: when the job runs, and what the gateway keeps](flight-sql.md)
+- [The hottest keys](hottest-keys.md)
+- [Fitting the terminal](terminal.md)
+
 **Measuring and checking**
 
 - [A benchmark that is fair to the peers](benchmark.md)
@@ -61,4 +67,5 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Bugs in reading input](bugs-input.md)
 - [Bugs in the schedule](bugs-schedule.md)
 - [Bugs found by the simulators](bugs-simulator.md)
+- [Bugs in the terminal](bugs-terminal.md)
 - [Bugs in the worker process, the network and the store](bugs-worker.md)

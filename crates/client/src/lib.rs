@@ -127,6 +127,11 @@ impl Client {
         self.leader.mention(&Request::Release(id)).await;
     }
 
+    /// As [`Client::release`], for a caller that has time to wait for a leader.
+    pub async fn release_patiently(&self, id: JobId) -> Result<()> {
+        self.change(Request::Release(id), || no_job(id)).await
+    }
+
     pub async fn tables(&self) -> Result<Vec<TableSummary>> {
         match self.leader.ask(&Request::Tables).await? {
             Reply::Tables(tables) => Ok(tables),

@@ -166,8 +166,10 @@ impl Job {
                 Err(Error::Failed(_)) => {}
             }
         }
-        if self.state == Some(JobState::Succeeded) {
-            client.release(self.name.id).await;
+        if self.state == Some(JobState::Succeeded)
+            && let Err(error) = client.release_patiently(self.name.id).await
+        {
+            tracing::warn!(job = %self.name.id, %error, "the result is left to expire");
         }
     }
 }
