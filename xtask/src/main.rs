@@ -9,7 +9,7 @@ Usage: cargo xtask CHORE
 
   test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
   bench [ARGS]  Time Tidewater against the floor, DuckDB and Spark. See `cargo xtask bench --help`
-  setup         Only install what the tests need: Python packages in target/venv, Java and an S3 server
+  setup         Only install what the tests need: Python packages, Java, an S3 server, Chromium and Prometheus
   lint          Check the formatting, and run clippy";
 
 type Outcome = Result<(), String>;
@@ -61,20 +61,44 @@ fn lint() -> Outcome {
 
 fn setup() -> Outcome {
     install("target/venv", "xtask/requirements.txt")?;
-    install_for_storage()
+    install_for_storage()?;
+    install_for_monitoring()
 }
 
 /// Spark's Java, and an S3 server. The server's later versions need a newer Rust.
 fn install_for_storage() -> Outcome {
     if !succeeds("java", &["-version"]) {
-        run("apt-get", &["update"])?;
-        run("apt-get", &["install", "--yes", "--no-install-recommends", "default-jre-headless"])?;
+        apt_install(&["default-jre-headless"])?;
     }
     if Path::new("target/tools/bin/s3s-fs").exists() {
         return Ok(());
     }
     let server = ["s3s-fs", "--version", "0.14.1", "--locked", "--features", "binary"];
     run("cargo", &[&["install", "--root", "target/tools"], &server[..]].concat())
+}
+
+fn install_for_monitoring() -> Outcome {
+    if !succeeds("chromedriver", &["--version"]) || !succeeds("chromium", &["--version"]) {
+        apt_install(&["chromium", "chromium-driver"])?;
+    }
+    unpack_prometheus()
+}
+
+/// Installing Debian's package would start a service, so it is only unpacked.
+fn unpack_prometheus() -> Outcome {
+    if succeeds("target/prometheus/usr/bin/promtool", &["--version"]) {
+        return Ok(());
+    }
+    let script = "mkdir -p target/prometheus && cd target/prometheus && apt-get download prometheus \
+        && dpkg-deb --extract prometheus_*.deb . && rm prometheus_*.deb";
+    run("sh", &["-c", script])
+        .or_else(|_| run("apt-get", &["update"]).and_then(|()| run("sh", &["-c", script])))
+}
+
+fn apt_install(packages: &[&str]) -> Outcome {
+    run("apt-get", &["update"])
+        .and_then(|()| run("apt-get", &[&["install", "--yes", "--no-install-recommends"], packages].concat()))
+        .map_err(|error| format!("{error}\nPlease install {}.", packages.join(" and ")))
 }
 
 /// Needs no network once the requirements are met.
@@ -93,9 +117,7 @@ fn install_python() -> Outcome {
     if succeeds("python3", &["-c", "import ensurepip, venv"]) {
         return Ok(());
     }
-    run("apt-get", &["update"])
-        .and_then(|()| run("apt-get", &["install", "--yes", "python3-venv"]))
-        .map_err(|error| format!("{error}\nThis needs Python 3 with its venv module: please install it."))
+    apt_install(&["python3-venv"])
 }
 
 fn enter(folder: &Path) -> Outcome {

@@ -49,15 +49,16 @@ export function race(job, cluster) {
   const last = Math.max(endMs ?? reached, job.due_ms ?? 0);
   const width = time => along((time - start) / (last - start));
   const onlyProgress = endMs == null && job.due_ms == null;
+  const moment = (mark, name, time) => time != null && h('span', h('i', { class: mark }), name, h('b', clock(time, now)));
   return h('div.race', { class: isLate ? 'late' : null },
     h('div.track',
       endMs && h('i.expected', { style: `width: ${width(endMs)}` }),
       h('i.spent', { style: `width: ${onlyProgress ? along(job.progress) : width(reached)}` }),
       job.due_ms != null && h('i.due', { style: `left: ${width(job.due_ms)}` })),
     h('p',
-      h('span', 'Began ', h('b', clock(job.submitted_ms, now))),
-      endMs && h('span', isOpen(job) ? 'Expected ' : 'Ended ', h('b', clock(endMs, now))),
-      job.due_ms != null && h('span', 'Due ', h('b', clock(job.due_ms, now)))));
+      moment('spent', 'Began', job.submitted_ms),
+      isOpen(job) ? moment('expected', 'Should end', endMs) : moment('spent', 'Ended', endMs),
+      moment('due', 'Due', job.due_ms)));
 }
 
 function figures({ state, input, output, shuffle, stages }) {
@@ -89,10 +90,10 @@ function losses({ redone, input }) {
       moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))));
 }
 
-function hotKeys({ hot_keys: keys = [] }) {
+function hotKeys({ hot_keys: keys }) {
   const aside = keys.length > 0 && h('small', keys.every(key => key.exact) ? 'counted exactly' : 'estimated from a sample');
   const row = ({ key, rows, share }) =>
-    h('li', h('code', { title: key }, key), h('small', `${roughly(rows)} rows`), h('b', `${+(100 * share).toFixed(1)}%`), meter(share / keys[0].share));
+    h('li', h('code', { title: key }, key), h('small', `${roughly(rows)} rows`), h('b', `${+(100 * share).toFixed(1)}%`), meter(share));
   return card('keys', 'Hottest keys', aside, keys.length ? h('ul', keys.map(row)) : h('small', 'No key stands out.'));
 }
 

@@ -8,7 +8,6 @@ import { along, card, h } from './dom.js';
 import { bytes, count, duration, number } from './words.js';
 
 const MOST_DOTS = 12;
-const MOST_LOSSES = 24;
 
 const isMerge = stage => stage.fan_in != null;
 const isDone = stage => stage.done >= stage.tasks && !stage.running;
@@ -84,19 +83,24 @@ function timeline(all, job, { seconds, timed_from_s: from, redone }) {
   const lane = stage => {
     if (!stage.done && !stage.running && !stage.cut) return h('div.lane');
     const [start, end] = [from + stage.started_s, stage.running || stage.cut ? seconds : from + stage.ended_s];
-    const figures = [duration(Math.max(0, end - start)), stage.received_bytes && `${bytes(stage.received_bytes)} in`,
-      stage.spilled_bytes && `${bytes(stage.spilled_bytes)} spilled`].filter(Boolean).join(' · ');
+    const figures = [
+      duration(Math.max(0, end - start)),
+      stage.received_bytes > 0 && h('span.wide', ` · ${bytes(stage.received_bytes)} in`),
+      stage.spilled_bytes > 0 && ` · ${bytes(stage.spilled_bytes)} spilled`,
+      stage.redone > 0 && h('b', ` · ${number(stage.redone)} redone`),
+    ];
     return h('div.lane',
       h('i', { class: phase(stage), style: span(start, end) }),
       h('div.caption', h('span', { style: `flex-basis: ${along(start / whole)}` }),
-        h('small', figures, stage.redone > 0 && h('b', ` · ${number(stage.redone)} redone`))));
+        h('small', figures)));
   };
-  const losses = [...new Set(Object.values(redone.lost_at_s))].sort((a, b) => a - b).slice(0, MOST_LOSSES);
+  const losses = Object.values(redone.lost_at_s).sort((a, b) => a - b)
+    .filter((time, index, times) => index === 0 || time - times[index - 1] > whole / 100);
   return h('div.timeline',
     ticks(whole).map(time => h('span.tick', { style: at(time) }, h('small', time ? duration(time) : 0))),
     from > whole / 50 && h('span.unseen', { style: span(0, from) }, h('small', 'queued, or under an earlier leader')),
     losses.map((time, index) => h('span.loss', { style: at(time), class: time > whole / 2 ? 'late' : null },
-      index === 0 && h('small', `${count(redone.lost_workers.length, 'worker')} lost`))),
+      index === 0 && h('small', `${count(redone.lost_workers.length, 'worker')} declared dead`))),
     job.state === 'running' && h('span.now', { style: at(seconds) }),
     all.map(lane));
 }

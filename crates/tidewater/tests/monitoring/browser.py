@@ -1,0 +1,75 @@
+"""Headless Chromium, with a record of what it asked for and what it complained of."""
+
+import json
+import os
+import shutil
+import time
+
+from selenium import webdriver
+
+# Far longer than anything takes, even on a loaded machine.
+HANG_S = 120
+
+FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-dev-shm-usage",
+    "--disable-quic",
+    "--no-first-run",
+    "--no-proxy-server",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+]
+
+
+def program(name):
+    path = shutil.which(name)
+    assert path, f"the tests need {name}: run `cargo xtask setup`"
+    return path
+
+
+class Browser(webdriver.Chrome):
+    def __init__(self):
+        options = webdriver.ChromeOptions()
+        options.binary_location = program("chromium")
+        # Chromium will not start as root with its sandbox.
+        for flag in FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+            options.add_argument(flag)
+        # The gateway's certificate is checked by the tests' other clients.
+        options.accept_insecure_certs = True
+        options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
+        super().__init__(options, webdriver.ChromeService(program("chromedriver")))
+
+    def imitate(self, width, height, scheme, scale=1):
+        screen = {"width": width, "height": height, "deviceScaleFactor": scale, "mobile": False}
+        self.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+        self.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": [{"name": "prefers-color-scheme", "value": scheme}]})
+
+    def texts(self, selector):
+        return self.execute_script("return [...document.querySelectorAll(arguments[0])].map(it => it.innerText)", selector)
+
+    def see(self, selector, words=""):
+        """Waits for an element with these words in it."""
+        deadline = time.monotonic() + HANG_S
+        while not any(words in (text or "") for text in self.texts(selector)):
+            assert time.monotonic() < deadline, f"no {selector} with {words!r} in:\n{self.texts('body')[0]}\n{self.complaints()}"
+            time.sleep(0.05)
+
+    def click(self, selector):
+        self.see(selector)
+        self.find_element("css selector", selector).click()
+
+    def sign_in(self, token):
+        self.see("input[type=password]")
+        self.find_element("css selector", "input[type=password]").send_keys(token + "\n")
+
+    def complaints(self):
+        """The console's lines since the last call."""
+        return [entry["message"] for entry in self.get_log("browser")]
+
+    def requests(self):
+        """The addresses asked for since the last call."""
+        events = (json.loads(entry["message"])["message"] for entry in self.get_log("performance"))
+        return [event["params"]["request"]["url"] for event in events if event["method"] == "Network.requestWillBeSent"]

@@ -1,0 +1,72 @@
+# Example alerts. `page` is for what loses the night or loses data. `ticket` can wait for the morning:
+# the cluster is made to lose workers, so a few dead ones wake nobody.
+
+groups:
+  - name: tidewater
+    rules:
+      - alert: TidewaterGatewayDown
+        expr: up{job="tidewater"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} does not answer. Jobs go on, but no other alert can fire."
+
+      - alert: TidewaterNoLeader
+        expr: tidewater_leader_answers == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No leader answers, so no job can start or finish. The page says how many workers are left."
+
+      - alert: TidewaterMajorityAtRisk
+        expr: >
+          sum without (state) (tidewater_workers{state="down"}) / sum without (state) (tidewater_workers) > 0.34
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the workers are down. At half, the cluster stops."
+
+      # A job that is queued has no estimate, and is late once its deadline has passed.
+      - alert: TidewaterJobLate
+        expr: >
+          time() + (tidewater_job_remaining_seconds or 0 * tidewater_job_age_seconds)
+          - tidewater_job_deadline_timestamp_seconds > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Job {{ $labels.job_id }} is set to miss its deadline by {{ $value | humanizeDuration }}."
+
+      # Not `data` or `cancelled`, which an analyst's query can cause. The next rule catches those of the night.
+      - alert: TidewaterJobFailed
+        expr: increase(tidewater_jobs_ended_total{outcome=~"faults|internal|refused"}[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A job has failed ({{ $labels.outcome }}). The page gives the cause."
+
+      # Name your own table. This fires whether the job failed or was never started.
+      - alert: TidewaterTableNotSaved
+        expr: time() - max_over_time(tidewater_table_saved_timestamp_seconds{table="totals"}[7d]) > 25 * 3600
+        labels: {severity: page}
+        annotations:
+          summary: "Table {{ $labels.table }} was last saved {{ $value | humanizeDuration }} ago."
+
+      - alert: TidewaterTableShortOfCopies
+        expr: tidewater_table_copies < 2
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Part of table {{ $labels.table }} has {{ $value }} live copies."
+
+      - alert: TidewaterWorkerDown
+        expr: tidewater_worker_up == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.worker }} at {{ $labels.address }} is not up. Restart it, or remove it."
+
+      - alert: TidewaterDiskNearlyFull
+        expr: tidewater_worker_disk_free_bytes / tidewater_worker_disk_size_bytes < 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.worker }} at {{ $labels.address }} has {{ $value | humanizePercentage }} of its disk free."
