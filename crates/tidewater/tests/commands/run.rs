@@ -90,10 +90,8 @@ fn explain_needs_no_workers_and_analyze_adds_the_figures() {
     // The leader of so many takes no tasks.
     assert!(plan.contains("running 799 tasks at once") && !plan.contains("succeeded"), "{plan}");
     let analyzed = explain("EXPLAIN ANALYZE", "2");
-    assert!(
-        analyzed.contains("succeeded") && analyzed.contains("spilled") && !analyzed.contains("Oslo"),
-        "{analyzed}"
-    );
+    assert!(["succeeded", "spilled", "city=Oslo"].iter().all(|words| analyzed.contains(words)), "{analyzed}");
+    assert!(!analyzed.contains("│ Oslo") && !analyzed.contains("Bergen"), "the rows are printed: {analyzed}");
 }
 
 #[test]
