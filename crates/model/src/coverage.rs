@@ -40,8 +40,18 @@ impl Coverage {
     pub fn disjoint_union<'a>(sets: impl IntoIterator<Item = &'a Coverage>) -> Result<Self, Overlap> {
         let mut all: Vec<_> = sets.into_iter().flat_map(|set| set.spans.iter().copied()).collect();
         all.sort_unstable();
+        Self::join(all)
+    }
+
+    /// No piece may be given twice.
+    pub fn of_pieces(mut pieces: Vec<u32>) -> Result<Self, Overlap> {
+        pieces.sort_unstable();
+        Self::join(pieces.into_iter().map(|piece| (piece, piece + 1)))
+    }
+
+    fn join(in_order: impl IntoIterator<Item = (u32, u32)>) -> Result<Self, Overlap> {
         let mut spans: Vec<(u32, u32)> = Vec::new();
-        for (start, end) in all {
+        for (start, end) in in_order {
             match spans.last_mut() {
                 Some(last) if start < last.1 => return Err(Overlap { piece: start }),
                 Some(last) if start == last.1 => last.1 = end,
@@ -92,6 +102,7 @@ mod tests {
         fn a_union_succeeds_exactly_when_no_piece_repeats(pieces in prop::collection::vec(0u32..60, 0..12)) {
             let sets: Vec<_> = pieces.iter().map(|&piece| Coverage::one(piece)).collect();
             let unique: BTreeSet<_> = pieces.iter().copied().collect();
+            prop_assert_eq!(Coverage::of_pieces(pieces.clone()), Coverage::disjoint_union(&sets));
             match Coverage::disjoint_union(&sets) {
                 Ok(union) => {
                     prop_assert_eq!(union.count() as usize, pieces.len());

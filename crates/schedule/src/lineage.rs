@@ -42,13 +42,17 @@ impl Schedule {
             model::Stage::Map => Coverage::one(task.index),
             model::Stage::Reduce { .. } => Coverage::all(stage.pieces),
             model::Stage::Merge { .. } => {
-                let of_input = |input: TaskId| match self.stages[input.stage].is_merge() {
-                    true => self.covers(input),
-                    false => Coverage::one(input.index),
-                };
-                let sets: Vec<_> = self.inputs(task).map(of_input).collect();
-                Coverage::disjoint_union(&sets).expect("a task joins one batch")
+                let mut pieces = Vec::new();
+                self.gather_pieces(task, &mut pieces);
+                Coverage::of_pieces(pieces).expect("a task joins one batch")
             }
+        }
+    }
+
+    fn gather_pieces(&self, merge: TaskId, pieces: &mut Vec<u32>) {
+        match self.stages[merge.stage - 1].is_merge() {
+            true => self.inputs(merge).for_each(|input| self.gather_pieces(input, pieces)),
+            false => pieces.extend(self.inputs(merge).map(|input| input.index)),
         }
     }
 
