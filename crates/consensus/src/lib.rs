@@ -160,6 +160,14 @@ impl Consensus {
         self.as_leader(now, |replica| replica.remove(id))
     }
 
+    /// Tries to pass the lead to one of the willing. Ask again for as long as this worker leads.
+    pub fn hand_over(&mut self, now: Duration, is_willing: impl Fn(WorkerId) -> bool) -> Result<(), Refusal> {
+        self.as_leader(now, |replica| {
+            replica.hand_over(is_willing);
+            Ok(())
+        })
+    }
+
     /// Takes a snapshot if one is needed. `encode` gives the state with every event so far applied.
     pub fn compact_if_due(&mut self, now: Duration, encode: impl FnOnce() -> Bytes) {
         if let Phase::Seated(replica) = &mut self.phase

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_consensus::{Roster, Write};
 use tidewater_model::{
@@ -58,6 +59,10 @@ pub enum Event {
     /// Owed once for each [`Action::Fetch`], after [`Event::FileStored`] if it worked.
     FetchEnded(FileId),
     Vitals(Vitals),
+    /// The process is to end, and to be started again. [`Action::Stop`] comes within a second of `grace`.
+    Stop {
+        grace: Duration,
+    },
 }
 
 #[derive(Debug)]
@@ -111,6 +116,8 @@ pub enum Action {
         worker: WorkerId,
         alive: bool,
     },
+    /// After [`Event::Stop`], there is nothing more to wait for.
+    Stop,
     /// This worker is no longer a member. Unless it has drained, it was removed or replaced in its
     /// absence, and may join again under a fresh id.
     Retired {

@@ -83,6 +83,7 @@ impl Control {
             Event::FileGone(file) => self.worker.keeper.gone(file),
             Event::FetchEnded(file) => self.worker.keeper.fetch_ended(cx, file),
             Event::Vitals(vitals) => self.worker.vitals = vitals,
+            Event::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
         // A deposed leader must be gone before the next event, which it would otherwise act on.
         self.follow_log();
@@ -110,6 +111,8 @@ impl Control {
         let consensus = &self.cx.consensus;
         if consensus.id().is_none() {
             Some("it has not joined a cluster yet")
+        } else if self.worker.is_stopping() {
+            Some("it is stopping")
         } else if consensus.is_disk_stalled(self.cx.now) {
             Some("its disk has stalled")
         } else if self.cx.leader.is_none() {
@@ -142,6 +145,7 @@ impl Control {
             (Body::Orders(orders), _) => self.worker.handle_orders(cx, orders),
             (Body::Report(report), Some(leader)) => leader.handle_report(cx, from, report),
             (Body::Report(_), None) => {}
+            (Body::Farewell { boot }, _) => self.worker.hear_farewell(boot),
         }
     }
 

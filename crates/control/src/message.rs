@@ -61,6 +61,10 @@ pub(crate) struct Envelope {
 pub(crate) enum Body {
     Orders(Orders),
     Report(Report),
+    /// The worker whose process drew `boot` has been declared dead, as it wished.
+    Farewell {
+        boot: u64,
+    },
 }
 
 /// Later sessions compare greater.
@@ -87,8 +91,16 @@ pub(crate) struct Report {
     pub boot: u64,
     /// It has seen its own promotion through, and so could vote if the leader died now.
     pub votes: bool,
+    pub stopping: Option<Stopping>,
     pub vitals: Vitals,
     pub batch: Batch<News>,
+}
+
+/// When a worker that has been asked to stop wants to be let go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stopping {
+    WhenSpared,
+    Now,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tidewater_format::Allowed;
 use tidewater_model::{ByteCount, Failure, Member};
@@ -29,6 +30,8 @@ pub struct Config {
     pub network_rate: Option<ByteCount>,
     /// The operator's word that the data folder is not an old copy, so that the worker may vote at once.
     pub trust_disk: bool,
+    /// After SIGTERM, how long it may wait for the jobs that need it.
+    pub grace: Duration,
     /// With none, anyone who can reach `listen` is believed.
     pub credentials: Option<Credentials>,
     /// The paths that jobs may read here.

@@ -140,6 +140,7 @@ impl Driver {
             Action::Relocated(holders) => self.store.relocate(holders),
             Action::Roster(roster) => self.follow_roster(roster),
             Action::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),
+            Action::Stop => return Some(Ending::Stopped),
             Action::Retired { drained } => {
                 return Some(if drained { Ending::Drained } else { Ending::Removed });
             }

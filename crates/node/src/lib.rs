@@ -13,8 +13,8 @@
 //!
 //! So a worker that is busy, or whose disk is slow, still sends its heartbeats on time.
 //!
-//! There is no orderly shutdown. Whatever matters is durable before anyone is told of it, so
-//! stopping is the same as crashing, and there is one way to start.
+//! On SIGTERM the control plane first spares the cluster what it can. Nothing is saved then: whatever
+//! matters is durable before anyone is told of it, so there is one way to start, after a crash or not.
 
 mod callers;
 mod config;
@@ -60,6 +60,8 @@ const LOOKUP_THREADS: usize = 4;
 const CONNECTIONS_BETWEEN_STEPS: u32 = 4096;
 /// A worker that was killed a moment ago lets go of its folder and its port one by one.
 const LETTING_GO: Duration = Duration::from_secs(3);
+/// Time for what the control plane said last to leave.
+const LAST_MESSAGES: Duration = Duration::from_millis(20);
 
 /// Runs a worker until it is stopped by a signal or drained. Call it before any thread is started,
 /// and end the process when it returns.
@@ -149,7 +151,7 @@ async fn live(
     let engine = Engine::new(engine).map_err(unusable)?;
     let (log, saved) = LogFile::open(&folder.log()).map_err(unusable)?;
 
-    let hands = Hands::start(memory.slots, engine.clone(), store.clone(), log, data.clone(), events)?;
+    let hands = Hands::start(memory.slots, engine.clone(), store.clone(), log, data.clone(), events.clone())?;
     let (callers, calls) = Callers::new(me.memory, engine, store.clone(), data.clone(), hands.task_turns());
     if let Some(address) = config.health {
         let unbound = |source| NodeError::Listen { address, source };
@@ -162,14 +164,31 @@ async fn live(
     seat.trust_disk = config.trust_disk;
     let driver = Driver::new(Control::new(seat, saved, Duration::ZERO), dialer.clone(), store, hands);
 
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let listening = tokio::spawn(listener.serve(dialer, move |arrival| callers.admit(arrival)));
     tokio::select! {
-        ending = driver.run(told, calls) => Ok(ending),
+        ending = driver.run(told, calls) => {
+            tokio::time::sleep(LAST_MESSAGES).await;
+            Ok(ending)
+        }
         Ok(Err(error)) = listening => Err(error.into()),
-        _ = terminate.recv() => Ok(Ending::Stopped),
-        _ = interrupt.recv() => Ok(Ending::Stopped),
+        heard = heed_signals(&events, config.grace) => Ok(heard.map(|()| Ending::Stopped)?),
     }
+}
+
+/// The first SIGTERM or SIGINT asks the control plane to stop. This ends at the second.
+async fn heed_signals(events: &Events, grace: Duration) -> io::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut next = async || {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    next().await;
+    tracing::info!(?grace, "asked to stop: it takes no new tasks, and goes once no job needs it");
+    tell(events, Event::Stop { grace });
+    next().await;
+    Ok(())
 }
 
 /// Opens the store, and tells the control plane what is in it now and of every later change.

@@ -264,6 +264,11 @@ async fn silencing(
 async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
     let each = |act: &dyn Fn(&mut World, usize)| victims.iter().for_each(|&at| act(&mut sim.world(), at));
     match fault {
+        Fault::Crash if sim.with(|world| world.scenario.is_gentle) => {
+            stop(sim, victims).await;
+            linger(sim).await;
+            restart(sim, victims).await;
+        }
         Fault::Crash | Fault::PowerLoss | Fault::Blackout => {
             each(if fault == Fault::Crash { &World::kill } else { &World::cut_power });
             linger(sim).await;
@@ -319,6 +324,25 @@ async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
             restart(sim, &joiners).await;
         }
         Fault::Drain => drain(sim, victims[0]).await,
+    }
+}
+
+/// Asks workers to stop, and kills those that have not when a supervisor would.
+async fn stop(sim: &Sim, victims: &[usize]) {
+    let grace_ms = sim.world().random.random_range(0..8000);
+    let pids: Vec<_> = sim.with(|world| victims.iter().filter_map(|&at| world.pid(at)).collect());
+    for &pid in &pids {
+        if sim.world().process(pid).paused.is_none() {
+            sim.world().tell(pid.at, Event::Stop { grace: Duration::from_millis(grace_ms) });
+        }
+    }
+    sim.sleep_ms(grace_ms + 1200..grace_ms + 1300).await;
+    let world = &mut *sim.world();
+    for pid in pids {
+        if world.pid(pid.at) == Some(pid) {
+            world.note("workers killed after their grace", pid.at);
+            world.kill(pid.at);
+        }
     }
 }
 

@@ -252,6 +252,9 @@ impl World {
         while let Some(action) = self.process(pid).control.poll_action() {
             if let Action::Retired { drained } = action {
                 return self.retire(at, drained);
+            } else if let Action::Stop = action {
+                self.note("workers stopped", at);
+                return self.kill(at);
             }
             self.perform(pid, action);
         }
@@ -309,7 +312,7 @@ impl World {
                     self.violate(Promise::Once, format!("{id} was given to two machines"));
                 }
             }
-            Action::Roster(_) | Action::Retired { .. } => {}
+            Action::Roster(_) | Action::Stop | Action::Retired { .. } => {}
         }
     }
 

@@ -53,6 +53,8 @@ pub struct Scenario {
     pub racks: Option<usize>,
     /// The one kind of fault to have, by the name under which it is counted.
     pub only: Option<&'static str>,
+    /// Whether workers that would crash are asked to stop instead.
+    pub is_gentle: bool,
     pub bug: Option<Bug>,
     /// Whether to print what happens.
     pub trace: bool,
@@ -80,6 +82,6 @@ impl Scenario {
         };
         let length = Duration::from_secs(if workers >= 64 { 12 } else { random.random_range(10..=45) });
         let racks = random.random_bool(0.25).then(|| random.random_range(3..=workers.min(10)));
-        Self { seed, workers, weather, length, racks, only: None, bug: None, trace: false }
+        Self { seed, workers, weather, length, racks, only: None, is_gentle: false, bug: None, trace: false }
     }
 }

@@ -74,6 +74,17 @@ fn jobs_end_while_links_stay_broken() {
 }
 
 #[test]
+fn workers_that_are_asked_to_stop_keep_every_promise() {
+    for_seeds(0..1000, |scenario| {
+        let scenario = Scenario { is_gentle: true, workers: scenario.workers.min(30), ..scenario };
+        check(scenario).unwrap();
+        let counts =
+            check(Scenario { only: Some("crashes"), weather: Weather::Rough, ..scenario }).unwrap().counts;
+        assert!(!counts.contains_key("workers killed after their grace"), "seed {}", scenario.seed);
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for_seeds(0..200, |scenario| assert_eq!(run(scenario), run(scenario), "seed {}", scenario.seed));
     assert_ne!(run(Scenario::from_seed(1)), run(Scenario::from_seed(2)));

@@ -415,6 +415,10 @@ pub struct Node {
     /// The most data to send, and to receive, in a second
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_NETWORK_RATE")]
     pub network_rate: Option<ByteCount>,
+    /// After SIGTERM, how long to go on serving the jobs that need this worker. Their work here is then redone
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub grace: Duration,
     /// Vote at once after a restart, without first checking that the disk is not an old copy.
     /// Only for when too few workers are left to check: with an old disk, it can lose saved tables
     #[arg(long)]

@@ -113,14 +113,14 @@ impl Replica {
         if waited >= EXPIRY {
             self.stand_down();
         } else if waited >= DISK_PATIENCE && log.committed > log.persisted {
-            self.hand_over();
+            self.hand_over(|_| true);
         } else if self.is_leading() {
             self.alter_roster();
         }
     }
 
-    /// Asks a follower that has the whole log to take over at once.
-    pub(super) fn hand_over(&mut self) {
+    /// Asks a willing follower that has the whole log to take over at once.
+    pub fn hand_over(&mut self, is_willing: impl Fn(WorkerId) -> bool) {
         let raft = &self.node.raft;
         let is_fit = |id: &WorkerId| {
             let progress =
@@ -128,7 +128,12 @@ impl Replica {
             progress
                 .is_some_and(|progress| progress.recent_active && progress.matched >= raft.raft_log.committed)
         };
-        let heir = self.roster.members().map(|member| member.id).filter(is_fit).choose(&mut self.random);
+        let heir = self
+            .roster
+            .members()
+            .map(|member| member.id)
+            .filter(|id| is_fit(id) && is_willing(*id))
+            .choose(&mut self.random);
         if let (Some(heir), None) = (heir, raft.lead_transferee) {
             self.node.transfer_leader(heir.0);
         }

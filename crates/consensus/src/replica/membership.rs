@@ -108,7 +108,7 @@ impl Replica {
         leadership.wishes.removals.retain(|id| self.roster.member(*id).is_some());
         let mut remove = leadership.wishes.removals.clone();
         if remove.remove(&self.id()) && self.roster.len() > 1 {
-            return self.hand_over();
+            return self.hand_over(|_| true);
         }
         let seat = self.seat_applicants(applicants, &mut remove);
         let promote = self.ready_for_a_vote(&remove);

@@ -367,7 +367,7 @@ impl Jobs {
             for worker in cx.catalog.members.iter().map(|member| member.id) {
                 if !links.get(worker).is_some_and(Link::is_up) {
                     schedule.worker_lost(worker, cx.awake);
-                } else if takes_no_tasks(cx, worker) {
+                } else if takes_no_tasks(cx, worker) || links.is_stopping(worker) {
                     schedule.worker_draining(worker, cx.awake);
                 } else {
                     self.offers.insert(worker);

@@ -13,7 +13,7 @@ use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, WorkerId};
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::event::Vitals;
-use crate::message::{Body, News, Order, Orders, Report, SessionId};
+use crate::message::{Body, News, Order, Orders, Report, SessionId, Stopping};
 
 /// A worker is dead when it has sent nothing, or acknowledged nothing, for this long.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
@@ -42,6 +42,8 @@ pub(super) struct Links {
     presumed_dead: BTreeSet<WorkerId>,
     /// With when each was declared dead.
     down: BTreeMap<WorkerId, Duration>,
+    /// Those of them that stopped in good order, and are expected back.
+    stopped: BTreeSet<WorkerId>,
     /// Workers that are down and have spoken. They return at the next tick, together.
     returning: BTreeMap<WorkerId, u64>,
     /// Reports have been left unread since the last tick.
@@ -70,6 +72,7 @@ pub(super) struct Link {
     /// The latest roll call that it has answered, or that came before its session.
     pub present: u64,
     pub votes: bool,
+    stop: Option<Stopping>,
     pub vitals: Vitals,
     /// Ordered in this session, and not yet ended.
     pub attempts: BTreeSet<(JobId, AttemptId)>,
@@ -107,6 +110,11 @@ impl Link {
         self.phase == Phase::Ready
     }
 
+    /// Whether it may be given something new to keep.
+    pub fn is_staying(&self) -> bool {
+        self.is_ready() && self.stop.is_none()
+    }
+
     pub fn lacks(&self, file: FileId) -> bool {
         self.lacks.binary_search(&file).is_ok()
     }
@@ -134,6 +142,29 @@ impl Links {
 
     pub fn down_since(&self, worker: WorkerId) -> Option<Duration> {
         self.down.get(&worker).copied()
+    }
+
+    pub fn has_stopped(&self, worker: WorkerId) -> bool {
+        self.stopped.contains(&worker)
+    }
+
+    pub fn is_stopping(&self, worker: WorkerId) -> bool {
+        self.get(worker).is_some_and(|link| link.stop.is_some())
+    }
+
+    /// Those that want to stop, once they have told what they hold or can wait no longer.
+    pub fn stopping(&self) -> impl Iterator<Item = (WorkerId, Stopping)> {
+        let wish = |link: &Link| link.stop.filter(|&stop| link.is_ready() || stop == Stopping::Now);
+        self.sessions.iter().filter_map(move |(&worker, link)| Some((worker, wish(link)?)))
+    }
+
+    /// Declares a stopping worker dead, and tells it so. Gives its session.
+    pub fn see_off(&mut self, cx: &mut Context, worker: WorkerId) -> Option<Link> {
+        let link = self.close(worker)?;
+        self.stopped.insert(worker);
+        self.declare(cx, [(worker, false)].into());
+        cx.send(worker, Body::Farewell { boot: link.boot });
+        Some(link)
     }
 
     /// Whether a holder's copy is believed to be there to read.
@@ -196,13 +227,15 @@ impl Links {
         }
     }
 
-    pub fn hear(&mut self, cx: &Context, worker: WorkerId, report: Report) -> Heard {
+    pub fn hear(&mut self, cx: &mut Context, worker: WorkerId, report: Report) -> Heard {
         let Some(link) = self.sessions.get_mut(&worker) else {
             if self.unheard.remove(&worker).is_some() {
                 if self.presumed_dead.contains(&worker) {
                     self.declare(cx, [(worker, true)].into());
                 }
                 self.open(cx, worker, report.boot, None);
+            } else if report.stopping.is_some() {
+                cx.send(worker, Body::Farewell { boot: report.boot });
             } else if self.down.contains_key(&worker) {
                 self.returning.insert(worker, report.boot);
             }
@@ -219,6 +252,7 @@ impl Links {
             return ended.map_or(Heard::Nothing, |link| Heard::Restarted(Box::new(link)));
         }
         (link.heard_at, link.votes, link.vitals) = (cx.awake, report.votes, report.vitals);
+        link.stop = link.stop.max(report.stopping);
         if report.session != link.session {
             return Heard::Nothing;
         }
@@ -239,6 +273,7 @@ impl Links {
         let members = &cx.catalog.members;
         self.unheard.retain(|&worker, _| members.get(worker).is_some());
         self.down.retain(|&worker, _| members.get(worker).is_some());
+        self.stopped.retain(|&worker| members.get(worker).is_some());
         self.presumed_dead.retain(|&worker| members.get(worker).is_some());
         self.returning.retain(|&worker, _| members.get(worker).is_some());
         for id in members.iter().map(|member| member.id) {
@@ -321,9 +356,14 @@ impl Links {
             if alive {
                 tracing::info!(%worker, "heard from again");
                 self.down.remove(&worker);
+                self.stopped.remove(&worker);
+                continue;
+            }
+            self.down.insert(worker, cx.awake);
+            if self.has_stopped(worker) {
+                tracing::info!(%worker, "has stopped");
             } else {
                 tracing::warn!(%worker, "declared dead");
-                self.down.insert(worker, cx.awake);
             }
         }
         for (&worker, link) in &mut self.sessions {
@@ -344,6 +384,7 @@ impl Links {
             phase: Phase::Opening,
             present: self.roll_calls,
             votes: false,
+            stop: None,
             vitals: Vitals::default(),
             attempts: BTreeSet::new(),
             stopping: BTreeSet::new(),

@@ -7,6 +7,7 @@
 //! An event costs the leader work for the workers that it concerns, never for all of them. Only a tick,
 //! the start of a job and a change of members look at every worker.
 
+mod farewell;
 mod instalments;
 mod jobs;
 mod leases;
@@ -93,7 +94,7 @@ impl Leader {
     }
 
     pub fn handle_report(&mut self, cx: &mut Context, worker: WorkerId, report: Report) {
-        let session = report.session;
+        let (session, is_stopping) = (report.session, report.stopping.is_some());
         match self.links.hear(cx, worker, report) {
             Heard::Nothing => {}
             Heard::Restarted(link) => self.lose(cx, worker, &link),
@@ -105,6 +106,9 @@ impl Leader {
                 }
                 news.into_iter().for_each(|news| self.handle_news(cx, worker, session, news));
             }
+        }
+        if is_stopping {
+            self.jobs.worker_draining(cx, worker);
         }
     }
 
@@ -170,6 +174,7 @@ impl Leader {
         if self.gathering_until.is_some() {
             return;
         }
+        self.see_off(cx);
         self.jobs.follow_suspects(cx, &mut self.links);
         self.jobs.tick(cx, &self.links);
         if cx.awake >= self.next_chores {

@@ -19,6 +19,8 @@ use crate::protocol::Version;
 
 /// While a file has two other copies, a dead holder has this long to come back with its own.
 const WAIT_FOR_THE_DEAD: Duration = Duration::from_secs(10);
+/// One that stopped in good order is being restarted, perhaps with its machine, and has longer.
+const WAIT_FOR_THE_STOPPED: Duration = Duration::from_secs(300);
 /// A move whose target has failed to fetch the file is given to another after this long.
 const RETRY_MOVE_AFTER: Duration = Duration::from_secs(5);
 /// And one whose target has said nothing, after this long.
@@ -146,7 +148,8 @@ impl Health {
     }
 
     fn is_due(&self, cx: &Context, links: &Links, file: &File) -> bool {
-        let just_died = |holder| links.down_since(holder).is_some_and(|at| cx.awake - at < WAIT_FOR_THE_DEAD);
+        let wait = |holder| if links.has_stopped(holder) { WAIT_FOR_THE_STOPPED } else { WAIT_FOR_THE_DEAD };
+        let just_died = |holder| links.down_since(holder).is_some_and(|at| cx.awake - at < wait(holder));
         let may_return = file.holders().filter(|&holder| just_died(holder)).count();
         self.readable == 1 || (self.readable > 1 && self.sound.len() + may_return < self.wanted)
     }
@@ -161,7 +164,7 @@ impl Health {
     ) -> Option<Move> {
         let usable = |worker| {
             let has_room = links.get(worker).is_some_and(|link| {
-                link.is_ready() && !link.lacks(file.id) && link.vitals.free_disk > file.size + DISK_RESERVE
+                link.is_staying() && !link.lacks(file.id) && link.vitals.free_disk > file.size + DISK_RESERVE
             });
             has_room && !file.is_held_by(worker) && has_time(worker)
         };

@@ -151,7 +151,7 @@ pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
             WorkerState::Joining
         };
         let vitals = link.map(|link| link.vitals).unwrap_or_default();
-        let draining = members.is_draining(member.id);
+        let draining = members.is_draining(member.id) || links.is_stopping(member.id);
         WorkerStatus {
             member: member.clone(),
             state,

@@ -203,7 +203,9 @@ impl Leader {
         }
         self.leases.renew_upload(cx, id);
         let usable = |worker| {
-            self.links.get(worker).is_some_and(|link| link.is_ready() && link.vitals.free_disk > DISK_RESERVE)
+            self.links
+                .get(worker)
+                .is_some_and(|link| link.is_staying() && link.vitals.free_disk > DISK_RESERVE)
         };
         // Each upload starts at its own place, so that small tables do not all land on the same workers.
         let serials = (0..u64::from(files.min(MOST_COPYSETS)))

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod keeper;
+mod stop;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tidewater_model::{AttemptId, JobId, Sealed, TaskError, WorkerId};
 
 use self::attempts::Attempts;
 use self::keeper::Keeper;
+use self::stop::Stop;
 use crate::catalog::Change;
 use crate::channel::{Batch, Channel};
 use crate::context::Context;
@@ -28,6 +30,7 @@ pub(crate) struct Worker {
     channel: Channel<News>,
     next_report: Duration,
     votes: bool,
+    stop: Option<Stop>,
     /// As the latest leader has it.
     pub down: BTreeSet<WorkerId>,
     attempts: Attempts,
@@ -43,6 +46,7 @@ impl Worker {
             channel: Channel::new(),
             next_report: Duration::ZERO,
             votes: false,
+            stop: None,
             down: BTreeSet::new(),
             attempts: Attempts::new(slots),
             keeper: Keeper::default(),
@@ -114,7 +118,28 @@ impl Worker {
         self.next_report = Duration::ZERO;
     }
 
+    /// One that has never had a session has nothing to hand over, and nobody to tell.
+    pub fn begin_stop(&mut self, cx: &mut Context, grace: Duration) {
+        let stop = self.stop.get_or_insert(Stop::new(cx.now));
+        stop.shorten(cx.now, grace);
+        if self.session == SessionId::default() {
+            stop.let_go();
+        }
+        self.next_report = Duration::ZERO;
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    pub fn hear_farewell(&mut self, boot: u64) {
+        self.stop.iter_mut().filter(|_| boot == self.boot).for_each(Stop::let_go);
+    }
+
     pub fn tick(&mut self, cx: &mut Context, elapsed: Duration) {
+        if self.stop.as_ref().is_some_and(|stop| stop.is_due(cx.now)) {
+            cx.act(Action::Stop);
+        }
         if cx.consensus.is_disk_stalled(cx.now) && self.attempts.give_up(cx) {
             // To the leader, a worker that has lost its runs is one that has restarted.
             (self.boot, self.session) = (self.boot.wrapping_add(1), SessionId::default());
@@ -145,6 +170,7 @@ impl Worker {
                 session: self.session,
                 boot: self.boot,
                 votes: self.votes,
+                stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
                 vitals: self.vitals,
                 batch,
             };

@@ -5,5 +5,6 @@ mod client;
 mod jobs;
 mod lists;
 mod members;
+mod stops;
 mod tables;
 mod world;

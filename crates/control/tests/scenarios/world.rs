@@ -292,6 +292,7 @@ impl World {
                 self.deaths.push((at, worker));
             }
             Action::Retired { drained } => (machine.retired, machine.control) = (Some(drained), None),
+            Action::Stop => self.crash(at),
             Action::Cancel { .. } | Action::Roster(_) => {}
         }
     }

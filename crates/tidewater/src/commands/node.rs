@@ -33,6 +33,7 @@ pub fn serve(node: Node) -> Result<()> {
         label: node.label,
         network_rate: node.network_rate,
         trust_disk: node.trust_disk,
+        grace: node.grace,
     };
     tidewater_node::run(config).map_err(|error| Failure::new(FailureKind::Faults, error.to_string()).into())
 }
