@@ -128,7 +128,7 @@ impl Engine {
         if let Some((_, prepared)) = jobs.get(&id).filter(|(then, _)| *then == memory) {
             return Ok(prepared.clone());
         }
-        let prepared = Arc::new(match Work::from_bytes(&plan.program)? {
+        let prepared = Arc::new(match Work::of(plan, self.memory.task)? {
             Work::Query(program) => Prepared::Query(Job::prepare(plan.clone(), *program, memory).into()),
             Work::Scans(night) => Prepared::Scans(night),
         });

@@ -46,6 +46,11 @@ impl Failure {
     }
 }
 
+/// For checking a plan, which comes from a client. `flaw` says what is wrong if the rule does not hold.
+pub fn require(holds: bool, flaw: &str) -> Result<(), Failure> {
+    if holds { Ok(()) } else { Err(Failure::invalid(format!("the plan is malformed: {flaw}"))) }
+}
+
 /// Why an attempt ended without sealing its work.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum TaskError {

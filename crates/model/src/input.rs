@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, FileId, FileList, WorkerId};
+use crate::{ByteCount, Failure, FileId, FileList, WorkerId, require};
 
 /// The files that a job reads, as they were when it was submitted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +101,13 @@ struct Group {
     files: Range<u32>,
 }
 
+/// Larger than any real one, and small enough that sums of sizes do not wrap.
+pub const LARGEST_FILE: ByteCount = ByteCount(1 << 44);
+
+/// A task unpacks its split's part of the list, so both of these bound its memory.
+const MOST_PLACE_BYTES: usize = 4200;
+const MOST_FILES_IN_SPLIT: usize = 2048;
+
 /// Opening a file costs about as much as reading this many bytes.
 const OPEN_COST_BYTES: u64 = 64 << 10;
 const FAR_OPEN_COST_BYTES: u64 = 1 << 20;
@@ -110,22 +117,25 @@ impl Splits {
     pub fn of(input: &Input) -> Self {
         let target = input.split_size.0.max(1);
         let mut groups: Vec<Group> = Vec::new();
-        let (mut count, mut filled, mut holders) = (0, 0, Vec::new());
+        let (mut count, mut filled, mut holders) = (0u32, 0, Vec::new());
         for (index, file) in (0..).zip(input.files.iter()) {
             let splits = match input.format {
-                Format::Parquet => ((file.size.0 + target / 2) / target).max(1) as u32,
+                Format::Parquet => ((file.size.0 + target / 2) / target).clamp(1, u32::MAX.into()) as u32,
                 Format::Csv => file.cuts.len() as u32 + 1,
             };
             let cost = file.size.0 + if file.is_far() { FAR_OPEN_COST_BYTES } else { OPEN_COST_BYTES };
             let joins = |group: &&mut Group| {
-                (splits, group.splits) == (1, 1) && filled + cost <= target && holders == file.holders()
+                (splits, group.splits) == (1, 1)
+                    && filled + cost <= target
+                    && group.files.len() < MOST_FILES_IN_SPLIT
+                    && holders == file.holders()
             };
             if let Some(group) = groups.last_mut().filter(joins) {
                 group.files.end += 1;
                 filled += cost;
             } else {
                 groups.push(Group { first_split: count, splits, files: index..index + 1 });
-                count += splits;
+                count = count.saturating_add(splits);
                 filled = cost;
                 file.holders().clone_into(&mut holders);
             }
@@ -172,6 +182,18 @@ impl Splits {
 }
 
 impl Input {
+    pub fn check(&self) -> Result<(), Failure> {
+        let is_sound = |file: InputFile| {
+            let ends = [0].into_iter().chain(file.cuts.iter().copied()).chain([file.size.0]);
+            let is_cut_well = ends.is_sorted() && (self.format == Format::Csv || file.cuts.is_empty());
+            let place_bytes = postcard::experimental::serialized_size(&file.location).unwrap_or(usize::MAX);
+            is_cut_well
+                && file.size <= LARGEST_FILE
+                && place_bytes.max(size_of_val(file.holders())) <= MOST_PLACE_BYTES
+        };
+        require(self.files.iter().all(is_sound), "a file's name, size or cuts make no sense")
+    }
+
     pub fn size(&self) -> ByteCount {
         self.files.size()
     }

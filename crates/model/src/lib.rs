@@ -20,14 +20,15 @@ mod report;
 mod table;
 mod task;
 mod units;
+mod untrusted;
 
 pub use coverage::{Coverage, Overlap};
-pub use error::{Failure, FailureKind, TaskError};
+pub use error::{Failure, FailureKind, TaskError, require};
 pub use file_list::FileList;
 pub use function::{Aggregate, Function};
 pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
-pub use input::{Folders, Format, Input, InputFile, Location, Slice, Split, Splits};
+pub use input::{Folders, Format, Input, InputFile, LARGEST_FILE, Location, Slice, Split, Splits};
 pub use member::{LEADER_RESTS_FROM, Member, MemoryPlan};
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use report::{
@@ -37,3 +38,4 @@ pub use report::{
 pub use table::{Manifest, StoredFile};
 pub use task::{Sealed, Source, Task, TaskStats};
 pub use units::{ByteCount, Ranges};
+pub use untrusted::decode_untrusted;

@@ -13,7 +13,7 @@ use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
 use tidewater_engine::Engine;
-use tidewater_model::{ByteCount, MemoryPlan};
+use tidewater_model::{ByteCount, MemoryPlan, decode_untrusted};
 use tidewater_net::{
     Arrival, Connection, NOBODY, NetError, SMALL_FRAME_BYTES, Seats, Seldom, Service, Trouble,
 };
@@ -27,9 +27,8 @@ const MOST_QUEUED: usize = 128;
 /// A reply takes room for its size, or all of this if it is larger.
 const REPLY_BYTES: usize = 2 << 20;
 
-/// A request of more than this part of the cap takes a task's turn. Decoded and copied on its way to the
-/// log, it is some ten times its size.
-const HEAVY_REQUEST_PART: usize = 128;
+/// Decoded, and copied on its way to the log, a request takes about this many times its size.
+const REQUEST_GROWTH: usize = 8;
 
 pub(crate) enum Call {
     /// With the room that it takes until the driver has it.
@@ -49,8 +48,8 @@ pub(crate) struct Callers {
     data_seats: Seats,
     client_seats: Seats,
     client_data_seats: Seats,
-    peer_frame_bytes: usize,
-    heavy_request_bytes: usize,
+    room_bytes: usize,
+    cap: ByteCount,
     /// A permit for each byte, for all callers. Clients first need as many of one of the next two, so
     /// they always leave some for the peers.
     room: Semaphore,
@@ -76,12 +75,12 @@ impl Callers {
             engine,
             store,
             data_runtime,
-            peer_seats: seats(1536),
+            peer_seats: seats(1280),
             data_seats: seats(1024),
             client_seats: seats(256),
             client_data_seats: seats(128),
-            peer_frame_bytes: MAX_MESSAGE.min(room),
-            heavy_request_bytes: cap.as_usize() / HEAVY_REQUEST_PART,
+            room_bytes: room,
+            cap,
             room: Semaphore::new(room),
             request_room: Semaphore::new(MOST_MESSAGE_BYTES),
             reply_room: Semaphore::new(REPLY_BYTES),
@@ -107,7 +106,9 @@ impl Callers {
     }
 
     async fn hear_peer(&'static self, mut connection: Connection) -> Result<(), NetError> {
-        while let Some((frame, room)) = connection.next_frame(self.peer_frame_bytes, &self.room).await? {
+        while let Some((frame, room)) =
+            connection.next_frame(MAX_MESSAGE.min(self.room_bytes), &self.room).await?
+        {
             let call = Message::decode(frame).map(|message| Box::new(Call::Peer(message, room)));
             let _ =
                 self.calls.send(call.ok_or(trouble(postcard::Error::DeserializeBadEncoding.into()))?).await;
@@ -137,17 +138,19 @@ impl Callers {
         connection: &mut Connection,
         size: usize,
     ) -> Result<Option<Vec<u8>>, NetError> {
-        let _share = connection.take_room(&self.request_room, size).await?;
-        let _room = connection.take_room(&self.room, size).await?;
+        let grown = if size > SMALL_FRAME_BYTES { size * REQUEST_GROWTH } else { 0 };
+        let _share = connection.take_room(&self.request_room, grown.min(MOST_MESSAGE_BYTES)).await?;
+        let _room = connection.take_room(&self.room, grown.min(MOST_MESSAGE_BYTES)).await?;
         let frame = connection.receive_holding(size, &[&self.request_room, &self.room]).await?;
-        let is_heavy = size > self.heavy_request_bytes;
+        let is_heavy = grown > self.room_bytes;
         let _turn = tokio::select! {
             biased;
             turn = self.task_turns.acquire_many(is_heavy.into()) => turn,
             () = connection.hung_up() => return Ok(None),
             () = tokio::time::sleep(tidewater_net::PATIENCE) => return Ok(None),
         };
-        let request = postcard::from_bytes::<Request>(&frame).map_err(|error| trouble(error.into()))?;
+        let request =
+            decode_untrusted(&frame, ByteCount(self.cap.0 / 3)).map_err(|error| trouble(error.into()))?;
         drop(frame);
         let (reply_to, reply) = oneshot::channel();
         let _ = self.calls.send(Box::new(Call::Client(request, reply_to))).await;

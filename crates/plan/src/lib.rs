@@ -5,6 +5,7 @@
 //! (`shape`). A wrong estimate costs time, and never memory or a right answer: tasks measure what
 //! they really get, and spill.
 
+mod check;
 mod explain;
 mod memory;
 mod program;

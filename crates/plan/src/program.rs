@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Dictionary, Grouping, StreamId};
-use tidewater_model::{ByteCount, Failure};
+use tidewater_model::ByteCount;
 use tidewater_scans::Night;
 use tidewater_sql::Query;
 
@@ -18,12 +18,6 @@ pub enum Work {
 impl Work {
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("plain data")
-    }
-
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Failure> {
-        let misread =
-            |error| Failure::internal(format!("the plan is from another version of Tidewater: {error}"));
-        postcard::from_bytes(bytes).map_err(misread)
     }
 }
 

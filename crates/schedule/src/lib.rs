@@ -38,8 +38,8 @@ use std::time::Duration;
 
 pub use placement::Placement;
 use tidewater_model::{
-    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, Manifest, Member, Receipt, Sealed,
-    Splits, StoredFile, Task, TaskError, WorkerId,
+    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, Manifest, Member, MemoryPlan,
+    Receipt, Sealed, Splits, StoredFile, Task, TaskError, WorkerId,
 };
 
 use crate::stage::{Stage, TaskId};
@@ -127,7 +127,10 @@ impl Schedule {
         now: Duration,
     ) -> Self {
         let splits = Splits::of(&plan.input);
-        let (stages, outcome) = match Stage::all(&plan, splits.count()) {
+        let members: Vec<_> = members.into_iter().collect();
+        // Any of them may come to lead.
+        let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
+        let (stages, outcome) = match Stage::all(&plan, splits.count(), cap.max(MemoryPlan::SMALLEST_CAP)) {
             Ok(stages) => (stages, None),
             Err(failure) => (Vec::new(), Some(Err(failure))),
         };

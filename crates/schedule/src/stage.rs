@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use tidewater_model::{self as model, Failure, JobPlan, Ranges};
+use tidewater_model::{self as model, ByteCount, Failure, JobPlan, Ranges};
 
 use crate::compact::Bits;
 use crate::crew::Crew;
@@ -20,6 +20,8 @@ use crate::workers::Who;
 /// More than any cluster needs. It keeps a malformed plan from using up the leader's memory.
 const MOST_RANGES: u32 = 1 << 20;
 const MOST_STAGES: usize = 32;
+/// A job may have a task for each so many bytes of the leader's cap. One takes about 28.
+const CAP_BYTES_PER_TASK: u64 = 128;
 const NO_BATCH: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,8 +98,9 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn all(plan: &JobPlan, splits: u32) -> Result<Vec<Self>, Failure> {
+    pub fn all(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<Vec<Self>, Failure> {
         check(plan)?;
+        check_tasks(plan, splits, cap)?;
         let mut stages = vec![Self::new(model::Stage::Map, plan.exchanges[0].ranges, splits, 1, 1)];
         stages[0].add_tasks(splits);
         let mut pieces = splits;
@@ -236,6 +239,23 @@ impl Stage {
     pub fn pieces_of(&self, task: u32) -> u32 {
         self.batch_of(task).filter(|_| self.is_merge()).map_or(1, |batch| batch.pieces)
     }
+}
+
+fn check_tasks(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
+    let (mut tasks, mut pieces) = (u64::from(splits), u64::from(splits));
+    for shape in &plan.exchanges {
+        let merges =
+            |level: &model::Level| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
+        tasks += shape.merges.iter().map(merges).sum::<u64>() + u64::from(shape.ranges);
+        pieces = shape.ranges.into();
+    }
+    let most = cap.0 / CAP_BYTES_PER_TASK;
+    if tasks > most {
+        return Err(Failure::invalid(format!(
+            "the job has {tasks} tasks, and a leader of {cap} has room for {most}: use a larger --split-size"
+        )));
+    }
+    Ok(())
 }
 
 fn check(plan: &JobPlan) -> Result<(), Failure> {

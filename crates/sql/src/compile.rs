@@ -42,6 +42,15 @@ pub(crate) fn compile(scalar: &Scalar, input: &Schema) -> Result<Compiled> {
     }
 }
 
+/// For a worker, which has only the client's word for what the scalar gives.
+pub(crate) fn compile_as(scalar: &Scalar, input: &Schema, declared: &DataType) -> Result<Compiled> {
+    let compiled = compile(scalar, input)?;
+    match compiled.data_type(input)? {
+        given if given == *declared => Ok(compiled),
+        given => internal_err!("it gives {given}, and not {declared}"),
+    }
+}
+
 /// Applies an operation so that any strings that it makes count against the room for a slice.
 fn metered(operation: &Operation, mut operands: Vec<Compiled>, input: &Schema) -> Result<Compiled> {
     let gives_strings = |compiled: &Compiled| compiled.data_type(input).is_ok_and(|it| is_string(&it));
@@ -62,6 +71,7 @@ fn metered(operation: &Operation, mut operands: Vec<Compiled>, input: &Schema) -
 }
 
 fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result<Compiled> {
+    let first_is = |test: fn(&DataType) -> bool| operands[0].data_type(input).is_ok_and(|it| test(&it));
     Ok(match (operation, operands) {
         (Operation::Binary(symbol), [left, right]) => {
             let operator = OPERATORS.iter().find(|operator| operator.to_string() == *symbol);
@@ -82,11 +92,15 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
             let function = functions::named(name, &ConfigOptions::default());
             call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
         }
-        (Operation::Canonical, [value]) => call(same_type(canonical, value, input)?, operands, input)?,
-        (Operation::CheckPrecision, [value]) => {
+        (Operation::Canonical, [value])
+            if first_is(|it| matches!(it, DataType::Float32 | DataType::Float64)) =>
+        {
+            call(same_type(canonical, value, input)?, operands, input)?
+        }
+        (Operation::CheckPrecision, [value]) if first_is(|it| matches!(it, DataType::Decimal128(..))) => {
             call(same_type(check_precision, value, input)?, operands, input)?
         }
-        _ => return internal_err!("{operation:?} cannot take {} operands", operands.len()),
+        _ => return internal_err!("{operation:?} cannot take these {} operands", operands.len()),
     })
 }
 

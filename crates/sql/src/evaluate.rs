@@ -19,7 +19,7 @@ use datafusion_common::DataFusionError;
 use tidewater_model::{ByteCount, Failure};
 
 use crate::Query;
-use crate::compile::{Compiled, cause, compile};
+use crate::compile::{Compiled, cause, compile_as};
 use crate::query::{Column, Expression};
 use crate::room::{self, SLICE_BYTES};
 use crate::scalar::Scalar;
@@ -279,7 +279,7 @@ impl Projection {
         let operands = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let outputs = outputs.map(|Expression { column, scalar }| match scalar {
             Scalar::Column(position) => Ok(Output::Bare(*position)),
-            _ => compile(scalar, &operands)
+            _ => compile_as(scalar, &operands, &column.data_type.0)
                 .map(|compiled| Output::Computed(compiled, column.clone()))
                 .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name))),
         });

@@ -12,6 +12,7 @@
 //! Both are pure functions of the query and their input, so every attempt computes the same values.
 //! `docs/sql.md` describes the dialect.
 
+mod check;
 mod compile;
 mod evaluate;
 mod functions;

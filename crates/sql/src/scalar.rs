@@ -5,7 +5,7 @@
 
 use arrow::array::{Array, ArrayData, make_array};
 use arrow::buffer::Buffer;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion_common::{Result, ScalarValue};
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +66,21 @@ impl TryFrom<String> for Type {
     type Error = arrow::error::ArrowError;
 
     fn try_from(name: String) -> Result<Self, Self::Error> {
-        name.parse().map(Self)
+        // The parser recurses, and Arrow's kernels panic on a type that can be named but not held.
+        const LONGEST_NAME: usize = 256;
+        let parsed = if name.len() <= LONGEST_NAME { Some(name.parse()?) } else { None };
+        parsed.filter(can_be_held).map(Self).ok_or(Self::Error::SchemaError(name))
+    }
+}
+
+fn can_be_held(data_type: &DataType) -> bool {
+    use DataType::*;
+    match data_type {
+        Time32(unit) => matches!(unit, TimeUnit::Second | TimeUnit::Millisecond),
+        Time64(unit) => matches!(unit, TimeUnit::Microsecond | TimeUnit::Nanosecond),
+        FixedSizeBinary(width) => (1..=1024).contains(width),
+        Dictionary(..) | RunEndEncoded(..) => false,
+        other => !other.is_nested(),
     }
 }
 

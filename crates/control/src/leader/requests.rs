@@ -8,7 +8,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_model::{ByteCount, Failure, FailureKind, JobId, JobLabel, Manifest, WorkerId};
+use tidewater_model::{
+    ByteCount, Failure, FailureKind, JobId, JobLabel, LARGEST_FILE, Manifest, StoredFile, WorkerId,
+};
 
 use super::repair::DISK_RESERVE;
 use super::roll_call::RollCall;
@@ -53,6 +55,7 @@ impl Leader {
             Request::Upload(upload) => self.upload(cx, upload)?,
             Request::Publish { id, name, manifest } => {
                 check_name(name)?;
+                check_files(&manifest.files)?;
                 self.publish(cx, *id, manifest, request)?
             }
             &Request::Abandon(id) => propose(cx, &Command::Abandon(id), None, None),
@@ -78,6 +81,7 @@ impl Leader {
                 cx.catalog.members.check_labels()?;
             }
             check_copies(plan.destination.copies)?;
+            plan.input.check()?;
             if !self.has_disk(cx, id, plan.disk)? {
                 return Ok(Step::Busy);
             }
@@ -254,4 +258,13 @@ fn check_copies(copies: u8) -> Result<(), Failure> {
         )));
     }
     Ok(())
+}
+
+fn check_files(files: &[StoredFile]) -> Result<(), Failure> {
+    match files.iter().find(|file| file.size > LARGEST_FILE || file.holders.len() > MOST_COPIES) {
+        Some(file) => {
+            Err(Failure::invalid(format!("file {} is too large, or has too many holders", file.id)))
+        }
+        None => Ok(()),
+    }
 }

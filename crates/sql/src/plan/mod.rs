@@ -17,7 +17,9 @@ mod parameters;
 mod scope;
 mod select;
 mod syntax;
-mod types;
+pub(crate) mod types;
+
+pub(crate) use select::MOST_SETS;
 
 use std::panic::resume_unwind;
 use std::thread;

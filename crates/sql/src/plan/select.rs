@@ -12,7 +12,7 @@ use super::scope::{Item, Scope, item_named};
 use super::syntax::{Syntax, has_group_by, is_distinct};
 
 /// A CUBE of 12 keys.
-const MOST_SETS: usize = 4096;
+pub(crate) const MOST_SETS: usize = 4096;
 
 /// Sets of keys, in which a key may repeat.
 type Sets = Vec<Vec<Expr>>;

@@ -1,0 +1,76 @@
+//! Decoding what a client has sent.
+//!
+//! A limit on a message's bytes bounds neither its memory nor its depth: three bytes can stand for a
+//! struct of sixty, and two for a level of recursion. So the decoder counts values, and watches its stack.
+
+use postcard::Error::SerdeDeCustom;
+use postcard::de_flavors::{Flavor, Slice};
+use serde::de::DeserializeOwned;
+
+use crate::ByteCount;
+
+/// Enough for any expression that the SQL planner makes, and half of the smallest thread's stack.
+const MOST_STACK_BYTES: usize = 1 << 20;
+/// No number, tag or length is decoded into more than this.
+const BYTES_PER_VALUE: u64 = 32;
+
+/// Decodes a message, unless it could take more than about `memory` besides its own strings.
+pub fn decode_untrusted<T: DeserializeOwned>(bytes: &[u8], memory: ByteCount) -> postcard::Result<T> {
+    let input = Counted { bytes: Slice::new(bytes), values_left: memory.0 / BYTES_PER_VALUE, base: stack() };
+    T::deserialize(&mut postcard::Deserializer::from_flavor(input))
+}
+
+struct Counted<'a> {
+    bytes: Slice<'a>,
+    values_left: u64,
+    base: usize,
+}
+
+#[inline(always)]
+fn stack() -> usize {
+    let here = 0u8;
+    (&raw const here).addr()
+}
+
+impl<'a> Flavor<'a> for Counted<'a> {
+    type Remainder = ();
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        let byte = self.bytes.pop()?;
+        // Only a number's last byte has its top bit clear.
+        self.values_left = self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(SerdeDeCustom)?;
+        if stack().abs_diff(self.base) > MOST_STACK_BYTES { Err(SerdeDeCustom) } else { Ok(byte) }
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.bytes.size_hint()
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.bytes.try_take_n(count)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(serde::Deserialize)]
+    struct Tree(#[expect(dead_code, reason = "only decoded")] Option<Box<Tree>>);
+
+    #[test]
+    fn a_message_that_is_too_dense_or_too_deep_is_refused() {
+        let memory = ByteCount::mib(64);
+        let lists = |count| postcard::to_stdvec(&vec![Vec::<u64>::new(); count]).unwrap();
+        assert!(decode_untrusted::<Vec<Vec<u64>>>(&lists(1 << 20), memory).is_ok());
+        assert!(decode_untrusted::<Vec<Vec<u64>>>(&lists(4 << 20), memory).is_err());
+        let tree = |depth| [vec![1; depth], vec![0]].concat();
+        assert!(decode_untrusted::<Tree>(&tree(1000), memory).is_ok());
+        assert!(decode_untrusted::<Tree>(&tree(1_000_000), memory).is_err());
+    }
+}
