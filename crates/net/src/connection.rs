@@ -134,7 +134,7 @@ impl Connection {
 
     /// Whether it stands between frames, with nothing unread.
     pub(crate) fn is_clean(&self) -> bool {
-        !self.torn && self.unread.is_empty() && self.stream.is_drained()
+        !self.torn && self.unread.is_empty() && self.stream.is_reusable()
     }
 
     pub(crate) fn activity(&self) -> Activity {

@@ -7,7 +7,6 @@
 //! With credentials, only a preface goes in the clear: the magic, the version, and that TLS follows.
 //! The hellos come after the handshake. Neither end ever falls back to doing without.
 
-use std::future::poll_fn;
 use std::{fmt, io};
 
 use bytes::{Buf, BufMut};
@@ -15,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::WorkerId;
 use tokio::sync::Semaphore;
 
-use crate::credentials::is_worker;
 use crate::crowd::outstayed;
 use crate::socket::Stream;
+use crate::tls::{self, Session};
 use crate::{Credentials, Dialer, Trouble};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
@@ -122,13 +121,13 @@ impl Hello {
         credentials: Option<&Credentials>,
     ) -> Result<Identity, Trouble> {
         if let Some(credentials) = credentials {
-            let mut tls = credentials.call(&preface(SECURED))?;
-            poll_fn(|cx| tls.poll_open(cx, &mut stream.tcp)).await?;
+            let mut tls = credentials.call()?;
+            tls::speak(&mut tls, &mut stream.tcp, &preface(SECURED)).await?;
             if read_preface(stream).await? != SECURED {
                 return Err(Trouble::Open);
             }
-            poll_fn(|cx| tls.poll_handshake(cx, &mut stream.tcp)).await?;
-            stream.tls = Some(tls);
+            tls::shake_hands(&mut tls, &mut stream.tcp).await?;
+            stream.tls = Some(Session::new(*tls)?);
         }
         stream.tune(self.service)?;
         stream.write_all(&self.encode()).await?;
@@ -143,7 +142,7 @@ impl Hello {
         let kind = match (read_preface(stream).await, dialer.credentials()) {
             (Ok(SECURED), Some(credentials)) => {
                 // Boxed, so that a caller who has yet to speak costs less.
-                Box::pin(shake_hands(stream, credentials, turns)).await?;
+                Box::pin(secure(stream, credentials, turns)).await?;
                 read_preface(stream).await?
             }
             (Ok(SECURED), None) => return refuse(stream, &answer().encode(), Trouble::Locked).await,
@@ -159,8 +158,7 @@ impl Hello {
         let (hello, answer) = (Self::read(stream, kind).await?, answer());
         let is_for_clients =
             matches!(hello.service, Service::Client | Service::Store) && hello.from.worker == NOBODY;
-        let shown = stream.tls.as_ref().map(|tls| tls.state().peer_certificates().unwrap_or_default());
-        if !is_for_clients && shown.is_some_and(|chain| !is_worker(chain)) {
+        if !is_for_clients && stream.tls.as_ref().is_some_and(|tls| !tls.is_with_worker) {
             return refuse(stream, &preface(FORBIDDEN), Trouble::Forbidden).await;
         }
         stream.write_all(&answer.encode()).await?;
@@ -170,21 +168,17 @@ impl Hello {
     }
 }
 
-async fn shake_hands(
-    stream: &mut Stream,
-    credentials: &Credentials,
-    turns: &Semaphore,
-) -> Result<(), Trouble> {
+async fn secure(stream: &mut Stream, credentials: &Credentials, turns: &Semaphore) -> Result<(), Trouble> {
     stream.stirred().await;
     let _turn = turns.acquire().await.map_err(io::Error::other)?;
-    let mut tls = credentials.answer(&preface(SECURED))?;
-    let scarce = [turns];
+    let (mut tls, scarce) = (credentials.answer()?, [turns]);
+    stream.write_all(&preface(SECURED)).await?;
     tokio::select! {
         biased;
-        shaken = poll_fn(|cx| tls.poll_handshake(cx, &mut stream.tcp)) => shaken?,
+        shaken = tls::shake_hands(&mut tls, &mut stream.tcp) => shaken?,
         () = outstayed(&scarce) => return Err(Trouble::Slow),
     }
-    stream.tls = Some(tls);
+    stream.tls = Some(Session::new(*tls)?);
     Ok(())
 }
 

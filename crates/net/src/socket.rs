@@ -64,9 +64,8 @@ impl Stream {
         socket.set_tcp_notsent_lowat(if service.is_data() { UNSENT_DATA_BYTES } else { UNSENT_OTHER_BYTES })
     }
 
-    /// Whether nothing waits between the socket and its user, either way.
-    pub fn is_drained(&self) -> bool {
-        self.tls.as_ref().is_none_or(|tls| !tls.has_unread() && !tls.has_unsent())
+    pub fn is_reusable(&self) -> bool {
+        self.tls.as_ref().is_none_or(|tls| tls.is_reusable())
     }
 
     /// Gives 0 only at the end of the stream.

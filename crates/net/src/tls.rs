@@ -1,10 +1,12 @@
-//! TLS on a socket, with no buffers while nothing moves.
+//! TLS 1.3 on a socket, in about a kilobyte while nothing moves.
 //!
-//! A leader has two connections for each of 1,000 workers, so rustls is driven through its unbuffered
-//! interface. Each buffer here is allocated for one call, and only what that call could not pass on is
-//! kept: about one record on the way in, and a share of one budget on the way out.
+//! A leader has two connections for each of 1,000 workers, and a connection of rustls's takes 5 KB with no
+//! buffers at all. So rustls shakes hands and then gives up its keys, as it would to the kernel, and records
+//! go through its ciphers from here. Each buffer is allocated for one call, and only what that call could not
+//! pass on is kept: about one record on the way in, and a share of one budget on the way out.
 //!
-//! Frames carry their lengths, so a cut stream is noticed without `close_notify`, and none is sent.
+//! Both ends are this program, so nothing but data follows the handshake. There are no key updates: a
+//! connection ends before its keys wear out. There is no `close_notify`: frames carry their lengths.
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
@@ -12,22 +14,29 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
-use rustls::client::UnbufferedClientConnection;
-use rustls::server::UnbufferedServerConnection;
-use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
-use tokio::io::{AsyncReadExt, AsyncWrite};
+use rustls::crypto::cipher::{
+    InboundOpaqueMessage, MessageDecrypter, MessageEncrypter, OutboundChunks, OutboundPlainMessage,
+};
+use rustls::{ConnectionTrafficSecrets, ContentType, Error, ProtocolVersion};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+
+use crate::credentials::is_worker;
 
 /// The most that TLS allows in a record.
 pub(crate) const DATA_RECORD_BYTES: usize = 16 << 10;
 /// A record is held whole until it is read, and a leader may have one waiting from every worker.
 pub(crate) const CONTROL_RECORD_BYTES: usize = 2 << 10;
-/// Room for a chain of certificates from another authority than ours, whose own take under 1 KiB.
-const HANDSHAKE_RECORD_BYTES: usize = 6 << 10;
+/// All that a peer may send before it has proved itself. With our own certificates it takes about 1 KiB.
+const HANDSHAKE_BYTES: usize = 6 << 10;
+/// How many records one AES-GCM key may seal (RFC 8446, 5.5).
+const MOST_RECORDS: u64 = 1 << 24;
 
 const HEADER_BYTES: usize = 5;
-/// More than a record's header and tag, with a key update or two before them.
-const OVERHEAD_BYTES: usize = 256;
+/// How the header of every record starts, once the handshake is over.
+const SEALED: [u8; 3] = [23, 3, 3];
+/// More than a record's header, type and tag.
+const OVERHEAD_BYTES: usize = 32;
 /// The most for one system call.
 const BATCH_BYTES: usize = 128 << 10;
 
@@ -36,67 +45,84 @@ const BATCH_BYTES: usize = 128 << 10;
 static UNSENT: AtomicUsize = AtomicUsize::new(0);
 const UNSENT_BUDGET_BYTES: usize = 512 << 10;
 
-pub(crate) enum Side {
-    Caller(UnbufferedClientConnection),
-    Listener(UnbufferedServerConnection),
-}
-
 pub(crate) struct Session {
-    side: Side,
+    pub is_with_worker: bool,
     /// The most plain bytes in a record, either way.
     pub record_bytes: usize,
-    /// The start of a record, or of a handshake message.
+    /// Each cipher has the number of its next record.
+    sealer: (u64, Box<dyn MessageEncrypter>),
+    opener: (u64, Box<dyn MessageDecrypter>),
+    /// The start of a record.
     incoming: Vec<u8>,
-    held: Held,
-    /// This session's part of [`UNSENT`].
-    unsent: usize,
+    /// The end of one that was opened.
+    unread: Vec<u8>,
+    unsent: Vec<u8>,
 }
 
-/// What rustls has given, and nobody has taken yet.
-#[derive(Default)]
-struct Held {
-    plain: Vec<u8>,
-    sealed: Vec<u8>,
+/// Sends what rustls has to say, after a `preface` in the clear.
+pub(crate) async fn speak(
+    tls: &mut rustls::Connection,
+    tcp: &mut TcpStream,
+    preface: &[u8],
+) -> io::Result<()> {
+    let mut bytes = preface.to_vec();
+    while tls.wants_write() {
+        tls.write_tls(&mut bytes)?;
+    }
+    tcp.write_all(&bytes).await
+}
+
+/// Reads one record at a time, so that rustls never takes any of what follows the handshake.
+pub(crate) async fn shake_hands(tls: &mut rustls::Connection, tcp: &mut TcpStream) -> io::Result<()> {
+    let mut allowed = HANDSHAKE_BYTES;
+    while tls.is_handshaking() {
+        let mut record = vec![0; HEADER_BYTES];
+        tcp.read_exact(&mut record).await?;
+        let size = size_of_record(&record).unwrap_or_default();
+        allowed = allowed.checked_sub(size).ok_or_else(|| refusal(Error::PeerSentOversizedRecord))?;
+        record.resize(size, 0);
+        tcp.read_exact(&mut record[HEADER_BYTES..]).await?;
+        let mut rest = &record[..];
+        while !rest.is_empty() && tls.read_tls(&mut rest)? > 0 {}
+        let heard = tls.process_new_packets().map_err(refusal);
+        // After a failure this is the alert, which tells the peer why.
+        heard.and(speak(tls, tcp, &[]).await)?;
+    }
+    Ok(())
 }
 
 impl Session {
-    /// `preface` goes out in the clear, in one packet with the first of the handshake.
-    pub fn new(side: Side, preface: &[u8]) -> Box<Self> {
-        let held = Held { plain: Vec::new(), sealed: preface.into() };
-        Box::new(Self { side, record_bytes: HANDSHAKE_RECORD_BYTES, incoming: Vec::new(), held, unsent: 0 })
-    }
-
-    pub fn state(&self) -> &rustls::CommonState {
-        match &self.side {
-            Side::Caller(connection) => connection,
-            Side::Listener(connection) => connection,
-        }
+    /// Takes over from a finished handshake.
+    pub fn new(tls: rustls::Connection) -> io::Result<Box<Self>> {
+        use ConnectionTrafficSecrets::Aes128Gcm;
+        let is_with_worker = tls.peer_certificates().is_some_and(is_worker);
+        let suite = tls.negotiated_cipher_suite().and_then(|suite| suite.tls13());
+        let keys = tls.dangerous_extract_secrets().map_err(refusal)?;
+        let (Some(suite), (sent, Aes128Gcm { key, iv }), (received, Aes128Gcm { key: theirs, iv: their_iv })) =
+            (suite, keys.tx, keys.rx)
+        else {
+            return Err(io::Error::other("a cipher was agreed on that was not offered"));
+        };
+        Ok(Box::new(Self {
+            is_with_worker,
+            record_bytes: CONTROL_RECORD_BYTES,
+            sealer: (sent, suite.aead_alg.encrypter(key, iv)),
+            opener: (received, suite.aead_alg.decrypter(theirs, their_iv)),
+            incoming: Vec::new(),
+            unread: Vec::new(),
+            unsent: Vec::new(),
+        }))
     }
 
     pub fn has_unread(&self) -> bool {
-        !self.held.plain.is_empty()
+        !self.unread.is_empty()
     }
 
-    pub fn has_unsent(&self) -> bool {
-        !self.held.sealed.is_empty()
-    }
-
-    /// Sends what rustls has to say before it has heard anything.
-    pub fn poll_open(&mut self, cx: &mut Context, tcp: &mut TcpStream) -> Poll<io::Result<()>> {
-        self.advance(&mut nowhere(), &[])?;
-        self.poll_flush(cx, tcp)
-    }
-
-    pub fn poll_handshake(&mut self, cx: &mut Context, tcp: &mut TcpStream) -> Poll<io::Result<()>> {
-        loop {
-            ready!(self.poll_flush(cx, tcp))?;
-            if !self.state().is_handshaking() {
-                return Poll::Ready(Ok(()));
-            }
-            if !ready!(self.poll_fill(cx, tcp, CONTROL_RECORD_BYTES, &mut nowhere()))? {
-                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-            }
-        }
+    /// Whether nothing is held either way, and the keys have life enough for another call.
+    pub fn is_reusable(&self) -> bool {
+        self.unread.is_empty()
+            && self.unsent.is_empty()
+            && self.sealer.0.max(self.opener.0) < MOST_RECORDS / 2
     }
 
     /// Gives 0 only at the end of the stream. `out` must have room.
@@ -107,41 +133,51 @@ impl Session {
         out: &mut impl BufMut,
     ) -> Poll<io::Result<usize>> {
         let room = out.remaining_mut();
-        let count = room.min(self.held.plain.len());
-        out.put_slice(&self.held.plain[..count]);
-        consume(&mut self.held.plain, count);
-        while out.remaining_mut() == room && ready!(self.poll_fill(cx, tcp, room, out))? {}
+        let count = room.min(self.unread.len());
+        out.put_slice(&self.unread[..count]);
+        consume(&mut self.unread, count);
+        while out.remaining_mut() == room {
+            ready!(tcp.poll_read_ready(cx))?;
+            let goal =
+                size_of_record(&self.incoming).unwrap_or(0).max(room.min(BATCH_BYTES) + OVERHEAD_BYTES);
+            let size = goal.saturating_sub(self.incoming.len()).max(OVERHEAD_BYTES);
+            self.incoming.reserve_exact(size);
+            let read = pin!(tcp.read_buf(&mut (&mut self.incoming).limit(size))).poll(cx);
+            self.open(out).map_err(refusal)?;
+            if ready!(read)? == 0 {
+                break;
+            }
+        }
         Poll::Ready(Ok(room - out.remaining_mut()))
     }
 
-    /// Reads the socket once, for about `wanted` bytes, and opens every record that is then whole.
-    /// Says whether the stream goes on.
-    fn poll_fill(
-        &mut self,
-        cx: &mut Context,
-        tcp: &mut TcpStream,
-        wanted: usize,
-        out: &mut impl BufMut,
-    ) -> Poll<io::Result<bool>> {
-        ready!(tcp.poll_read_ready(cx))?;
-        let record = match self.incoming[..] {
-            [_, _, _, high, low, ..] => HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])),
-            _ => 0,
-        };
-        if record.max(self.incoming.len()) > self.record_bytes + OVERHEAD_BYTES {
-            return Poll::Ready(Err(refusal(rustls::Error::PeerSentOversizedRecord)));
+    /// Opens every record that is whole.
+    fn open(&mut self, out: &mut impl BufMut) -> Result<(), Error> {
+        let mut used = 0;
+        while let Some(size) = size_of_record(&self.incoming[used..]) {
+            if size > self.record_bytes + OVERHEAD_BYTES {
+                return Err(Error::PeerSentOversizedRecord);
+            }
+            // The cipher takes these bytes for granted, so it would not notice a change to them.
+            if self.incoming[used..][..3] != SEALED {
+                return Err(Error::DecryptError);
+            }
+            let Some(body) = self.incoming.get_mut(used + HEADER_BYTES..used + size) else { break };
+            let sealed =
+                InboundOpaqueMessage::new(ContentType::ApplicationData, ProtocolVersion::TLSv1_2, body);
+            let opened = self.opener.1.decrypt(sealed, self.opener.0)?;
+            let (now, later) = match (opened.typ, opened.payload) {
+                (ContentType::ApplicationData, data) => data.split_at(data.len().min(out.remaining_mut())),
+                // A caller's handshake is over before it hears what the listener made of its certificate.
+                (ContentType::Alert, &[_, why]) => return Err(Error::AlertReceived(why.into())),
+                _ => return Err(Error::General("something other than data followed the handshake".into())),
+            };
+            out.put_slice(now);
+            self.unread.extend_from_slice(later);
+            (self.opener.0, used) = (self.opener.0 + 1, used + size);
         }
-        let goal = record.max(wanted.min(BATCH_BYTES) + OVERHEAD_BYTES);
-        let size = goal.saturating_sub(self.incoming.len()).max(OVERHEAD_BYTES);
-        self.incoming.reserve_exact(size);
-        let read = pin!(tcp.read_buf(&mut (&mut self.incoming).limit(size))).poll(cx);
-        if let Err(error) = self.advance(out, &[]) {
-            // The second turn gives the alert, which tells the peer why.
-            let _ = self.advance(out, &[]);
-            let _ = tcp.try_write(&self.held.sealed);
-            return Poll::Ready(Err(error));
-        }
-        read.map_ok(|count| count > 0)
+        consume(&mut self.incoming, used);
+        Ok(())
     }
 
     /// Seals some of the bytes, and says how many. They are all sent only after [`Session::poll_flush`].
@@ -154,119 +190,52 @@ impl Session {
         ready!(self.poll_flush(cx, tcp))?;
         ready!(tcp.poll_write_ready(cx))?;
         let spare = UNSENT_BUDGET_BYTES.saturating_sub(UNSENT.load(Relaxed));
+        let parts: Vec<&[u8]> = parts.iter().map(|part| &part[..]).collect();
         let batch = (spare / 4).clamp(CONTROL_RECORD_BYTES / 2, BATCH_BYTES);
-        let size = batch.min(parts.iter().map(|part| part.len()).sum());
-        self.held.sealed.reserve_exact(size + size.div_ceil(self.record_bytes) * OVERHEAD_BYTES);
-        let (mut record, mut left) = (Vec::with_capacity(size.min(self.record_bytes)), size);
-        for mut part in parts.iter().map(|part| &part[..]) {
-            while left > 0 && !part.is_empty() {
-                let (piece, rest) = part.split_at(part.len().min(left).min(self.record_bytes - record.len()));
-                record.extend_from_slice(piece);
-                (part, left) = (rest, left - piece.len());
-                if left == 0 || record.len() == self.record_bytes {
-                    self.advance(&mut nowhere(), &record)?;
-                    record.clear();
-                }
-            }
-        }
+        let (plain, _) = OutboundChunks::new(&parts).split_at(batch);
+        self.unsent = self.seal(plain.clone()).map_err(refusal)?;
+        UNSENT.fetch_add(self.unsent.len(), Relaxed);
         let _ = self.poll_flush(cx, tcp)?;
-        Poll::Ready(Ok(size))
+        Poll::Ready(Ok(plain.len()))
+    }
+
+    fn seal(&mut self, mut plain: OutboundChunks) -> Result<Vec<u8>, Error> {
+        let mut sealed =
+            Vec::with_capacity(plain.len() + plain.len().div_ceil(self.record_bytes) * OVERHEAD_BYTES);
+        while !plain.is_empty() {
+            if self.sealer.0 >= MOST_RECORDS {
+                return Err(Error::EncryptError);
+            }
+            let (payload, rest) = plain.split_at(self.record_bytes);
+            let (typ, version) = (ContentType::ApplicationData, ProtocolVersion::TLSv1_2);
+            let record =
+                self.sealer.1.encrypt(OutboundPlainMessage { typ, version, payload }, self.sealer.0)?;
+            sealed.extend_from_slice(&record.encode());
+            (self.sealer.0, plain) = (self.sealer.0 + 1, rest);
+        }
+        Ok(sealed)
     }
 
     pub fn poll_flush(&mut self, cx: &mut Context, tcp: &mut TcpStream) -> Poll<io::Result<()>> {
-        let mut sent = 0;
-        let outcome = loop {
-            if sent == self.held.sealed.len() {
-                break Poll::Ready(Ok(()));
-            }
-            match Pin::new(&mut *tcp).poll_write(cx, &self.held.sealed[sent..]) {
-                Poll::Ready(Ok(count)) => sent += count,
-                stopped => break stopped.map_ok(drop),
-            }
-        };
-        consume(&mut self.held.sealed, sent);
-        self.account_for(self.held.sealed.len());
-        outcome
-    }
-
-    fn account_for(&mut self, unsent: usize) {
-        if unsent != self.unsent {
-            UNSENT.fetch_add(unsent.wrapping_sub(self.unsent), Relaxed);
-            self.unsent = unsent;
+        while !self.unsent.is_empty() {
+            let sent = ready!(Pin::new(&mut *tcp).poll_write(cx, &self.unsent))?;
+            consume(&mut self.unsent, sent);
+            UNSENT.fetch_sub(sent, Relaxed);
         }
-    }
-
-    /// Lets rustls do all that it can with the bytes that have come, and then seal `record`.
-    fn advance(&mut self, out: &mut impl BufMut, record: &[u8]) -> io::Result<()> {
-        let mut used = 0;
-        let outcome = loop {
-            let input = &mut self.incoming[used..];
-            let (discard, goes_on) = match &mut self.side {
-                Side::Caller(tls) => self.held.take(tls.process_tls_records(input), out, record),
-                Side::Listener(tls) => self.held.take(tls.process_tls_records(input), out, record),
-            };
-            used += discard;
-            if !matches!(goes_on, Ok(true)) {
-                break goes_on.map(drop);
-            }
-        };
-        consume(&mut self.incoming, used);
-        outcome
+        Poll::Ready(Ok(()))
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.account_for(0);
+        UNSENT.fetch_sub(self.unsent.len(), Relaxed);
     }
 }
 
-impl Held {
-    /// One turn of rustls. Gives how much input it is done with, and whether it has more to do.
-    fn take<Data>(
-        &mut self,
-        UnbufferedStatus { mut discard, state }: UnbufferedStatus<Data>,
-        out: &mut impl BufMut,
-        record: &[u8],
-    ) -> (usize, io::Result<bool>) {
-        let goes_on = state.map_err(refusal).and_then(|state| match state {
-            ConnectionState::ReadTraffic(mut traffic) => {
-                while let Some(opened) = traffic.next_record().transpose().map_err(refusal)? {
-                    let (now, later) = opened.payload.split_at(opened.payload.len().min(out.remaining_mut()));
-                    out.put_slice(now);
-                    self.plain.extend_from_slice(later);
-                    discard += opened.discard;
-                }
-                Ok(true)
-            }
-            ConnectionState::EncodeTlsData(mut message) => {
-                let size = match message.encode(&mut []) {
-                    Err(EncodeError::InsufficientSize(short)) => short.required_size,
-                    other => return other.map(|_| true).map_err(io::Error::other),
-                };
-                self.append(size, |room| message.encode(room).map_err(io::Error::other)).map(|()| true)
-            }
-            ConnectionState::TransmitTlsData(messages) => {
-                messages.done();
-                Ok(true)
-            }
-            ConnectionState::WriteTraffic(mut traffic) if !record.is_empty() => {
-                let seal = |room: &mut [u8]| traffic.encrypt(record, room).map_err(io::Error::other);
-                self.append(record.len() + OVERHEAD_BYTES, seal).map(|()| false)
-            }
-            ConnectionState::WriteTraffic(_) | ConnectionState::BlockedHandshake => Ok(false),
-            _ => Err(io::ErrorKind::UnexpectedEof.into()),
-        });
-        (discard, goes_on)
-    }
-
-    fn append(&mut self, most: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<usize>) -> io::Result<()> {
-        let start = self.sealed.len();
-        self.sealed.resize(start + most, 0);
-        let filled = fill(&mut self.sealed[start..]);
-        self.sealed.truncate(start + filled.as_ref().unwrap_or(&0));
-        filled.map(drop)
-    }
+/// With its header, once that has come.
+fn size_of_record(start: &[u8]) -> Option<usize> {
+    let &[.., high, low] = start.first_chunk::<HEADER_BYTES>()?;
+    Some(HEADER_BYTES + usize::from(u16::from_be_bytes([high, low])))
 }
 
 /// Drops the first bytes of a buffer, and all its spare room. The rest moves to a new allocation, because
@@ -277,11 +246,6 @@ fn consume(buffer: &mut Vec<u8>, count: usize) {
     }
 }
 
-fn refusal(error: rustls::Error) -> io::Error {
+fn refusal(error: Error) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error)
-}
-
-/// For when nobody is reading. Plain bytes that come meanwhile are held.
-fn nowhere() -> &'static mut [u8] {
-    &mut []
 }

@@ -19,18 +19,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustls::client::{Resumption, UnbufferedClientConnection, verify_server_name};
+use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::{ParsedCertificate, UnbufferedServerConnection, WebPkiClientVerifier};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 use tidewater_model::Failure;
 
 pub use make::make;
-
-use crate::tls::{Session, Side};
 
 /// The name in a worker's certificate. No host can have it.
 pub const WORKER: &str = "worker.tidewater.invalid";
@@ -90,6 +88,7 @@ impl Credentials {
                 .with_single_cert(chain, key)?;
             // A ticket from one worker is of no use with the next.
             (calling.resumption, listening.send_tls13_tickets) = (Resumption::disabled(), 0);
+            (calling.enable_secret_extraction, listening.enable_secret_extraction) = (true, true);
             Ok(Loaded { folder: folder.into(), calling: calling.into(), listening: listening.into() })
         };
         configure().map(|loaded| Self(loaded.into())).map_err(|error| unusable(&folder.join(name), error))
@@ -99,14 +98,13 @@ impl Credentials {
         &self.0.folder
     }
 
-    pub(crate) fn call(&self, preface: &[u8]) -> io::Result<Box<Session>> {
-        let tls = UnbufferedClientConnection::new(self.0.calling.clone(), worker_name());
-        Ok(Session::new(Side::Caller(tls.map_err(io::Error::other)?), preface))
+    pub(crate) fn call(&self) -> io::Result<Box<Connection>> {
+        let tls = ClientConnection::new(self.0.calling.clone(), worker_name());
+        Ok(Box::new(tls.map_err(io::Error::other)?.into()))
     }
 
-    pub(crate) fn answer(&self, preface: &[u8]) -> io::Result<Box<Session>> {
-        let tls = UnbufferedServerConnection::new(self.0.listening.clone());
-        Ok(Session::new(Side::Listener(tls.map_err(io::Error::other)?), preface))
+    pub(crate) fn answer(&self) -> io::Result<Box<Connection>> {
+        Ok(Box::new(ServerConnection::new(self.0.listening.clone()).map_err(io::Error::other)?.into()))
     }
 }
 
