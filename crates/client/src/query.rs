@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{Readable, Request, Submission, Version, WorkerState};
-use tidewater_format::{Open, Paths, Source, pin_for};
+use tidewater_format::{Allowed, Open, Paths, Source, pin_for};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member};
 use tidewater_plan::{Overrides, Planned};
 use tidewater_scans::Night;
@@ -35,6 +35,8 @@ pub struct Query {
     table: String,
     /// None if the table is to be found in the cluster.
     bound: Option<Bound>,
+    /// For a table that is given by its path.
+    open: Arc<dyn Open>,
 }
 
 /// A statement, and the files whose columns it was checked against.
@@ -62,13 +64,19 @@ pub struct Prepared {
 impl Query {
     /// `paths` gives tables by name and path, and hides any cluster table of the same name.
     pub async fn check(sql: String, paths: Vec<(String, String)>) -> Result<Self> {
+        Self::check_within(sql, paths, Allowed::anything()).await
+    }
+
+    /// As [`Query::check`], on behalf of somebody who may read less than this process can.
+    pub async fn check_within(sql: String, paths: Vec<(String, String)>, allowed: Allowed) -> Result<Self> {
+        let open = allowed.guard(Arc::new(Paths));
         blocking(move || {
             let table = tidewater_sql::table_name(&sql)?;
             let bound = match find(&paths, &table, |(name, _)| name) {
-                Some((_, path)) => Some(Bound::to_path(&sql, path)?),
+                Some((_, path)) => Some(Bound::to_path(&sql, path, &*open)?),
                 None => None,
             };
-            Ok(Self { sql, table, bound })
+            Ok(Self { sql, table, bound, open })
         })
         .await
     }
@@ -86,7 +94,7 @@ impl Query {
     /// The explanation of the plan for workers that need not exist.
     pub async fn explain_for(self, workers: Vec<Member>, options: Options) -> Result<String> {
         let bound = self.bound.ok_or_else(|| crate::no_table(&self.table))?;
-        Ok(bound.plan(self.sql, Arc::new(Paths), workers, options).await?.explanation)
+        Ok(bound.plan(self.sql, self.open, workers, options).await?.explanation)
     }
 }
 
@@ -95,8 +103,8 @@ impl Bound {
         Ok(Self { statement: tidewater_sql::plan(sql, &source.schema)?, source })
     }
 
-    fn to_path(sql: &str, path: &str) -> Result<Self> {
-        let (source, statement) = pin_for(path, |source| {
+    fn to_path(sql: &str, path: &str, open: &dyn Open) -> Result<Self> {
+        let (source, statement) = pin_for(path, open, |source| {
             let statement = tidewater_sql::plan(sql, &source.schema)?;
             if let Some(sieve) = Sieve::new(&statement.query).filter(|_| !source.folders.columns.is_empty()) {
                 source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
@@ -145,7 +153,7 @@ impl Client {
     pub async fn prepare(&self, query: Query, options: Options) -> Result<Prepared> {
         let cluster = self.cluster().await?;
         let (bound, open, input): (_, Arc<dyn Open>, _) = match query.bound {
-            Some(bound) => (bound, Arc::new(Paths), None),
+            Some(bound) => (bound, query.open, None),
             None => {
                 let snapshot = self.open_for_sql(&query.table).await?;
                 (Bound::new(&query.sql, snapshot.source())?, self.remote.clone(), Some(snapshot))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_format::{Allowed, Open, Paths, Source, pin};
+use tidewater_format::{Allowed, Open, Paths, Source, pin_for};
 
 use crate::fetch::read;
 use crate::query::find;
@@ -21,11 +21,10 @@ impl Client {
     /// Finds the table that SQL means by this name. `paths` is as in [`crate::Query::check`].
     pub async fn table(&self, name: &str, paths: &[(String, String)], allowed: &Allowed) -> Result<Table> {
         if let Some((_, path)) = find(paths, name, |(name, _)| name).cloned() {
-            let allowed = allowed.clone();
+            let open = allowed.clone().guard(Arc::new(Paths));
             return blocking(move || {
-                let source = pin(&path)?;
-                source.files.iter().try_for_each(|file| allowed.check(file))?;
-                Ok(Table { source, open: allowed.guard(Arc::new(Paths)), snapshot: None })
+                let (source, ()) = pin_for(&path, &*open, |_| Ok(()))?;
+                Ok(Table { source, open, snapshot: None })
             })
             .await;
         }

@@ -5,7 +5,6 @@
 //! what was found there is judged and then read. No link or `..` leads out, even one that is changed meanwhile.
 
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Component, Path, PathBuf};
@@ -27,10 +26,7 @@ pub struct Allowed {
 
 #[derive(Clone, Debug)]
 enum Prefix {
-    Folder {
-        named: PathBuf,
-        real: PathBuf,
-    },
+    Folder(PathBuf),
     /// A bucket, and perhaps the first segments of a key.
     Objects(PathBuf),
 }
@@ -45,8 +41,7 @@ impl Allowed {
         let parse = |prefix: &String| match prefix.strip_prefix(S3).map(Path::new) {
             Some(key) if key.file_name().is_some() && is_plain(key) => Ok(Prefix::Objects(key.into())),
             None if !prefix.contains("://") && !prefix.is_empty() => {
-                let (named, real) = resolve(Path::new(prefix));
-                Ok(Prefix::Folder { named, real })
+                Ok(Prefix::Folder(resolve(Path::new(prefix))))
             }
             _ => {
                 Err(Failure::invalid(format!("--allow-path {prefix}: give a folder, or s3://bucket/prefix")))
@@ -57,13 +52,8 @@ impl Allowed {
 
     /// Bars a folder, whatever prefix it is under.
     pub fn except(mut self, folder: &Path) -> Self {
-        self.barred.push(resolve(folder).1);
+        self.barred.push(resolve(folder));
         self
-    }
-
-    /// For a file that is read at once, by the one who named it.
-    pub fn check(&self, file: &InputFile) -> Result<(), TaskError> {
-        self.admit(file).map(drop)
     }
 
     /// Opens paths itself, and leaves to `others` the rest of what is allowed.
@@ -87,28 +77,31 @@ impl Allowed {
             Ok((handle, real, is_file))
         });
         match finding {
-            Ok((_, real, _)) if !self.has_file(&real, false) => Err(refusal(path)),
+            Ok((_, real, _)) if !self.has_file(&real) => Err(refusal(path)),
             Ok((handle, _, true)) => Ok(handle),
             // Opening a pipe would wait for ever.
             Ok(_) => Err(Failure::data(format!("{path} is not a file")).into()),
             // Whether something exists elsewhere is not given away.
-            Err(error) if self.may_explain(path, &error) => Err(unreadable(path, &error)),
+            Err(error) if self.may_explain(Path::new(path)) => Err(unreadable(path, &error)),
             Err(_) => Err(refusal(path)),
         }
     }
 
-    fn may_explain(&self, path: &str, error: &io::Error) -> bool {
-        let is_of_this_machine = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
-        is_of_this_machine || self.prefixes.is_none() || self.has_file(Path::new(path), true)
+    /// Whether the search for a file ended at a place that is allowed, or on the way to one.
+    fn may_explain(&self, path: &Path) -> bool {
+        let Some(prefixes) = &self.prefixes else { return true };
+        let reached = path.ancestors().find_map(|part| Some((part, part.canonicalize().ok()?)));
+        let Some((part, real)) = reached.filter(|_| is_plain(path)) else { return false };
+        let next = path.ancestors().take_while(|longer| *longer != part).last();
+        let is_unmounted =
+            |prefix: &Prefix| matches!(prefix, Prefix::Folder(it) if path.starts_with(it) && !it.exists());
+        self.has_file(&real) && !next.is_some_and(Path::is_symlink) || prefixes.iter().any(is_unmounted)
     }
 
-    fn has_file(&self, path: &Path, as_named: bool) -> bool {
-        let holds = |prefix: &Prefix| match prefix {
-            Prefix::Folder { named, real } => path.starts_with(real) || as_named && path.starts_with(named),
-            Prefix::Objects(_) => false,
-        };
-        let is_barred = self.barred.iter().any(|folder| path.starts_with(folder));
-        !is_barred && self.prefixes.as_ref().is_none_or(|all| is_plain(path) && all.iter().any(holds))
+    fn has_file(&self, real: &Path) -> bool {
+        let holds = |prefix: &Prefix| matches!(prefix, Prefix::Folder(folder) if real.starts_with(folder));
+        let is_barred = self.barred.iter().any(|folder| real.starts_with(folder));
+        !is_barred && self.prefixes.as_ref().is_none_or(|prefixes| prefixes.iter().any(holds))
     }
 
     fn has_object(&self, url: &str) -> bool {
@@ -141,10 +134,9 @@ fn through(handle: &File) -> PathBuf {
     format!("/proc/self/fd/{}", handle.as_raw_fd()).into()
 }
 
-/// A folder as it was named, and as it really is. It may not have been mounted yet.
-fn resolve(folder: &Path) -> (PathBuf, PathBuf) {
-    let named = path::absolute(folder).unwrap_or_else(|_| folder.into());
-    (named.clone(), named.canonicalize().unwrap_or(named))
+/// Where a folder really is. It may not have been made or mounted yet.
+fn resolve(folder: &Path) -> PathBuf {
+    folder.canonicalize().or_else(|_| path::absolute(folder)).unwrap_or_else(|_| folder.into())
 }
 
 fn is_plain(path: &Path) -> bool {

@@ -34,12 +34,14 @@ pub struct Source {
 /// Lists a file, a folder with all below it, or a glob, on this machine or in S3, and makes sure that
 /// the files agree on their columns.
 pub fn pin(path: &str) -> Result<Source, Failure> {
-    pin_for(path, |_| Ok(())).map(|(source, ())| source)
+    pin_for(path, &Paths, |_| Ok(())).map(|(source, ())| source)
 }
 
-/// As [`pin`], but `plan` may [`Source::prune`] first. Parquet files that it rules out are never opened.
+/// As [`pin`], but through `open`, and `plan` may [`Source::prune`] first.
+/// Parquet files that it rules out are never opened.
 pub fn pin_for<T>(
     path: &str,
+    open: &dyn Open,
     plan: impl FnOnce(&mut Source) -> Result<T, Failure>,
 ) -> Result<(Source, T), Failure> {
     let found = list(path)?;
@@ -54,11 +56,12 @@ pub fn pin_for<T>(
     let files: Vec<InputFile> = found.into_iter().map(|found| found.file).collect();
     // Types never depend on the filter: if the first file does not settle them, all are read.
     let mut first = Vec::from_iter(files.first().cloned());
-    let mut columns = if format == Format::Parquet { parquet_columns(&first)? } else { csv_columns(&files)? };
+    let mut columns =
+        if format == Format::Parquet { parquet_columns(&first, open)? } else { csv_columns(&files, open)? };
     if format == Format::Csv {
         first.clear();
     } else if columns.iter().any(|(_, kind)| kind.is_null()) {
-        (columns, first) = (parquet_columns(&files)?, Vec::new());
+        (columns, first) = (parquet_columns(&files, open)?, Vec::new());
     }
     in_folders.retain(|field| !columns.iter().any(|(name, _)| name.eq_ignore_ascii_case(field.name())));
     let folders = Folders {
@@ -70,7 +73,7 @@ pub fn pin_for<T>(
     let planned = plan(&mut source);
     if let Some(first) = first.pop() {
         let others = source.files.iter().filter(|file| **file != first).cloned();
-        parquet_columns(&[first.clone()].into_iter().chain(others).collect::<Vec<_>>())?;
+        parquet_columns(&[first.clone()].into_iter().chain(others).collect::<Vec<_>>(), open)?;
     }
     Ok((source, planned?))
 }
@@ -108,13 +111,13 @@ pub fn cut(source: &Source, split_size: ByteCount, open: &dyn Open) -> Result<In
     })
 }
 
-fn parquet_columns(files: &[InputFile]) -> Result<Vec<(String, DataType)>, Failure> {
+fn parquet_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, DataType)>, Failure> {
     let read = |mut file: OpenFile, budget: &Budget| {
         let columns = Footer::read(&mut file, budget)?.columns;
         Ok(columns.into_iter().map(|column| (column.name, column.logical)).collect())
     };
     // A writer that saw only NULLs in a column may have given it no type.
-    agree(files, read, |known: &mut DataType, other| {
+    agree(files, open, read, |known: &mut DataType, other| {
         if known.is_null() {
             known.clone_from(other);
         }
@@ -122,10 +125,10 @@ fn parquet_columns(files: &[InputFile]) -> Result<Vec<(String, DataType)>, Failu
     })
 }
 
-fn csv_columns(files: &[InputFile]) -> Result<Vec<(String, DataType)>, Failure> {
+fn csv_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, DataType)>, Failure> {
     let rows = (INFERENCE_ROWS / files.len()).max(256);
     let read = |file: OpenFile, budget: &Budget| csv::glance(&file, rows, budget);
-    let columns = agree(files, read, |known: &mut Evidence, other| {
+    let columns = agree(files, open, read, |known: &mut Evidence, other| {
         known.add(other);
         None
     })?;
@@ -135,6 +138,7 @@ fn csv_columns(files: &[InputFile]) -> Result<Vec<(String, DataType)>, Failure> 
 /// The columns that all the files have, in any order. `merge` names the two types if they clash.
 fn agree<T: Send>(
     files: &[InputFile],
+    open: &dyn Open,
     read: impl Fn(OpenFile, &Budget) -> Result<Vec<(String, T)>> + Sync,
     merge: impl Fn(&mut T, &T) -> Option<[String; 2]>,
 ) -> Result<Vec<(String, T)>, Failure> {
@@ -143,7 +147,7 @@ fn agree<T: Send>(
         Failure::data(format!("the files' schemas disagree: column \"{column}\" {how}"))
     };
     for some in files.chunks(FILES_AT_ONCE) {
-        for (file, mut columns) in some.iter().zip(each_file(some, &Paths, &read)?) {
+        for (file, mut columns) in some.iter().zip(each_file(some, open, &read)?) {
             let name = file.name();
             if known.is_empty() {
                 (known, first) = (columns, name);

@@ -97,7 +97,7 @@ impl Checked {
 
 async fn prepare(gateway: &Gateway, sql: String) -> Result<Prepared> {
     let destination = Destination { table: None, copies: RESULT_COPIES };
-    let query = Query::check(sql, gateway.tables.clone()).await?;
+    let query = Query::check_within(sql, gateway.tables.clone(), gateway.allowed.clone()).await?;
     gateway.client.prepare(query, Options { destination, overrides: Default::default() }).await
 }
 
