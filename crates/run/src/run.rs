@@ -93,7 +93,11 @@ impl Run {
         if self.seal.checksum(ends) != checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an index fails its checksum"));
         }
-        Ok(ends.as_chunks().0.iter().map(|end| u32::from_le_bytes(*end)).collect())
+        let ends: Vec<_> = ends.as_chunks().0.iter().map(|end| u32::from_le_bytes(*end)).collect();
+        if !ends.is_sorted() || ends.last().is_some_and(|&end| u64::from(end) != spill.size) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an index does not fit its spill"));
+        }
+        Ok(ends.into())
     }
 
     /// Adds the size of each of `buckets` to `sizes`.
