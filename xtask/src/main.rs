@@ -9,6 +9,8 @@ Usage: cargo xtask CHORE
 
   test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
   bench [ARGS]  Time Tidewater against the floor, DuckDB and Spark. See `cargo xtask bench --help`
+  fuzz TARGET [ARGS]
+                Fuzz a target of crates/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
   setup         Only install what the tests need: Python packages, Java, an S3 server, Chromium and Prometheus
   lint          Check the formatting, and run clippy";
 
@@ -22,6 +24,7 @@ fn main() -> ExitCode {
     let outcome = enter(&root).and_then(|()| match arguments[..] {
         ["bench", ref rest @ ..] => bench(&root, &started_in, rest),
         ["test", ref rest @ ..] => test(rest),
+        ["fuzz", target, ref rest @ ..] => fuzz(target, rest),
         ["setup"] => setup(),
         ["lint"] => lint(),
         _ => Err(USAGE.into()),
@@ -47,6 +50,24 @@ fn bench(root: &Path, started_in: &Path, arguments: &[&str]) -> Outcome {
     let root = root.display();
     let (python, program) = (format!("{root}/target/bench-venv/bin/python"), format!("{root}/bench"));
     run(&python, &[&[program.as_str()], arguments].concat())
+}
+
+/// AddressSanitizer comes with the stable compiler, which has to be talked into using it.
+fn fuzz(target: &str, arguments: &[&str]) -> Outcome {
+    if !succeeds("cargo", &["fuzz", "--version"]) {
+        run("cargo", &["install", "--locked", "cargo-fuzz"])?;
+    }
+    let corpus = format!("fuzz/corpus/{target}");
+    fs::create_dir_all(&corpus)
+        .and_then(|()| fs::copy("Cargo.lock", "fuzz/Cargo.lock"))
+        .map_err(|error| format!("{corpus}: {error}"))?;
+    // The decoder of requests measures its stack, which must therefore be the real one.
+    let real_stack = "ASAN_OPTIONS=detect_stack_use_after_return=0:detect_leaks=0";
+    let settings =
+        ["RUSTC_BOOTSTRAP=1", real_stack, &format!("TARGET={target}"), &format!("CORPUS={corpus}")];
+    let command = ["cargo", "fuzz", "run", "--release", "--codegen-units=16", "targets", &corpus, "--"];
+    let limits = ["-max_total_time=300", "-timeout=20", "-malloc_limit_mb=64", "-max_len=4096"];
+    run("env", &[&settings[..], &command, &limits, arguments].concat())
 }
 
 fn lint() -> Outcome {

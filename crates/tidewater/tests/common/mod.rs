@@ -217,8 +217,14 @@ impl Cluster {
 
     #[track_caller]
     pub fn with_environment(workers: usize, memory: &str, environment: Vec<(&'static str, String)>) -> Self {
+        Self::with_options(&["--workers", &workers.to_string(), "--memory", memory], environment)
+    }
+
+    /// The options are those of `cluster up`.
+    #[track_caller]
+    pub fn with_options(options: &[&str], environment: Vec<(&'static str, String)>) -> Self {
         let cluster = Self { root: scratch(), environment };
-        cluster.run(&["cluster", "up", "--workers", &workers.to_string(), "--memory", memory]).succeeded();
+        cluster.run(&[&["cluster", "up"], options].concat()).succeeded();
         cluster
     }
 

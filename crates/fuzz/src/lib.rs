@@ -1,0 +1,56 @@
+//! Every decoder of bytes from outside a process, as a function that must end, in little memory and
+//! without a panic, whatever it is given.
+//!
+//! `cargo xtask fuzz` drives these with libFuzzer, guided by coverage, from the `fuzz` folder at the root.
+//! The tests drive the same ones with [`mutate`] and a fixed seed, and replay what libFuzzer has found.
+//! A target puts checksums right before it decodes, or nothing would get past them.
+
+mod control;
+mod run;
+mod table;
+mod wire;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run: fn(&[u8]),
+    /// Sound inputs, made by the real encoders.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+pub const TARGETS: [Target; 7] = [
+    Target { name: "port", run: wire::call, seeds: wire::calls },
+    Target { name: "messages", run: control::decode, seeds: control::messages },
+    Target { name: "requests", run: control::serve, seeds: control::conversations },
+    Target { name: "blocks", run: run::unpack, seeds: run::blocks },
+    Target { name: "index", run: run::look_up, seeds: run::indexes },
+    Target { name: "manifest", run: table::open, seeds: table::manifests },
+    Target { name: "input", run: table::scan, seeds: table::files },
+];
+
+/// Makes one to three small changes, of the kinds that upset lengths, tags and counts.
+pub fn mutate(sound: &[u8], random: &mut impl Rng) -> Vec<u8> {
+    const NUMBERS: [u64; 8] = [0, 1, 200, 70_000, 1 << 31, u32::MAX as u64, 1 << 63, u64::MAX];
+    let mut bytes = sound.to_vec();
+    for _ in 0..random.random_range(1..=3) {
+        let at = random.random_range(0..bytes.len().max(1));
+        let Some(&byte) = bytes.get(at) else { break };
+        let instead = match random.random_range(0..8) {
+            0 => vec![random.random()],
+            1 => vec![byte ^ 1 << random.random_range(0..8)],
+            2 => vec![byte.wrapping_add(1)],
+            3 => vec![byte.wrapping_sub(1)],
+            4 => vec![random.random_range(0..8)],
+            5 => vec![byte; random.random_range(0..3)],
+            _ => encode(NUMBERS.choose(random).expect("there are some")),
+        };
+        bytes.splice(at..=at, instead);
+    }
+    bytes
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data")
+}

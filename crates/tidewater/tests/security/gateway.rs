@@ -1,0 +1,31 @@
+//! The gateway with credentials. What its clients see is checked in `gateway.py`.
+
+use std::fs;
+use std::process::Command;
+
+use crate::common::{Cluster, Gateway, Running, TOKEN, python_path};
+use crate::{Keys, allow_many_files, peak_mib, trips};
+
+#[test]
+fn the_gateway_serves_over_tls_and_a_crowd_keeps_nobody_out() {
+    allow_many_files();
+    let (keys, others) = (Keys::new(), Keys::new());
+    let cluster = Cluster::with_options(&["--workers", "2", "--credentials", &keys.folder()], Vec::new());
+    trips(&cluster.path("data/trips.csv"));
+    fs::write(cluster.path("secret.csv"), "user,password\nann,password1\n").unwrap();
+    let (data, table) = (cluster.path("data"), format!("t={}", cluster.path("data")));
+    let options =
+        ["--credentials", &keys.folder(), "--allow-path", &data, "--table", &table, "--log-level", "trace"];
+    let gateway = Gateway::start(&cluster, &options);
+    let mut python = Command::new(python_path());
+    python
+        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/security/gateway.py"))
+        .current_dir(cluster.path(""));
+    python.args([&gateway.flight, &gateway.http, TOKEN, &keys.folder(), &others.folder()]);
+    Running::start(&mut python).wait().succeeded();
+
+    let told = gateway.log() + &fs::read_to_string(format!("/proc/{}/cmdline", gateway.pid())).unwrap();
+    keys.check_untold("the gateway's log or command", &told);
+    assert!(!told.contains(TOKEN));
+    assert!(peak_mib(gateway.pid()) < 256.0);
+}
