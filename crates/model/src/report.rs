@@ -95,7 +95,7 @@ pub struct RedoneReport {
     pub tasks: u64,
     pub backup_attempts: u64,
     pub lost_workers: Vec<String>,
-    /// When those that were declared dead were, in seconds from the job's acceptance.
+    /// When the job gave each up for lost, in seconds from its acceptance. Some are given up only at its end.
     pub lost_at_s: BTreeMap<String, f64>,
 }
 

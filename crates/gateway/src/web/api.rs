@@ -3,14 +3,16 @@
 
 use std::io::Write;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
+use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidewater_client::{JobSummary, TableSummary, WorkerStatus, unix_ms};
 
@@ -18,37 +20,49 @@ use super::door::has;
 use super::view::{Health, Job, STALE_AFTER, View};
 use super::watch::Watch;
 
+/// Pages that ask within this time share one answer, so that they do not take the threads from queries.
+const SHARED_FOR: Duration = Duration::from_millis(250);
+
+/// The latest overview, and when it was made.
+#[derive(Default)]
+pub struct Latest(Mutex<Option<(Instant, Json)>>);
+
 pub async fn overview(State(watch): State<Arc<Watch>>, headers: HeaderMap) -> Response {
-    let view = watch.view();
-    let with_stages = |job: &Job| {
-        let mut brief = brief(job);
-        brief["stages"] = json!(job.report.as_ref().map_or(&[][..], |report| &report.stages));
-        brief
-    };
-    let overview = json!({
-        "now_ms": unix_ms(SystemTime::now()),
-        "age_s": view.age().map(|age| age.as_secs_f64()),
-        "stale_after_s": STALE_AFTER.as_secs(),
-        "trouble": view.trouble,
-        "leader": view.cluster().map(|cluster| cluster.leader.to_string()),
-        "term": view.cluster().map(|cluster| cluster.term),
-        "workers": Value::from_iter(view.workers().iter().map(|it| worker(it, &view))),
-        "open": Value::from_iter(view.open.iter().map(|job| with_stages(job))),
-        "ended": Value::from_iter(view.ended.iter().rev().map(|job| brief(job))),
-        "tables": Value::from_iter(view.tables.iter().map(table)),
-    });
-    send(&overview, &headers)
+    let mut latest = watch.overview.0.lock();
+    latest.take_if(|(made, _)| made.elapsed() > SHARED_FOR);
+    let (_, json) = latest.get_or_insert_with(|| (Instant::now(), Json::new(&describe(&watch.view()))));
+    json.clone().answer(&headers)
 }
 
 /// The report that `job show --json` gives, or null while the job is queued.
 pub async fn job(State(watch): State<Arc<Watch>>, Path(id): Path<String>, headers: HeaderMap) -> Response {
     let view = watch.view();
     match id.parse().ok().and_then(|id| view.job(id)) {
-        Some(job) => send(&json!(job.report), &headers),
+        Some(job) => Json::new(&json!(job.report)).answer(&headers),
         None => {
             (StatusCode::NOT_FOUND, "no such job: it was never accepted, or ended long ago\n").into_response()
         }
     }
+}
+
+fn describe(view: &View) -> Value {
+    let with_stages = |job: &Job| {
+        let mut brief = brief(job);
+        brief["stages"] = json!(job.report.as_ref().map_or(&[][..], |report| &report.stages));
+        brief
+    };
+    json!({
+        "now_ms": unix_ms(SystemTime::now()),
+        "age_s": view.age().map(|age| age.as_secs_f64()),
+        "stale_after_s": STALE_AFTER.as_secs(),
+        "trouble": view.trouble,
+        "leader": view.cluster().map(|cluster| cluster.leader.to_string()),
+        "term": view.cluster().map(|cluster| cluster.term),
+        "workers": Value::from_iter(view.workers().iter().map(|it| worker(it, view))),
+        "open": Value::from_iter(view.open.iter().map(|job| with_stages(job))),
+        "ended": Value::from_iter(view.ended.iter().rev().map(|job| brief(job))),
+        "tables": Value::from_iter(view.tables.iter().map(table)),
+    })
 }
 
 fn brief(job: &Job) -> Value {
@@ -95,14 +109,24 @@ fn table(TableSummary { name, rows, bytes, copies, .. }: &TableSummary) -> Value
 }
 
 /// A thousand workers each second are too much for a phone's connection unless they are compressed.
-fn send(value: &Value, request: &HeaderMap) -> Response {
-    let (text, kind) = (value.to_string(), [(CONTENT_TYPE, "application/json")]);
-    let compress = || {
-        let mut encoder = GzEncoder::new(Vec::new(), Compression::new(2));
-        encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish()).ok()
-    };
-    match has(request, ACCEPT_ENCODING, "gzip").then(compress).flatten() {
-        Some(compressed) => (kind, [(CONTENT_ENCODING, "gzip")], compressed).into_response(),
-        None => (kind, text).into_response(),
+#[derive(Clone)]
+struct Json {
+    text: Bytes,
+    compressed: Option<Bytes>,
+}
+
+impl Json {
+    fn new(value: &Value) -> Self {
+        let (text, mut encoder) = (value.to_string(), GzEncoder::new(Vec::new(), Compression::new(2)));
+        let compressed = encoder.write_all(text.as_bytes()).and_then(|()| encoder.finish());
+        Self { text: text.into(), compressed: compressed.ok().map(Bytes::from) }
+    }
+
+    fn answer(self, request: &HeaderMap) -> Response {
+        let kind = [(CONTENT_TYPE, "application/json")];
+        match self.compressed.filter(|_| has(request, ACCEPT_ENCODING, "gzip")) {
+            Some(compressed) => (kind, [(CONTENT_ENCODING, "gzip")], compressed).into_response(),
+            None => (kind, self.text).into_response(),
+        }
     }
 }

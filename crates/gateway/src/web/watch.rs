@@ -15,6 +15,7 @@ use tidewater_client::{Client, JobSummary, Result};
 use tidewater_model::JobState;
 use tokio::time::sleep;
 
+use super::api::Latest;
 use super::metrics::Totals;
 use super::view::{Job, View};
 
@@ -30,11 +31,17 @@ pub struct Watch {
     client: Client,
     view: Mutex<Arc<View>>,
     pub totals: Totals,
+    pub overview: Latest,
 }
 
 impl Watch {
     pub fn start(client: Client) -> Arc<Self> {
-        let watch = Arc::new(Self { client, view: Mutex::default(), totals: Totals::default() });
+        let watch = Arc::new(Self {
+            client,
+            view: Mutex::default(),
+            totals: Totals::default(),
+            overview: Latest::default(),
+        });
         let watcher = watch.clone();
         tokio::spawn(async move { tokio::join!(watcher.follow_leader(), watcher.count_without_leader()) });
         watch

@@ -72,7 +72,7 @@ function figures({ state, input, output, shuffle, stages }) {
   ]);
 }
 
-function losses({ redone, input }) {
+function losses({ redone, input, timed_from_s }) {
   const { lost_workers: lost, lost_at_s: times, tasks, backup_attempts: backups, input_bytes: again } = redone;
   if (!lost.length && !tasks && !backups) return card('losses', 'Lost and redone', null, h('small', 'Nothing was lost, and no task ran twice.'));
   const moments = new Map();
@@ -86,8 +86,9 @@ function losses({ redone, input }) {
       ['Tasks redone', number(tasks), backups > 0 && `and ${count(backups, 'backup attempt')}`],
       ['Read again', bytes(again), `${+((100 * again) / (input.bytes || 1)).toFixed(1)}% of the input`],
     ]),
-    h('ul', [...moments].slice(0, MOST_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids, 12)))),
-      moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))));
+    h('ul', [...moments].slice(0, MOST_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
+      moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))),
+    timed_from_s > 1 && h('p', h('small', 'Work that was lost together with a leader is not counted here.')));
 }
 
 function hotKeys({ hot_keys: keys }) {

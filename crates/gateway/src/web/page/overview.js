@@ -3,7 +3,7 @@
 import { card, h, meter, tabs } from './dom.js';
 import { headline, race, stateBadge } from './job.js';
 import { phase } from './stages.js';
-import { outlook } from './verdict.js';
+import { isOpen, outlook } from './verdict.js';
 import { workerMap } from './workers.js';
 import { bytes, clock, count, duration, jobName, number, roughly } from './words.js';
 
@@ -18,8 +18,8 @@ export function overview(cluster, choices) {
   return [
     open.slice(0, MOST_CARDS).map(job => openJob(job, cluster)),
     h('div.columns',
-      h('div.column', workerMap(cluster, choices), tables(cluster, choices)),
-      h('div.column', jobs([...open.slice(MOST_CARDS), ...cluster.ended], cluster, choices))),
+      h('div.column', workerMap(cluster, choices)),
+      h('div.column', jobs([...open.slice(MOST_CARDS), ...cluster.ended], cluster, choices), tables(cluster, choices))),
   ];
 }
 
@@ -40,7 +40,7 @@ function jobs(all, { now_ms }, choices) {
       h('small', remarks, job.error && job.error.kind !== 'cancelled' ? job.error.message : h('code', job.sql)),
       h('small.figure', clock(job.submitted_ms, now_ms)));
   };
-  return card('jobs', 'Jobs', tabs('jobs', Object.keys(FILTERS), filter), list('allJobs', all.filter(FILTERS[filter]), row, choices));
+  return card('jobs', all.some(isOpen) ? 'Other jobs' : 'Past jobs', tabs('jobs', Object.keys(FILTERS), filter), list('allJobs', all.filter(FILTERS[filter]), row, choices));
 }
 
 function tables({ tables }, choices) {

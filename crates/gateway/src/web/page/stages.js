@@ -100,7 +100,7 @@ function timeline(all, job, { seconds, timed_from_s: from, redone }) {
     ticks(whole).map(time => h('span.tick', { style: at(time) }, h('small', time ? duration(time) : 0))),
     from > whole / 50 && h('span.unseen', { style: span(0, from) }, h('small', 'queued, or under an earlier leader')),
     losses.map((time, index) => h('span.loss', { style: at(time), class: time > whole / 2 ? 'late' : null },
-      index === 0 && h('small', `${count(redone.lost_workers.length, 'worker')} declared dead`))),
+      index === 0 && h('small', `${count(redone.lost_workers.length, 'worker')} lost`))),
     job.state === 'running' && h('span.now', { style: at(seconds) }),
     all.map(lane));
 }

@@ -41,7 +41,7 @@ export function verdict(all) {
 }
 
 function outage({ workers, trouble, age_s, now_ms, gatewayIsSilent }) {
-  const asOf = age_s == null ? '' : ` What you see is from ${clock(now_ms - 1000 * age_s, now_ms)}, ${duration(Math.round(age_s))} ago.`;
+  const asOf = age_s == null ? '' : ` The figures below are from ${clock(now_ms - 1000 * age_s, now_ms)}, ${duration(Math.round(age_s))} ago.`;
   const bad = (title, detail) => ({ level: 'bad', title, detail: detail + asOf });
   if (gatewayIsSilent) return bad('The gateway does not answer', 'Jobs do not need it, so the cluster may be well.');
   const [answering, needed] = [workers.filter(worker => worker.answers).length, Math.floor(workers.length / 2) + 1];

@@ -22,6 +22,7 @@ export function duration(seconds) {
     const rest = Math.floor((whole % size) / each);
     return `${Math.floor(whole / size)} ${large}${rest ? ` ${rest} ${small}` : ''}`;
   };
+  if (seconds > 0 && seconds < 0.1) return `${Math.round(1000 * seconds)} ms`;
   if (seconds < 10) return `${+seconds.toFixed(seconds < 1 ? 2 : 1)} s`;
   if (whole < 60) return `${whole} s`;
   if (whole < 3600) return pair('min', 60, 's', 1);

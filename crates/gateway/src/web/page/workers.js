@@ -41,7 +41,7 @@ export function workerMap(cluster, choices, report) {
   };
   return card('workers', count(workers.length, 'worker'), tabs('map', Object.keys(scales), name),
     h('div.map', { class: size }, workers.map(square)),
-    scale ? spread(workers, scale) : tally(workers),
+    scale ? spread(workers, scale) : tally(workers, cluster),
     shown && details(shown, cluster));
 }
 
@@ -59,12 +59,12 @@ function mostTelling(workers, scale, cluster) {
   return workers.find(worker => worker.health === 'down') ?? workers.find(worker => worker.id === cluster.leader);
 }
 
-function tally(workers) {
+function tally(workers, { isStale }) {
   const entry = state => {
     const many = workers.filter(worker => worker.health === state).length;
     return many > 0 && h('span', h('i.worker', { class: state }), `${number(many)} ${state}`);
   };
-  return h('p.legend', HEALTHS.map(entry), workers.length > MOST_NAMED && h('span', h('i.worker.up.leader'), 'leader'));
+  return h('p.legend', HEALTHS.map(entry), workers.length > MOST_NAMED && !isStale && h('span', h('i.worker.up.leader'), 'leader'));
 }
 
 function spread(workers, scale) {
@@ -83,5 +83,8 @@ function details(worker, cluster) {
       ['Memory', [meter(SCALES.Memory.share(worker)), `${bytes(worker.rss_bytes)} of ${bytes(worker.memory_bytes)}`], `peak ${bytes(worker.peak_rss_bytes)}`],
       ['Disk', [meter(diskUsed(worker)), `${bytes(worker.free_disk_bytes)} free`], `of ${bytes(worker.disk_bytes)}`],
       ['Tasks', [meter(SCALES.Tasks.share(worker)), `${Math.min(worker.attempts, worker.slots)} running`], `in ${count(worker.slots, 'slot')}`],
-    ]) : worker.health === 'down' && h('small', 'Restart it and it catches up. If it is gone for good: ', h('code', `tidewater cluster remove ${worker.id}`)));
+    ]) : worker.health === 'down' && facts('advice', [
+      ['If it can come back', 'Start it again', 'It catches up by itself, even from an empty disk.'],
+      !cluster.isStale && ['If it is gone for good', h('code', `tidewater cluster remove ${worker.id}`), 'It then no longer counts against the majority.'],
+    ]));
 }
