@@ -51,6 +51,8 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Flight SQL: when the job runs, and what the gateway keeps](flight-sql.md)
 - [The hottest keys](hottest-keys.md)
 - [Fitting the terminal](terminal.md)
+- [Watching a thousand workers without troubling their leader](watching.md)
+- [The page: what it says first, how it draws a job, and who gets in](web-page.md)
 
 **Measuring and checking**
 

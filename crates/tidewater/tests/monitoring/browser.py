@@ -7,8 +7,7 @@ import time
 
 from selenium import webdriver
 
-# Far longer than anything takes, even on a loaded machine.
-HANG_S = 120
+from rig import HANG_S
 
 FLAGS = [
     "--headless",

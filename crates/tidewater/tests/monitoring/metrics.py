@@ -6,7 +6,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from rig import KEYS, SCRATCH, TOKEN, URL, eventually, fetch, kill_followers, start_rollup, tidewater, trips
+from rig import KEYS, SCRATCH, TOKEN, URL, eventually, fetch, kill_workers, start_rollup, tidewater, trips
 
 ROOT = Path(__file__).parents[4]
 PROGRAMS = ROOT / "target/prometheus/usr/bin"
@@ -80,12 +80,12 @@ try:
         assert f"`{name}`" in documented, f"docs/monitoring.md lacks {name}"
     eventually("an alert for the late job", lambda: has_alert("TidewaterJobLate", job_id=job))
 
-    victims = kill_followers(2)
+    victims = kill_workers(2)
     for victim in victims:
         eventually(f"an alert for {victim}", lambda: has_alert("TidewaterWorkerDown", worker=victim))
     eventually("an alert for the majority", lambda: has_alert("TidewaterMajorityAtRisk"))
 
-    kill_followers(1)
+    kill_workers(1)
     eventually("an alert for the leader", lambda: has_alert("TidewaterNoLeader"))
     assert "tidewater_worker_up" not in scrape_until("tidewater_leader_answers 0")
     assert [fetch(URL + path, {})[0] for path in ["/healthz", "/readyz"]] == [200, 503]

@@ -4,7 +4,7 @@ import os
 import signal
 
 from browser import Browser
-from rig import GATEWAY_PID, TOKEN, URL, kill_followers, start_rollup, tidewater, trips
+from rig import GATEWAY_PID, TOKEN, URL, kill_workers, start_rollup, tidewater, trips
 
 
 def signs_in(page):
@@ -47,7 +47,7 @@ def follows_a_job_that_loses_a_worker(page):
     page.see(".names .running", "distinct")
     assert page.texts(".tree path") and page.texts(".tree i.done") and page.texts(".lane i.running")
 
-    [victim] = kill_followers(1)
+    [victim] = kill_workers(1)
     page.see(".map .down", victim)
     page.see(".losses li", victim)
     page.see(".timeline .loss", "1 worker")
@@ -57,12 +57,21 @@ def follows_a_job_that_loses_a_worker(page):
         page.see(".map .scaled", "%")
     page.click("button[value=Health]")
     fits_a_phone(page)
+    return job
+
+
+def follows_it_to_a_new_leader(page, job):
+    [leader] = kill_workers(1, leader=True)
+    page.see(".losses li", leader)
+    page.see(".losses", "lost together with a leader is not counted")
+    page.see(".timeline .unseen", "earlier leader")
+    page.see(".headline", "late by")
 
     tidewater("job", "cancel", job)
     page.see(".headline", "cancelled")
     page.click(".back")
-    page.see(".verdict", "1 worker is down")
-    page.see(".jobs .row", "lost 1 worker")
+    page.see(".verdict", "2 workers are down")
+    page.see(".jobs .row b.warn", "lost")
     fits_a_phone(page)
 
 
@@ -73,7 +82,7 @@ def fits_a_phone(page):
 
 
 def says_that_there_is_no_majority(page):
-    kill_followers(2)
+    kill_workers(1)
     page.see(".verdict", "The cluster has no majority")
     page.see(".verdict", "2 of 5 workers answer, and it needs 3")
     page.see("#pulse", "Stale")
@@ -94,7 +103,8 @@ with Browser() as page:
     signs_in(page)
     shows_what_users_wrote_as_text(page)
     says_that_a_save_failed(page)
-    follows_a_job_that_loses_a_worker(page)
+    job = follows_a_job_that_loses_a_worker(page)
+    follows_it_to_a_new_leader(page, job)
     says_that_there_is_no_majority(page)
     assert not (complaints := page.complaints()), complaints
     says_that_the_gateway_has_gone(page)

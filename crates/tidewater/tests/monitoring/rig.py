@@ -60,10 +60,10 @@ def start_rollup(*arguments):
     return job
 
 
-def kill_followers(count):
-    """Gives their ids."""
+def kill_workers(count, leader=False):
+    """Kills followers, or the leader, and gives their ids."""
     workers = json.loads(tidewater("cluster", "status", "--json"))["workers"]
-    victims = [worker for worker in workers if worker["pid"] and not worker["leader"]][:count]
+    victims = [worker for worker in workers if worker["pid"] and worker["leader"] == leader][:count]
     for worker in victims:
         os.kill(worker["pid"], signal.SIGKILL)
     return [worker["id"] for worker in victims]
