@@ -14,6 +14,9 @@ use std::path::{Path, PathBuf};
 use tidewater_consensus::{Saved, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// An empty file, whose name says how the log is encoded. Raise the number with any change to what consensus
+/// or the catalog writes there, plans and reports included.
+const FORMAT_MARK: &str = "format-2";
 /// A record's length and checksum.
 const HEADER_BYTES: u64 = 16;
 /// Space that is given up when the disk fills, so that the log can record the clean-up that frees more.
@@ -33,12 +36,15 @@ impl LogFile {
         let path = folder.join("log");
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let length = file.metadata()?.len();
+        if length == 0 {
+            File::create(folder.join(FORMAT_MARK))?;
+        } else if !folder.join(FORMAT_MARK).try_exists()? {
+            return Err(other_version(&path));
+        }
         let mut reader = BufReader::new(&file);
         let (mut saved, mut end) = (None, 0);
         while let Some(record) = read_record(&mut reader, length - end)? {
-            let write = postcard::from_bytes(&record).map_err(|_| {
-                io::Error::other(format!("{} was written by another version of Tidewater", path.display()))
-            })?;
+            let write = postcard::from_bytes(&record).map_err(|_| other_version(&path))?;
             saved = Some(Saved::after(saved, write));
             end += HEADER_BYTES + record.len() as u64;
         }
@@ -97,6 +103,14 @@ impl LogFile {
             let _ = fs::remove_file(path);
         }
     }
+}
+
+fn other_version(log: &Path) -> io::Error {
+    io::Error::other(format!(
+        "{} was written by a version of Tidewater with another format: run that version to `table get` what \
+         you need, and give this one an empty folder",
+        log.display()
+    ))
 }
 
 /// Gives nothing unless a whole and sound record lies within the `left` bytes that remain.

@@ -1,4 +1,5 @@
-//! The log's entries.
+//! The log's entries. A change to their encoding, or to the catalog's, needs a new format number in
+//! the `node` crate's `log_file`.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -20,6 +20,20 @@ fn a_folder_or_a_port_that_is_in_use_is_refused() {
 }
 
 #[test]
+fn a_folder_of_another_format_is_refused_and_left_alone() {
+    let cluster = Cluster::start(1);
+    save_trips(&cluster);
+    let worker = cluster.leader();
+    worker.kill();
+    let (ours, theirs) = (worker.data_dir.join("log/format-2"), worker.data_dir.join("log/format-1"));
+    fs::rename(&ours, &theirs).unwrap();
+    cluster.run(&["cluster", "up"]).ended_with(1, "another format");
+    fs::rename(theirs, ours).unwrap();
+    cluster.up();
+    check_trips(&cluster);
+}
+
+#[test]
 fn a_worker_waits_a_moment_for_its_last_process_to_let_go() {
     let cluster = Cluster::start(1);
     let worker = cluster.leader();
