@@ -17,6 +17,7 @@ use crate::terminal::rows::Format;
 /// Exact GROUP BY over Parquet and CSV, on a cluster of small machines that may fail
 #[derive(Debug, Parser)]
 #[command(name = "tidewater", version, max_term_width = 110, after_help = examples::TIDEWATER)]
+#[command(arg = crate::settings::flag())]
 pub enum Command {
     /// Make sample scans, roll them up on a local cluster, and show the totals
     #[command(after_help = examples::DEMO)]
@@ -220,7 +221,8 @@ pub struct Patience {
 #[derive(Clone, Copy, Debug, Args)]
 pub struct Copies {
     /// How many machines keep each saved file
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(2..))]
+    #[arg(long, value_name = "N", env = "TIDEWATER_COPIES", default_value_t = 3)]
+    #[arg(value_parser = value_parser!(u8).range(2..))]
     pub copies: u8,
 }
 
@@ -353,9 +355,19 @@ pub enum JobCommand {
 }
 
 #[derive(Debug, Args)]
+#[group(required = true, multiple = false)]
+pub struct WhichJob {
+    /// The job's id, as `run` and `job list` print it
+    pub id: Option<JobId>,
+    /// In place of its id, the request id that `run` was given
+    #[arg(long, value_name = "REQUEST")]
+    pub request_id: Option<String>,
+}
+
+#[derive(Debug, Args)]
 pub struct JobTarget {
-    /// Its id, as `run` and `job list` show it
-    pub id: JobId,
+    #[command(flatten)]
+    pub job: WhichJob,
     #[command(flatten)]
     pub target: Target,
 }
@@ -378,7 +390,7 @@ pub struct Serve {
     #[command(flatten)]
     pub door: Door,
     /// Also offer a Parquet or CSV file, a folder of them or a glob, at a path that every worker can read
-    #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
+    #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
     /// The most Flight SQL queries to serve at once. Any more wait for 10 s, and are then refused
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]

@@ -80,6 +80,7 @@ pub const JOB_LIST: &str = "Example:\n  tidewater job list --cluster night";
 pub const JOB_SHOW: &str = "\
 Examples:
   tidewater job show 7d76cdd24655e8bb --cluster night
+  tidewater job show --request-id rollup-2027-01-01 --cluster night
   tidewater job show 7d76cdd24655e8bb --cluster night --json | jq .hot_keys";
 
 pub const JOB_WAIT: &str = "\
@@ -118,7 +119,10 @@ Examples:
   A fourth joins later, and is not among its own peers:
     tidewater node --data /var/lib/tidewater --memory 16GB \\
         --credentials /etc/tidewater/keys --allow-path /data \\
-        --listen 10.0.0.4:7440 --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440";
+        --listen 10.0.0.4:7440 --peers 10.0.0.1:7440,10.0.0.2:7440,10.0.0.3:7440
+
+  With most settings in a file, such as deploy/tidewater.toml:
+    tidewater node --config tidewater.toml --data /srv/tidewater --memory 16GB";
 
 pub const CREDENTIALS: &str = "\
 Example:

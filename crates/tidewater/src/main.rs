@@ -13,12 +13,13 @@ mod interrupt;
 mod local;
 mod logging;
 mod security;
+mod settings;
 mod terminal;
 
 use std::io;
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser};
+use clap::CommandFactory;
 
 use crate::args::Command;
 use crate::error::Result;
@@ -27,7 +28,12 @@ use crate::error::Result;
 const CLIENT_THREADS: usize = 4;
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let outcome = settings::parse().map_err(Into::into).and_then(execute);
+    outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
+}
+
+fn execute(command: Command) -> Result<()> {
+    match command {
         Command::Demo(demo) => as_client(commands::demo::demo(demo)),
         Command::Run(run) => as_client(commands::run::run(*run)),
         Command::Cluster(command) => as_client(commands::cluster::execute(command)),
@@ -39,8 +45,7 @@ fn main() -> ExitCode {
         Command::Credentials(command) => security::execute(command),
         Command::Completions { shell } => print_completions(shell),
         Command::Sweep { folder } => local::sweep(&folder),
-    };
-    outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
+    }
 }
 
 fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {

@@ -1,12 +1,12 @@
 //! `tidewater job`.
 
 use serde_json::json;
-use tidewater_client::JobSummary;
-use tidewater_model::{JobReport, JobState};
+use tidewater_client::{JobName, JobSummary};
+use tidewater_model::{JobId, JobReport, JobState};
 
 use super::connect;
 use super::follow::Follower;
-use crate::args::{Delivery, JobCommand, JobTarget};
+use crate::args::{Delivery, JobCommand, JobTarget, WhichJob};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
 use crate::terminal::grid::Grid;
@@ -19,12 +19,13 @@ const SQL_WIDTHS: [usize; 2] = [16, 80];
 pub async fn execute(command: JobCommand) -> Result<()> {
     match command {
         JobCommand::List(target) => list(&connect(&target)?.jobs().await?, target.json),
-        JobCommand::Show(JobTarget { id, target }) => {
-            let report = connect(&target)?.job(id).await?;
+        JobCommand::Show(JobTarget { job, target }) => {
+            let report = connect(&target)?.job(id_of(job)).await?;
             Ok(if target.json { print_json(&report) } else { print(describe(&report)) }?)
         }
         JobCommand::Wait { job, delivery } => wait(job, delivery).await,
-        JobCommand::Cancel(JobTarget { id, target }) => {
+        JobCommand::Cancel(JobTarget { job, target }) => {
+            let id = id_of(job);
             let report = connect(&target)?.cancel(id).await?;
             note(match &report.error {
                 Some(error) => format!("Job {id} has ended: {error}."),
@@ -35,8 +36,8 @@ pub async fn execute(command: JobCommand) -> Result<()> {
     }
 }
 
-async fn wait(JobTarget { id, target }: JobTarget, delivery: Delivery) -> Result<()> {
-    let interrupts = Interrupts::listen()?;
+async fn wait(JobTarget { job, target }: JobTarget, delivery: Delivery) -> Result<()> {
+    let (id, interrupts) = (id_of(job), Interrupts::listen()?);
     let mut follower = Follower::new(id, delivery).await?;
     let following = async {
         let client = connect(&target)?;
@@ -53,6 +54,10 @@ async fn wait(JobTarget { id, target }: JobTarget, delivery: Delivery) -> Result
         print_if(target.json, follower.report())?;
     }
     follower.conclude(outcome)
+}
+
+fn id_of(WhichJob { id, request_id }: WhichJob) -> JobId {
+    id.unwrap_or_else(|| JobName::new(request_id.as_deref()).id)
 }
 
 fn print_if(as_json: bool, report: &JobReport) -> Result<()> {
