@@ -11,7 +11,8 @@ Usage: cargo xtask CHORE
   bench [ARGS]  Time Tidewater against the floor, DuckDB and Spark. See `cargo xtask bench --help`
   fuzz TARGET [ARGS]
                 Fuzz a target of crates/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
-  setup         Only install what the tests need: Python packages, Java, an S3 server, Chromium and Prometheus
+  setup         Only install what the tests need: Python packages, Java, an S3 server, systemd, Chromium
+                and Prometheus
   lint          Check the formatting, and run clippy";
 
 type Outcome = Result<(), String>;
@@ -83,6 +84,7 @@ fn lint() -> Outcome {
 fn setup() -> Outcome {
     install("target/venv", "xtask/requirements.txt")?;
     install_for_storage()?;
+    install_for_deployment()?;
     install_for_monitoring()
 }
 
@@ -96,6 +98,13 @@ fn install_for_storage() -> Outcome {
     }
     let server = ["s3s-fs", "--version", "0.14.1", "--locked", "--features", "binary"];
     run("cargo", &[&["install", "--root", "target/tools"], &server[..]].concat())
+}
+
+fn install_for_deployment() -> Outcome {
+    if !succeeds("systemd-analyze", &["--version"]) {
+        apt_install(&["systemd"])?;
+    }
+    install("target/airflow-venv", "xtask/airflow-requirements.txt")
 }
 
 fn install_for_monitoring() -> Outcome {

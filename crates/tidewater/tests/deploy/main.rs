@@ -1,0 +1,78 @@
+//! The files in deploy/ and examples/, and the settings that they rely on.
+//!
+//! No init system, container engine or cron runs here. So each file goes through its validator, and then
+//! its own command lines are run, with its paths moved into a scratch folder and its addresses to loopback.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod kubernetes;
+mod nightly;
+mod settings;
+mod systemd;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use common::{Outcome, Running, eventually, python, python_path, tidewater};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
+const ROWS: &str = "1000000";
+
+fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+fn read(path: &str) -> String {
+    fs::read_to_string(in_repository(path)).unwrap()
+}
+
+/// Runs a checker from the tests' Python environment on a file of the repository.
+#[track_caller]
+fn validate(tool: &str, flags: &[&str], path: &str) -> Outcome {
+    let mut tool = Command::new(python_path().with_file_name(tool));
+    Running::start(tool.args(flags).arg(in_repository(path))).wait().succeeded()
+}
+
+/// The start of loopback addresses that no other test uses, such as "127.3.77.".
+fn own_network() -> String {
+    format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>())
+}
+
+/// Waits until a probe passes. As a kubelet does, it checks no certificate.
+#[track_caller]
+fn await_probe(url: &str, process: &mut Running) {
+    let script = "import ssl, sys, urllib.request as http\n\
+        direct = http.build_opener(http.ProxyHandler({}), http.HTTPSHandler(context=ssl._create_unverified_context()))\n\
+        try: print(direct.open(sys.argv[1], timeout=5).status)\n\
+        except OSError: pass";
+    eventually(url, || {
+        assert!(!process.has_ended(), "the process behind {url} has ended");
+        (python(script, &[url]).trim() == "200").then_some(())
+    });
+}
+
+/// The digest that the rollup of [`ROWS`] scans must have.
+fn expected_digest() -> String {
+    tidewater(&["scans", "expect", "--rows", ROWS, "--rows-per-file", "100000"]).succeeded().stdout
+}
+
+fn rollup() -> String {
+    tidewater(&["scans", "sql"]).succeeded().stdout
+}
+
+#[test]
+fn the_dockerfile_is_well_formed_and_names_what_exists() {
+    validate("hadolint", &[], "deploy/Dockerfile");
+    let dockerfile = read("deploy/Dockerfile");
+    let instructions = |name| dockerfile.lines().filter_map(move |line: &str| line.strip_prefix(name));
+    assert!(dockerfile.contains(concat!("FROM rust:", env!("CARGO_PKG_RUST_VERSION"), "-")));
+    for copy in instructions("COPY ").filter(|copy| !copy.starts_with("--from")) {
+        copy.split(' ').rev().skip(1).for_each(|source| assert!(in_repository(source).exists(), "{source}"));
+    }
+    let words = |name| instructions(name).flat_map(|list| serde_json::from_str::<Vec<&str>>(list).unwrap());
+    let line: Vec<_> = words("ENTRYPOINT ").chain(words("CMD ")).collect();
+    assert_eq!(line[0], "tidewater");
+    tidewater(&line[1..]).succeeded();
+}

@@ -1,0 +1,147 @@
+//! The nightly script, by itself and under its two schedulers.
+
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use rustix::process::{Pid, kill_process_group};
+use serde_json::Value;
+
+use crate::common::{Cluster, Running, Signal, duckdb, eventually, tidewater};
+use crate::{BINARY, ROWS, expected_digest, in_repository, read, rollup, validate};
+
+const DAY: &str = "2027-01-01";
+
+/// A cluster, with one day's scans beside it.
+struct Night {
+    cluster: Cluster,
+    day: String,
+}
+
+impl Night {
+    fn new(day: &str) -> Self {
+        let night = Self { cluster: Cluster::start(3), day: day.into() };
+        let scans = night.cluster.path(&format!("day={day}"));
+        tidewater(&["scans", "write", &scans, "--rows", ROWS, "--rows-per-file", "100000"]).succeeded();
+        fs::write(night.cluster.path("tidewater.toml"), format!("cluster = '{}'", night.cluster.folder()))
+            .unwrap();
+        night.set_sql(&rollup());
+        night
+    }
+
+    fn set_sql(&self, sql: &str) {
+        fs::write(self.cluster.path("rollup.sql"), sql).unwrap();
+    }
+
+    fn start(&self, program: impl AsRef<Path>, arguments: &[&str]) -> Running {
+        let (binaries, examples) = (Path::new(BINARY).parent().unwrap(), in_repository("examples"));
+        let mut command = Command::new(program.as_ref());
+        command.args(arguments).process_group(0).env_clear();
+        command.env("PATH", format!("{}:{}:/usr/bin:/bin", binaries.display(), examples.display()));
+        command.env("AIRFLOW__CORE__DAGS_FOLDER", examples).env("AIRFLOW__CORE__LOAD_EXAMPLES", "false");
+        for (variable, name) in [
+            ("TIDEWATER_CONFIG", "tidewater.toml"),
+            ("ROLLUP_SQL", "rollup.sql"),
+            ("ROLLUP_SCANS", ""),
+            ("ROLLUP_TOTALS", "totals"),
+            ("AIRFLOW_HOME", "airflow"),
+        ] {
+            command.env(variable, self.cluster.path(name));
+        }
+        Running::start(&mut command)
+    }
+
+    fn script(&self) -> Running {
+        self.start("nightly.sh", &[&self.day])
+    }
+
+    fn states(&self) -> Vec<Value> {
+        self.cluster
+            .ask(&["job", "list"])
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|job| job["state"].clone())
+            .collect()
+    }
+
+    fn check_totals(&self) {
+        let (table, expected) = (format!("totals_{}", self.day.replace('-', "_")), expected_digest());
+        assert_eq!(self.cluster.run(&["scans", "digest", &table]).succeeded().stdout, expected);
+        let files = self.cluster.path(&format!("totals/day={}/*.parquet", self.day));
+        let rows = duckdb(&format!("SELECT count(*) FROM '{files}'")).concat();
+        assert!(expected.starts_with(&format!("{rows} rows")), "{rows} rows were exported, for {expected}");
+    }
+}
+
+#[test]
+fn the_script_is_killed_at_every_stage_and_the_job_runs_once() {
+    validate("shellcheck", &[], "examples/nightly.sh");
+    let night = Night::new(DAY);
+    let kill = |script: Running| {
+        let _ = kill_process_group(Pid::from_raw(script.pid() as i32).unwrap(), Signal::KILL);
+        script.wait()
+    };
+    let script = night.script();
+    eventually("the job", || night.states().pop());
+    kill(script);
+    // Each run lives a little longer than the last, until one gets to its end.
+    let mut life = Duration::from_millis(1);
+    eventually("a run to end", || {
+        let script = night.script();
+        life += life / 4;
+        std::thread::sleep(life);
+        kill(script).code.map(|code| assert_eq!(code, 0))
+    });
+    night.script().wait().succeeded();
+    assert_eq!(night.states(), ["succeeded"]);
+    night.check_totals();
+}
+
+#[test]
+fn each_exit_code_is_passed_on_and_only_a_failed_job_is_run_again() {
+    let night = Night::new(DAY);
+    night.set_sql("SELECT count(no_such_column) FROM scans");
+    night.script().wait().ended_with(2, "no_such_column");
+    night.set_sql("SELECT sum(1 / (length(depot) - length(depot))) FROM scans");
+    night.script().wait().ended_with(1, "zero");
+    night.set_sql(&rollup());
+    night.cluster.run(&["cluster", "down"]).succeeded();
+    night.script().wait().ended_with(4, "no majority");
+    night.cluster.up();
+    night.script().wait().succeeded();
+    night.script().wait().succeeded();
+    assert_eq!(night.states(), ["failed", "succeeded"]);
+    night.check_totals();
+}
+
+#[test]
+fn the_command_in_the_crontab_rolls_up_yesterday() {
+    let yesterday = Running::start(Command::new("date").args(["--date", "yesterday", "+%F"]).env_clear());
+    let night = Night::new(yesterday.wait().stdout.trim());
+    let crontab = read("examples/nightly.cron");
+    // After five fields for the time, and the user.
+    let line = crontab.lines().last().unwrap().splitn(7, ' ').last().unwrap();
+    assert!(!line.replace("\\%", "").contains('%'), "to cron, a bare % ends the command");
+    let line = line.replace("\\%", "%").replace("/run/lock/", &night.cluster.path(""));
+    night.start("sh", &["-c", &line]).wait().succeeded();
+    night.check_totals();
+}
+
+#[test]
+fn airflow_runs_the_dag_and_does_not_retry_a_wrong_query() {
+    let night = Night::new(DAY);
+    let python = in_repository("target/airflow-venv/bin/python");
+    assert!(python.exists(), "this test needs Airflow: run `cargo xtask setup`");
+    let airflow = |words: &[&str]| night.start(&python, &[&["-B", "-m", "airflow"], words].concat()).wait();
+    let run_the_dag = || airflow(&["dags", "test", "tidewater_nightly", "2027-01-02T01:00:00"]);
+    airflow(&["db", "migrate"]).succeeded();
+    night.set_sql("SELECT count(no_such_column) FROM scans");
+    let wrong = run_the_dag().ended_with(1, "");
+    assert!((wrong.stdout + &wrong.stderr).contains("a retry cannot help"));
+    night.set_sql(&rollup());
+    run_the_dag().succeeded();
+    night.check_totals();
+}

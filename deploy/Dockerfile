@@ -1,0 +1,22 @@
+# One image for workers, the gateway and clients. From the repository's root:
+#   docker build --file deploy/Dockerfile --tag tidewater:0.1.0 .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock ./
+COPY .cargo .cargo
+COPY xtask xtask
+COPY crates crates
+RUN cargo build --release --locked --bin tidewater
+
+FROM debian:bookworm-slim
+# S3 is reached over TLS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /source/target/release/tidewater /usr/local/bin/
+RUN install --directory --owner 7440 --group 7440 /var/lib/tidewater
+USER 7440:7440
+ENV TIDEWATER_DATA=/var/lib/tidewater
+# Workers, Flight SQL, the web page, and a worker's probes.
+EXPOSE 7440 7441 7442 7443
+# With no shell in between, SIGTERM reaches the worker. Give it time: docker stop --timeout 35
+ENTRYPOINT ["tidewater"]
+CMD ["--help"]

@@ -1,0 +1,30 @@
+"""The nightly rollup as an Airflow 3 DAG. Its workers need `tidewater` and nightly.sh on their PATH, and
+TIDEWATER_CONFIG in their environment.
+
+Retrying is always safe: a retry follows the job that an earlier try began, unless that job has failed.
+"""
+
+import subprocess
+from datetime import datetime, timedelta
+
+from airflow.sdk import dag, task
+from airflow.sdk.exceptions import AirflowFailException
+
+SOMEBODY_MUST_LOOK = 2
+
+
+@dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1), catchup=False)
+def tidewater_nightly():
+    @task(retries=8, retry_delay=timedelta(minutes=5), execution_timeout=timedelta(hours=2))
+    def rollup(logical_date=None, dag_run=None):
+        # A run that was triggered by hand may have no logical date.
+        yesterday = (logical_date or dag_run.run_after).date() - timedelta(days=1)
+        ended = subprocess.run(["nightly.sh", yesterday.isoformat()])
+        if ended.returncode == SOMEBODY_MUST_LOOK:
+            raise AirflowFailException("the query or its settings are wrong, so a retry cannot help")
+        ended.check_returncode()
+
+    rollup()
+
+
+tidewater_nightly()
