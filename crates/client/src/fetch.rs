@@ -7,6 +7,7 @@ use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
 use tidewater_format::{Open, Source, conform, decode_schema, scan};
 use tidewater_model::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
+use tidewater_sql::Sieve;
 
 use crate::lease::Lease;
 use crate::{Client, Result, no_table, wrong_reply};
@@ -64,7 +65,7 @@ impl Snapshot {
 
     /// The rows, in order. The iterator blocks, so drive it outside the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        read(self.source(), self.client.remote.clone())
+        read(self.source(), None, self.client.remote.clone())
     }
 
     /// The snapshot as a query's input.
@@ -84,8 +85,13 @@ impl Snapshot {
 }
 
 /// The files one after another, in the logical types of the source's columns.
-pub(crate) fn read(source: Source, open: Arc<dyn Open>) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+pub(crate) fn read(
+    source: Source,
+    sieve: Option<Sieve>,
+    open: Arc<dyn Open>,
+) -> impl Iterator<Item = Result<RecordBatch>> + Send {
     let Source { format, files, schema, folders } = source;
+    let sieve = sieve.map(Arc::new);
     files.into_iter().flat_map(move |file| {
         let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
         let input = Input {
@@ -95,8 +101,10 @@ pub(crate) fn read(source: Source, open: Arc<dyn Open>) -> impl Iterator<Item = 
             folders: folders.clone().into(),
         };
         let schema = schema.clone();
-        scan(&input, whole, schema.clone(), READER_MEMORY, open.clone())
-            .spilling_to(&std::env::temp_dir())
-            .map(move |batch| Ok(conform(&batch?, &schema)?))
+        let mut scan = scan(&input, whole, schema.clone(), READER_MEMORY, open.clone());
+        if let Some(sieve) = sieve.clone() {
+            scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
+        }
+        scan.spilling_to(&std::env::temp_dir()).map(move |batch| Ok(conform(&batch?, &schema)?))
     })
 }

@@ -106,7 +106,7 @@ impl Bound {
     fn to_path(sql: &str, path: &str, open: &dyn Open) -> Result<Self> {
         let (source, statement) = pin_for(path, open, |source| {
             let statement = tidewater_sql::plan(sql, &source.schema)?;
-            if let Some(sieve) = Sieve::new(&statement.query).filter(|_| !source.folders.columns.is_empty()) {
+            if let Some(sieve) = Sieve::new(&statement.query) {
                 source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
             }
             Ok(statement)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_format::{Allowed, Open, Paths, Source, pin_for};
+use tidewater_sql::Sieve;
 
 use crate::fetch::read;
 use crate::query::find;
@@ -38,9 +39,17 @@ impl Table {
         self.source.schema.clone()
     }
 
-    /// As [`Snapshot::batches`], for some of the columns.
-    pub fn batches(&self, columns: SchemaRef) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        read(Source { schema: columns, ..self.source.clone() }, self.open.clone())
+    /// As [`Snapshot::batches`], for some of the columns, and without what the sieve rules out.
+    pub fn batches(
+        &self,
+        columns: SchemaRef,
+        sieve: Option<Sieve>,
+    ) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
+        let mut source = Source { schema: columns.clone(), ..self.source.clone() };
+        if let Some(sieve) = &sieve {
+            source.prune(&columns, &|extents| sieve.may_pass(extents));
+        }
+        read(source, sieve, self.open.clone())
     }
 
     pub async fn close(self) {

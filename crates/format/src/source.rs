@@ -82,6 +82,9 @@ impl Source {
     /// Leaves out the files whose folders the sieve rules out. Its extents are of the `wanted` columns.
     pub fn prune(&mut self, wanted: &Schema, sieve: &Sieve) {
         let Folders { columns, pruned_files, pruned_bytes } = &mut self.folders;
+        if columns.is_empty() {
+            return;
+        }
         self.files.retain(|file| {
             let is_kept = folders::values(file, wanted, columns).map_or(true, |values| sieve(&values));
             if !is_kept {

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_model::Failure;
 
-use crate::{GroupEvaluator, Query, RowEvaluator};
+use crate::{GroupEvaluator, Query, RowEvaluator, Sieve};
 
 /// Planned as its SELECT DISTINCT would be, and evaluated as if each row were a group.
 pub struct Selection(pub(crate) Query);
@@ -17,6 +17,11 @@ impl Selection {
     /// As [`Query::columns`].
     pub fn columns(&self) -> SchemaRef {
         self.0.columns()
+    }
+
+    /// As [`Sieve::new`].
+    pub fn sieve(&self) -> Option<Sieve> {
+        Sieve::new(&self.0)
     }
 
     pub fn result_schema(&self) -> SchemaRef {

@@ -194,7 +194,7 @@ impl Answer {
         match self {
             Self::Result(snapshot) => snapshot.batches().try_for_each(|batch| emit(batch?)),
             Self::Selected(selection, Some(table)) => {
-                selection.apply(table.batches(selection.columns()), emit)
+                selection.apply(table.batches(selection.columns(), selection.sieve()), emit)
             }
             Self::Selected(selection, None) => {
                 let one_row = RecordBatchOptions::new().with_row_count(Some(1));
