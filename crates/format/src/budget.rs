@@ -12,6 +12,7 @@ use crate::trouble::{Result, Trouble};
 pub(crate) const BATCH_ROWS: usize = 4096;
 /// With less, a decompressor's window would not fit.
 const SMALLEST: usize = 6 << 20;
+const ROOMY: usize = 32 << 20;
 const LARGEST_SLAB: usize = 16 << 20;
 /// Clearing huge pages for less than this costs more than they save.
 const SMALLEST_SLICE: u64 = 4 << 20;
@@ -30,7 +31,7 @@ pub(crate) struct Budget {
     pub spill_folder: Arc<Path>,
     slab: Option<(Slab, Arc<Reservation>)>,
     /// Whether a slice that is begun will be read to its end.
-    reads_on: bool,
+    pub reads_on: bool,
 }
 
 impl Budget {
@@ -59,6 +60,11 @@ impl Budget {
         }
     }
 
+    /// Whether the machine can spare some page cache, for bytes that need then never reach its disk.
+    pub fn is_roomy(&self) -> bool {
+        self.total >= ROOMY
+    }
+
     /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
     /// huge pages. The disk then moves it a third faster.
     pub fn reading_faster(&self, slice_bytes: u64) -> Self {
@@ -73,11 +79,6 @@ impl Budget {
             slab: Some((Slab::new(bytes), reserved.into())),
             ..self.clone()
         }
-    }
-
-    /// For a far file, whose speed is what is asked for at once, over the time that an answer takes.
-    pub fn reading_far(&self) -> Self {
-        Self { read_ahead: 2 * self.read_ahead, ..self.clone() }
     }
 
     /// A buffer for reading the input into.

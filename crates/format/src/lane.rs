@@ -3,14 +3,11 @@
 //! A *lane* is one sequence of a file's bytes, such as a column's chunks. It owns two blocks: while
 //! one is decoded, the scan's one reading thread fills the other. So memory is fixed, requests are
 //! large, and no byte is copied between the disk and the decoder.
-//!
-//! A *far* file, in S3, keeps each request waiting for tens of milliseconds. For one of those there are
-//! several threads, so that the lanes wait together and not in turn.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -19,6 +16,7 @@ use tidewater_model::{InputFile, TaskError};
 
 use crate::budget::Budget;
 use crate::open::{Open, ReadAt};
+use crate::prefetch::Prefetch;
 use crate::stream::{LOOK_AHEAD, Stream, ends_early};
 use crate::trouble::{Result, corrupt};
 
@@ -26,11 +24,10 @@ use crate::trouble::{Result, corrupt};
 const LARGEST_BLOCK: usize = 1 << 20;
 /// Reading this much that is not needed costs less than another request.
 const SMALL_GAP: u64 = 32 << 10;
-const LARGEST_FAR_BLOCK: usize = 4 << 20;
-/// Each has a connection, whose buffers the planner leaves room for.
-const FAR_THREADS: usize = 12;
 /// Long enough for a read to fail over from one holder of a file to the others.
 const READ_PATIENCE: Duration = Duration::from_secs(60);
+/// Enough for most footers, and for the whole of a tiny file.
+const TAIL_BYTES: u64 = 64 << 10;
 /// Room before a block's bytes, for those of the block before that were not yet consumed.
 const HEADROOM: usize = ALIGN;
 const _: () = assert!(LOOK_AHEAD <= HEADROOM);
@@ -51,70 +48,77 @@ struct Block {
     position: u64,
 }
 
-/// Reading threads, which end when this and the files that it opened have. A lane has one request out
-/// at most, and that bounds the queue.
-pub(crate) struct ReadAhead {
-    requests: Sender<Request>,
-    queue: Arc<Mutex<Receiver<Request>>>,
-    threads: usize,
-}
+/// A reading thread, which ends when the last clone of this does. A lane has one request out at
+/// most, and that bounds the queue.
+#[derive(Clone)]
+pub(crate) struct ReadAhead(Sender<Request>);
 
 impl ReadAhead {
-    pub fn new() -> Self {
-        let (requests, queue) = channel();
-        Self { requests, queue: Arc::new(Mutex::new(queue)), threads: 0 }
+    pub fn start() -> Result<Self, TaskError> {
+        let (requests, queue) = channel::<Request>();
+        let serve = move || {
+            for Request { file, bytes, mut buffer, answer } in queue {
+                let Some(file) = file.upgrade() else { continue };
+                let block = file.read(bytes.clone(), &mut buffer[HEADROOM..]).map(|at| Block {
+                    buffer,
+                    unread: HEADROOM + at.start..HEADROOM + at.end,
+                    position: bytes.start,
+                });
+                // No one listens if the lane was dropped.
+                let _ = answer.send(block);
+            }
+        };
+        let started = thread::Builder::new().name("read-ahead".into()).spawn(serve);
+        started.map_err(|error| TaskError::Local(format!("cannot start a thread: {error}")))?;
+        Ok(Self(requests))
     }
 
-    /// For a reader that will have this many lanes at once.
-    pub fn open(&mut self, file: &InputFile, lanes: usize, open: &dyn Open) -> Result<OpenFile, TaskError> {
-        let is_far = file.is_far();
-        while self.threads < lanes.clamp(1, if is_far { FAR_THREADS } else { 1 }) {
-            let queue = self.queue.clone();
-            let started = thread::Builder::new().name("read-ahead".into()).spawn(move || serve(&queue));
-            started.map_err(|error| TaskError::Local(format!("cannot start a thread: {error}")))?;
-            self.threads += 1;
-        }
-        let requests = self.requests.clone();
-        Ok(OpenFile { size: file.size.0, is_far, file: open.open(file)?, requests, tail: Arc::default() })
-    }
-}
-
-fn serve(queue: &Mutex<Receiver<Request>>) {
-    let next = || queue.lock().ok()?.recv().ok();
-    for Request { file, bytes, mut buffer, answer } in std::iter::from_fn(next) {
-        let Some(file) = file.upgrade() else { continue };
-        let block = file.read(bytes.clone(), &mut buffer[HEADROOM..]).map(|at| Block {
-            buffer,
-            unread: HEADROOM + at.start..HEADROOM + at.end,
-            position: bytes.start,
-        });
-        // No one listens if the lane was dropped.
-        let _ = answer.send(block);
+    pub fn open(&self, file: &InputFile, open: &dyn Open) -> Result<OpenFile, TaskError> {
+        Ok(OpenFile { size: file.size.0, file: open.open(file)?, reader: self.clone(), tail: Arc::default() })
     }
 }
 
 #[derive(Clone)]
 pub(crate) struct OpenFile {
     pub size: u64,
-    pub is_far: bool,
     file: Arc<dyn ReadAt>,
-    requests: Sender<Request>,
+    reader: ReadAhead,
     tail: Arc<Vec<u8>>,
 }
 
 impl OpenFile {
-    pub fn largest_block(&self) -> usize {
-        if self.is_far { LARGEST_FAR_BLOCK } else { LARGEST_BLOCK }
+    /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
+    pub fn hold_tail(&mut self, budget: &Budget) -> Result<&[u8]> {
+        if self.tail.is_empty() {
+            let (bytes, mut tail) = (self.size.saturating_sub(TAIL_BYTES)..self.size, Vec::new());
+            let count = (bytes.end - bytes.start) as usize;
+            match self.file.object() {
+                // Its reads have deadlines of their own, and can so be made side by side.
+                Some(object) => {
+                    tail.resize(count, 0);
+                    object.read(bytes.start, &mut tail).map_err(TaskError::from)?;
+                }
+                None => self.lane(bytes, 4 * TAIL_BYTES as usize, budget)?.append_to(&mut tail, count)?,
+            }
+            self.tail = Arc::new(tail);
+        }
+        Ok(&self.tail)
     }
 
-    /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
-    pub fn hold_tail(&mut self, count: usize, budget: &Budget) -> Result<&[u8]> {
-        let bytes = self.size.saturating_sub(count as u64)..self.size;
-        let mut tail = Vec::new();
-        self.lane(bytes.clone(), 4 * count, budget)?
-            .append_to(&mut tail, (bytes.end - bytes.start) as usize)?;
-        self.tail = Arc::new(tail);
-        Ok(&self.tail)
+    /// The same file, for lanes that will be over these ranges. In S3, those are fetched well ahead.
+    pub fn expecting(
+        &self,
+        lanes: impl IntoIterator<Item = impl IntoIterator<Item = Range<u64>>>,
+        budget: &Budget,
+    ) -> Result<Self> {
+        let Some(object) = self.file.object().filter(|_| self.size > self.tail.len() as u64) else {
+            return Ok(self.clone());
+        };
+        let mut wanted = Vec::new();
+        for ranges in lanes {
+            wanted.extend(joined(ranges)?);
+        }
+        Ok(Self { file: Arc::new(Prefetch::new(object.clone(), wanted, budget)?), ..self.clone() })
     }
 
     /// A lane that has entered its one range.
@@ -131,17 +135,10 @@ impl OpenFile {
         memory: usize,
         budget: &Budget,
     ) -> Result<Lane> {
-        let mut unrequested: VecDeque<Range<u64>> = VecDeque::new();
-        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
-            match unrequested.back_mut() {
-                Some(last) if range.start < last.end => return Err(corrupt("two column chunks overlap")),
-                Some(last) if range.start - last.end <= SMALL_GAP => last.end = range.end,
-                _ => unrequested.push_back(range),
-            }
-        }
+        let unrequested = joined(ranges)?;
         let longest = unrequested.iter().map(DirectFile::room_for).max().unwrap_or(ALIGN);
         let block_size =
-            (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, self.largest_block()).min(longest);
+            (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, LARGEST_BLOCK).min(longest);
         let (answer, answers) = sync_channel(1);
         let ((first, one), (second, other)) =
             (budget.buffer(HEADROOM + block_size)?, budget.buffer(HEADROOM + block_size)?);
@@ -162,6 +159,19 @@ impl OpenFile {
         lane.request(first);
         Ok(lane)
     }
+}
+
+/// Without the small gaps between them.
+fn joined(ranges: impl IntoIterator<Item = Range<u64>>) -> Result<VecDeque<Range<u64>>> {
+    let mut joined: VecDeque<Range<u64>> = VecDeque::new();
+    for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+        match joined.back_mut() {
+            Some(last) if range.start < last.end => return Err(corrupt("two column chunks overlap")),
+            Some(last) if range.start - last.end <= SMALL_GAP => last.end = range.end,
+            _ => joined.push_back(range),
+        }
+    }
+    Ok(joined)
 }
 
 pub(crate) struct Lane {
@@ -217,14 +227,14 @@ impl Lane {
         }
 
         self.is_waiting = true;
-        let OpenFile { size, file, requests, tail, .. } = &self.file;
+        let OpenFile { size, file, reader, tail } = &self.file;
         // A send that fails shows as an answer that never comes.
         if let Some(start) = bytes.start.checked_sub(size - tail.len() as u64) {
             let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
             buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
             let _ = self.answer.send(Ok(Block { buffer, unread, position: bytes.start }));
         } else {
-            let _ = requests.send(Request {
+            let _ = reader.0.send(Request {
                 file: Arc::downgrade(file),
                 bytes,
                 buffer,

@@ -21,6 +21,7 @@ mod listing;
 mod open;
 mod parallel;
 mod parquet;
+mod prefetch;
 mod sample;
 mod scan;
 mod schema;

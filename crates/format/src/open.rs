@@ -16,6 +16,11 @@ pub trait ReadAt: Send + Sync {
     /// As [`DirectFile::read`]: `buffer` is aligned and at least [`DirectFile::room_for`] long, and
     /// the answer says where in it the bytes are.
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError>;
+
+    /// What it reads, if that is in S3.
+    fn object(&self) -> Option<&Object> {
+        None
+    }
 }
 
 pub trait Open: Send + Sync {
@@ -42,6 +47,10 @@ impl ReadAt for Object {
         let place = DirectFile::place_of(&bytes);
         Object::read(self, bytes.start, &mut buffer[place.clone()])?;
         Ok(place)
+    }
+
+    fn object(&self) -> Option<&Object> {
+        Some(self)
     }
 }
 

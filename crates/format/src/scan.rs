@@ -1,5 +1,6 @@
 //! Reading a split as batches.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,10 +12,14 @@ use tidewater_model::{Failure, Folders, Format, Input, InputFile, Split, TaskErr
 use crate::budget::Budget;
 use crate::csv::CsvSlice;
 use crate::folders;
-use crate::lane::ReadAhead;
+use crate::lane::{OpenFile, ReadAhead};
 use crate::open::Open;
+use crate::parallel::in_parallel;
 use crate::parquet::ParquetSlice;
 use crate::trouble::Result;
+
+/// A small object takes one request to read, so this many are asked for together.
+const OBJECTS_AT_ONCE: usize = 6;
 
 /// Says whether any row could be wanted of a file or a row group, from the *extent* of each wanted column.
 ///
@@ -107,7 +112,9 @@ pub(crate) struct Slices {
     current: Option<Box<dyn SliceReader>>,
     /// Of the file that was opened last.
     pub name: String,
-    read_ahead: ReadAhead,
+    read_ahead: Option<ReadAhead>,
+    /// The next files, where they were opened before their turn.
+    opened: VecDeque<OpenFile>,
     logical: SchemaRef,
     folder_columns: Vec<String>,
     /// For each column that is in the names of folders, its value in the current file.
@@ -133,7 +140,8 @@ impl Slices {
             waiting: slices.into_iter(),
             current: None,
             name: String::new(),
-            read_ahead: ReadAhead::new(),
+            read_ahead: None,
+            opened: VecDeque::new(),
             folder_columns: folders.columns.clone(),
             from_folders: Vec::new(),
             sieve: None,
@@ -175,8 +183,7 @@ impl Slices {
         let fields = self.logical.fields().iter().zip(&self.from_folders);
         let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
         let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        let file = self.read_ahead.open(file, in_file.fields().len(), open)?;
-        let budget = &if file.is_far { self.budget.reading_far() } else { self.budget.clone() };
+        let (file, budget) = (self.open_file(file, open)?, &self.budget);
         if self.format == Format::Csv {
             return Ok(Box::new(CsvSlice::open(&file, bytes, &in_file, budget)?));
         }
@@ -188,6 +195,22 @@ impl Slices {
         let slice = ParquetSlice::open(file, bytes, &in_file, sieve.as_ref().map(|it| it as _), budget)?;
         self.pruned_row_groups += slice.pruned_row_groups;
         Ok(Box::new(slice))
+    }
+
+    fn open_file(&mut self, file: &InputFile, open: &dyn Open) -> Result<OpenFile> {
+        let read_ahead = self.read_ahead.take().map_or_else(ReadAhead::start, Ok)?;
+        let read_ahead = &*self.read_ahead.insert(read_ahead);
+        if self.opened.is_empty() && file.is_far() {
+            let next = self.waiting.as_slice().iter().map(|(file, _)| file);
+            let with_tail = |file| -> Result<OpenFile> {
+                let mut opened = read_ahead.open(file, open)?;
+                opened.hold_tail(&self.budget)?;
+                Ok(opened)
+            };
+            self.opened =
+                in_parallel([file].into_iter().chain(next).take(OBJECTS_AT_ONCE), with_tail)?.into();
+        }
+        Ok(self.opened.pop_front().map_or_else(|| read_ahead.open(file, open), Ok)?)
     }
 
     fn batch(&mut self, Columns { rows, arrays }: Columns) -> Result<RecordBatch, TaskError> {

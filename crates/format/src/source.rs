@@ -182,9 +182,9 @@ fn each_file<T: Send>(
     read: impl Fn(OpenFile, &Budget) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
     let shares = in_parallel(files.chunks(files.len().div_ceil(THREADS).max(1)), |share| {
-        let (mut read_ahead, budget) = (ReadAhead::new(), Budget::for_a_glance());
+        let (read_ahead, budget) = (ReadAhead::start()?, Budget::for_a_glance());
         let one = |file: &InputFile| {
-            read(read_ahead.open(file, 1, open)?, &budget).map_err(|error| error.in_file(&file.name()))
+            read(read_ahead.open(file, open)?, &budget).map_err(|error| error.in_file(&file.name()))
         };
         share.iter().map(one).collect::<Result<Vec<T>, _>>()
     });

@@ -62,6 +62,15 @@ impl DirectFile {
         Self::open_with(OpenOptions::new().read(true).write(true).create(true).truncate(true), path)
     }
 
+    /// Takes over a file that has no name. With `is_cached`, it uses the page cache after all.
+    pub fn reopen(file: File, is_cached: bool) -> io::Result<Self> {
+        if is_cached {
+            Ok(Self(file))
+        } else {
+            Self::create(Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd())))
+        }
+    }
+
     fn open_with(options: &OpenOptions, path: &Path) -> io::Result<Self> {
         match options.clone().custom_flags(libc::O_DIRECT).open(path) {
             Err(error) if error.raw_os_error() == Some(libc::EINVAL) => options.open(path),

@@ -110,7 +110,7 @@ const MOST_FILES_IN_SPLIT: usize = 2048;
 
 /// Opening a file costs about as much as reading this many bytes.
 const OPEN_COST_BYTES: u64 = 64 << 10;
-const FAR_OPEN_COST_BYTES: u64 = 1 << 20;
+const FAR_OPEN_COST_BYTES: u64 = 512 << 10;
 
 impl Splits {
     /// An input with no files still has one split, an empty one, so that every job runs alike.

@@ -32,7 +32,7 @@ use crate::strategy::Strategy;
 /// The code that evaluates expressions is resident while it runs, and counts against the cap.
 const EXPRESSION_TEXT: ByteCount = ByteCount::mib(4);
 /// So do the code of HTTP and TLS, the trusted certificates, and the buffers of a map task's connections.
-const S3_CLIENT: ByteCount = ByteCount::mib(5);
+const S3_CLIENT: ByteCount = ByteCount::mib(8);
 
 /// The user's word against the planner's.
 #[derive(Clone, Copy, Debug, Default)]

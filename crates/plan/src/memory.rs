@@ -50,13 +50,8 @@ impl Shares {
     pub fn map(program: &Program) -> Self {
         let (usable, part) = Self::usable(program);
         let is_narrow = program.query.columns().fields().len() <= NARROW_COLUMNS;
-        let (input, combiner) = match (program.reads_far, is_narrow) {
-            (true, _) => (45, 35),
-            (false, true) => (27, 45),
-            (false, false) => (30, 45),
-        };
-        let input = part(input).min(4 * AMPLE_READ_AHEAD);
-        let combiner = part(if program.map_combines { combiner } else { 4 }).min(AMPLE_COMBINER);
+        let input = part(if is_narrow { 27 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
+        let combiner = part(if program.map_combines { 45 } else { 4 }).min(AMPLE_COMBINER);
         Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
     }
 

@@ -34,7 +34,7 @@ pub struct Program {
     /// Whether the map is expected to combine enough to deserve a large table. If not, a small one
     /// catches hot keys, and the run buffer gets the rest.
     pub(crate) map_combines: bool,
-    /// Whether the input is in S3, where the map reads only as fast as it has room to ask ahead.
+    /// Whether the input is in S3, whose client takes some of each task's memory.
     pub reads_far: bool,
     /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
     pub exchanges: Vec<(Purpose, u32)>,

@@ -83,38 +83,49 @@ impl From<Object> for Listed {
 }
 
 impl Object {
-    /// Fills `buffer` with the bytes from `offset` on. One request does it, unless that is cut short.
-    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        if buffer.is_empty() {
+    /// Fills `buffer` with the bytes from `offset` on.
+    pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> Result<()> {
+        self.pour(offset..offset + buffer.len() as u64, |piece| {
+            buffer.split_off_mut(..piece.len()).expect("no more than was asked for").copy_from_slice(piece);
+            Ok(())
+        })
+    }
+
+    /// Hands over exactly these bytes, as they arrive. One request does it, unless that is cut short.
+    pub fn pour<E: From<Error>>(
+        &self,
+        bytes: Range<u64>,
+        mut take: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if bytes.is_empty() {
             return Ok(());
         }
-        let bytes: Range<u64> = offset..offset + buffer.len() as u64;
+        let mut left = bytes.end - bytes.start;
         let options = GetOptions {
             if_match: Some(self.etag.clone()),
             range: Some(bytes.into()),
             ..GetOptions::default()
         };
-        let read = self.url.call(Way::Down, async |store| {
+        let fail = |kind, detail| Ok(Err(Error::new(kind, &self.url, detail).into()));
+        self.url.call(Way::Down, async |store| {
             let answer = store.get_opts(&self.url.key, options).await?;
             // Not every store heeds If-Match.
             let etag = answer.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
             if (answer.meta.size, etag) != (self.size, Some(self.etag.trim_matches('"'))) {
-                return Ok(Err((ErrorKind::Changed, "it has another size or ETag")));
+                return fail(ErrorKind::Changed, "it has another size or ETag");
             }
-            let (mut body, mut rest) = (answer.into_stream(), buffer);
+            let mut body = answer.into_stream();
             while let Some(piece) = body.try_next().await? {
-                match rest.split_off_mut(..piece.len()) {
-                    Some(place) => place.copy_from_slice(&piece),
-                    None => return Ok(Err((ErrorKind::Unavailable, "the answer is too long"))),
+                if piece.len() as u64 > left {
+                    return fail(ErrorKind::Unavailable, "the answer is too long");
+                }
+                left -= piece.len() as u64;
+                if let Err(error) = take(&piece) {
+                    return Ok(Err(error));
                 }
             }
-            Ok(if rest.is_empty() {
-                Ok(())
-            } else {
-                Err((ErrorKind::Unavailable, "the answer is too short"))
-            })
-        });
-        read?.map_err(|(kind, detail)| Error::new(kind, &self.url, detail))
+            if left == 0 { Ok(Ok(())) } else { fail(ErrorKind::Unavailable, "the answer is too short") }
+        })?
     }
 }
 

@@ -86,7 +86,12 @@ pub(crate) struct CsvSlice {
 
 impl CsvSlice {
     pub fn open(file: &OpenFile, slice: &Range<u64>, wanted: &SchemaRef, budget: &Budget) -> Result<Self> {
-        let mut records = Records::open(file, slice.clone(), budget.read_ahead, budget)?;
+        let mut records = Records::open(
+            &file.expecting([[slice.clone()]], budget)?,
+            slice.clone(),
+            budget.read_ahead,
+            budget,
+        )?;
         let names = if slice.start == 0 { names(&mut records)? } else { read_header(file, budget)?.0 };
         records.keeps_empty_lines = names.len() == 1;
         let positions =

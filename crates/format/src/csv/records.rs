@@ -145,7 +145,9 @@ fn open_text(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &Budget)
 /// could be wrong, and all are looked at. As in the parser, a quote opens only at a field's start.
 pub(crate) fn find_cuts(file: &OpenFile, spacing: u64, budget: &Budget) -> Result<Vec<u64>> {
     let header_end = super::read_header(file, budget)?.1.position();
-    let mut lane = open_text(file, 0..file.size, 2 * file.largest_block(), budget)?;
+    let (all, mut budget) = (0..file.size, budget.clone());
+    budget.reads_on = true;
+    let mut lane = open_text(&file.expecting([[all.clone()]], &budget)?, all, 2 << 20, &budget)?;
     let (mut cuts, mut due) = (Vec::new(), header_end.max(spacing));
     // A quote right after a closing one is an escaped quote, which opens the field again.
     let (mut is_quoted, mut closed_at, mut before) = (false, None, b'\n');

@@ -21,8 +21,6 @@ use crate::stream::Stream;
 use crate::trouble::{Result, Trouble, corrupt};
 
 pub(crate) const MAGIC: &[u8; 4] = b"PAR1";
-/// Enough for most footers, and for the whole of a tiny file.
-const TAIL_BYTES: usize = 64 << 10;
 /// About what the library allocates for each element of a schema.
 const ELEMENT_BYTES: usize = 640;
 /// What Spark calls the root of every schema.
@@ -87,7 +85,7 @@ pub(crate) struct Footer {
 impl Footer {
     pub fn read(file: &mut OpenFile, budget: &Budget) -> Result<Self> {
         let size = file.size;
-        let length = match file.hold_tail(TAIL_BYTES, budget)?.last_chunk::<8>() {
+        let length = match file.hold_tail(budget)?.last_chunk::<8>() {
             Some(&[a, b, c, d, ref magic @ ..]) if magic == MAGIC => {
                 u64::from(u32::from_le_bytes([a, b, c, d]))
             }

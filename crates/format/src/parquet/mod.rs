@@ -24,7 +24,7 @@ use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::{DataType, Field, SchemaRef};
 
 use self::column::Column;
-use self::footer::{FileColumn, Leaf};
+use self::footer::{FileColumn, Layout, Leaf};
 pub(crate) use self::footer::{Footer, MAGIC};
 use self::inflate::Codec;
 use self::statistics::Statistics;
@@ -55,41 +55,22 @@ impl ParquetSlice {
         sieve: Option<FileSieve>,
         budget: &Budget,
     ) -> Result<Self> {
-        let footer = Footer::read(&mut file, budget)?;
-        let find =
-            |field: &Field| find_leaf(&footer.columns, field).map_err(|error| error.in_column(field.name()));
-        let leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
-        let may_be_wanted = |statistics: &[Statistics], rows: u64| {
-            let extents = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
-                Some(leaf) => statistics[leaf.index].extent(leaf, field.data_type(), rows),
-                None => Some(new_null_array(field.data_type(), 1)),
-            });
-            sieve.is_none_or(|sieve| sieve(extents.collect()))
-        };
-        let present: Vec<Leaf> = leaves.iter().flatten().copied().collect();
-        let mut layout = footer.layout(&present, slice, sieve.and(Some(&may_be_wanted)), budget)?;
-        // Only the footer's end tells whether its statistics can be believed.
-        if layout.pruned_row_groups > 0 && !layout.has_sound_statistics {
-            layout = Footer::read(&mut file, budget)?.layout(&present, slice, None, budget)?;
-        }
+        let (leaves, layout) = locate(&mut file, slice, wanted, sieve, budget)?;
 
         // Lanes are as large as their columns, so that all of them look equally many rows ahead.
         let size = |chunks: &[footer::Chunk]| {
             chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>()
         };
         let total = layout.chunks.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
-        let budget = &if is_light(&layout.chunks) && !file.is_far {
-            budget.reading_faster(total)
-        } else {
-            budget.clone()
-        };
+        let budget = &if is_light(&layout.chunks) { budget.reading_faster(total) } else { budget.clone() };
         let varying =
             wanted.fields().iter().filter(|field| field.data_type().primitive_width().is_none()).count();
         let share = budget.batch / 2 / varying.max(1);
+        let lanes = layout.chunks.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
+        let file = file.expecting(lanes, budget)?;
         let mut all_chunks = layout.chunks.into_iter();
         let mut open = |leaf: Leaf, field: &Field| {
-            let mut chunks = all_chunks.next().expect("chunks for each leaf");
-            chunks.sort_by_key(|chunk| chunk.bytes.start);
+            let chunks = all_chunks.next().expect("chunks for each leaf");
             let memory = (budget.read_ahead as f64 * size(&chunks) as f64 / total as f64) as usize;
             let lane = file.lane_over(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
             Column::new(leaf, field.data_type(), chunks, lane, share, budget)
@@ -112,6 +93,35 @@ impl ParquetSlice {
             },
         })
     }
+}
+
+/// Where each wanted column is in the file, and which of its chunks are to be read.
+fn locate(
+    file: &mut OpenFile,
+    slice: &Range<u64>,
+    wanted: &SchemaRef,
+    sieve: Option<FileSieve>,
+    budget: &Budget,
+) -> Result<(Vec<Option<Leaf>>, Layout)> {
+    let footer = Footer::read(file, budget)?;
+    let find =
+        |field: &Field| find_leaf(&footer.columns, field).map_err(|error| error.in_column(field.name()));
+    let leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
+    let may_be_wanted = |statistics: &[Statistics], rows: u64| {
+        let extents = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
+            Some(leaf) => statistics[leaf.index].extent(leaf, field.data_type(), rows),
+            None => Some(new_null_array(field.data_type(), 1)),
+        });
+        sieve.is_none_or(|sieve| sieve(extents.collect()))
+    };
+    let present: Vec<Leaf> = leaves.iter().flatten().copied().collect();
+    let mut layout = footer.layout(&present, slice, sieve.and(Some(&may_be_wanted)), budget)?;
+    // Only the footer's end tells whether its statistics can be believed.
+    if layout.pruned_row_groups > 0 && !layout.has_sound_statistics {
+        layout = Footer::read(file, budget)?.layout(&present, slice, None, budget)?;
+    }
+    layout.chunks.iter_mut().for_each(|chunks| chunks.sort_by_key(|chunk| chunk.bytes.start));
+    Ok((leaves, layout))
 }
 
 /// Whether these columns stream through small windows and small dictionaries.

@@ -99,7 +99,7 @@ fn a_worker_keeps_many_requests_in_flight_and_stays_within_its_cap() {
     let digest = cluster.run(&["scans", "digest", "totals"]).succeeded().stdout;
     assert_eq!(digest, tidewater(&["scans", "expect", "--rows", "4000000"]).succeeded().stdout);
     let sizes = sizes.lock();
-    assert!(sizes.iter().sum::<u64>() / sizes.len() as u64 > 128 << 10, "{sizes:?}");
+    assert!(sizes.iter().sum::<u64>() / sizes.len() as u64 > 512 << 10, "{sizes:?}");
     assert!(most.load(SeqCst) >= 4, "{most:?}");
 }
 
