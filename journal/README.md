@@ -19,6 +19,9 @@ One file for each decision: the problem and how it showed, the options with thei
 - [ORDER BY and LIMIT](ordering.md)
 - [Streaming Parquet pages](streaming-parquet-pages.md)
 - [Cutting one huge CSV file, and typing its columns](cutting-csv.md)
+- [Reading S3 in 64 MiB](reading-s3.md)
+- [Output that is whole or absent, with no rename](output-to-s3.md)
+- [Pruning without a second set of rules, Hive's folders, and Spark's timestamps](pruning.md)
 
 **Scheduling and recovery**
 

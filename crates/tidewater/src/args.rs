@@ -132,7 +132,7 @@ pub struct Run {
     /// Read the query from a file
     #[arg(short, long, group = "query")]
     pub file: Option<PathBuf>,
-    /// A Parquet or CSV file, a folder of them or a glob, at a path that every worker can read
+    /// A Parquet or CSV file, a folder of them or a glob, in s3:// or at a path that every worker can read
     #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
     /// Keep the result in the cluster as a table, replacing NAME atomically
@@ -166,7 +166,7 @@ pub struct Run {
 /// What happens while a job runs and after it.
 #[derive(Debug, Default, Args)]
 pub struct Delivery {
-    /// Write the result to a new or empty folder as Parquet: all of it or none
+    /// Write the result to a new or empty folder, here or in s3://, as Parquet: all of it or none
     #[arg(long, value_name = "DIR")]
     pub output: Option<PathBuf>,
     /// Print the result, in this form. `run` prints a table unless given --output or --save
@@ -292,14 +292,14 @@ pub enum TableCommand {
     Put {
         /// The table's name
         name: String,
-        /// A file, a folder or a glob
+        /// A file, a folder or a glob, here or in s3://
         path: String,
         #[command(flatten)]
         copies: Copies,
         #[command(flatten)]
         target: Target,
     },
-    /// Write a table to a new or empty folder as Parquet: all of it or none
+    /// Write a table to a new or empty folder, here or in s3://, as Parquet: all of it or none
     #[command(after_help = examples::TABLE_GET)]
     Get {
         /// The table's name
@@ -389,7 +389,7 @@ pub struct Serve {
     pub token_file: Option<PathBuf>,
     #[command(flatten)]
     pub door: Door,
-    /// Also offer a Parquet or CSV file, a folder of them or a glob, at a path that every worker can read
+    /// Also offer a Parquet or CSV file, a folder of them or a glob, in s3:// or where every worker can read it
     #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
     /// The most Flight SQL queries to serve at once. Any more wait for 10 s, and are then refused

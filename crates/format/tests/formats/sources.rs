@@ -43,6 +43,8 @@ fn finds_the_data_files_of_a_folder_or_a_glob() {
     }
     assert_eq!(read(folder.path(), 1 << 20).column(0), &numbers(0..2));
     assert_eq!(read(&at("*.parquet"), 1 << 20).column(0), &numbers(0..1));
+    assert_eq!(read(&at("*"), 1 << 20).column(0), &numbers(0..2));
+    assert_eq!(read(&at("_temp*/*"), 1 << 20).column(0), &numbers(9..10));
     check_refused(&at("nowhere"), &["nowhere does not exist"]);
     check_refused(&at("*.csv"), &["no Parquet or CSV file matches"]);
     fs::write(at("b.csv"), "n\n1\n").unwrap();

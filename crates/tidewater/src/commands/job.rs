@@ -38,7 +38,7 @@ pub async fn execute(command: JobCommand) -> Result<()> {
 
 async fn wait(JobTarget { job, target }: JobTarget, delivery: Delivery) -> Result<()> {
     let (id, interrupts) = (id_of(job), Interrupts::listen()?);
-    let mut follower = Follower::new(id, delivery).await?;
+    let mut follower = interrupts.guard(Follower::new(id, delivery)).await?;
     let following = async {
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, and no unknown outcome.

@@ -19,7 +19,7 @@ const PLANNING: &str = "Planning";
 pub async fn run(mut args: Run) -> Result<()> {
     let interrupts = Interrupts::listen()?;
     let name = JobName::new(args.request_id.as_deref());
-    let follower = Follower::new(name.id, std::mem::take(&mut args.delivery)).await?;
+    let follower = interrupts.guard(Follower::new(name.id, std::mem::take(&mut args.delivery))).await?;
     let mut running = Running { args, name, follower, temporary: None };
     let outcome = running.run(&interrupts).await;
     running.follower.conclude(outcome)

@@ -74,6 +74,31 @@ fn a_column_in_the_file_wins_over_a_folder_of_its_name() {
     assert_eq!(answer(&cluster, "SELECT DISTINCT * FROM t WHERE k = 2", &["--table", &table]).0, ["2,7"]);
 }
 
+#[test]
+fn the_usual_filters_prune_the_row_groups_of_the_usual_writers() {
+    let cluster = Cluster::start(1);
+    let script = r#"
+import duckdb, os, sys, pyarrow.parquet as pq
+os.chdir(sys.argv[1])
+rows = duckdb.sql("""SELECT i::INT AS n, (i / 100)::DECIMAL(20, 2) AS money, i / 2 AS ratio, printf('%05d', i) AS word,
+    TIMESTAMP '2027-01-01' + to_minutes(i) AS moment, CASE WHEN i >= 2048 THEN 1 END AS late, i < 9 AS early
+    FROM range(8192) t(i)""")
+pq.write_table(rows.to_arrow_table(), 'pyarrow.parquet', row_group_size=2048)
+rows.write_parquet('duckdb.parquet', row_group_size=2048)
+"#;
+    python(script, &[&cluster.path("")]);
+    let filters = "n = 7; n IN (1, 2); NOT (n > 9.5 AND n <> 3); money BETWEEN 1 AND 2; ratio < 3; word <= '00009'; \
+        moment < '2027-01-01 06:00'; CAST(moment AS DATE) = '2027-01-01'; late IS NULL; early";
+    for file in ["pyarrow.parquet", "duckdb.parquet"] {
+        for filter in filters.split("; ") {
+            let (sql, table) =
+                (format!("SELECT count(*) FROM t WHERE {filter}"), format!("t={}", cluster.path(file)));
+            let input = &answer(&cluster, &sql, &["--table", &table]).1["input"];
+            assert_eq!([&input["rows"], &input["pruned"]["row_groups"]], [2048, 3], "{file}: {filter}");
+        }
+    }
+}
+
 /// Each case writes statistics that would hide a matching row from a reader who believed them.
 #[test]
 fn statistics_that_are_in_doubt_prune_nothing() {

@@ -86,7 +86,8 @@ fn a_worker_keeps_many_requests_in_flight_and_stays_within_its_cap() {
         if let Some((first, last)) = range.filter(|_| head.contains(TOKEN)) {
             noted.lock().push(last.parse::<u64>().unwrap() - first.parse::<u64>().unwrap());
             counted.fetch_max(waiting.fetch_add(1, SeqCst) + 1, SeqCst);
-            std::thread::sleep(Duration::from_millis(30));
+            // Until several have been seen together, each waits long enough for a loaded machine.
+            std::thread::sleep(Duration::from_millis(if counted.load(SeqCst) < 4 { 500 } else { 30 }));
             waiting.fetch_sub(1, SeqCst);
         }
         Fault::None
