@@ -4,6 +4,7 @@
 |---|---|---|---|
 | 40 columns of zstd from DuckDB, on real workers | The 32nd column was refused for lack of memory | The first columns' pages, which could have gone to disk, had taken what the later ones needed to decompress. Windows are now reserved first, and a quarter of the memory is kept from anything that can spill | `the_pages_of_the_first_columns_leave_room_for_those_of_the_last`, `many_columns_may_each_have_a_full_dictionary` |
 | Files from Spark 4.3 with `compression=lz4` | A sound file was called corrupt | Hadoop cuts a large frame into several blocks. The `parquet` crate and pyarrow never write one, so the tests had not met it | `a_hadoop_frame_may_hold_several_blocks` |
+| Workers that could not reach S3 for six minutes | Every worker in turn was benched, which throws its runs away | A failed read of S3 counted as trouble on the worker's own machine. It is now an error of its own, which blames nobody | `an_outage_is_not_held_against_the_workers` |
 | PySpark, reading a result | It refused the file | Some functions gave timestamps in nanoseconds, though nothing in the query had any | `spark_gets_its_own_answers_and_types_back` |
 | Reading the code, while adding S3 | A glob such as `out/*` took in Spark's `_temporary`, whose rows may never count | Only names below a match were checked for being hidden, and not the match itself | `finds_the_data_files_of_a_folder_or_a_glob` |
 

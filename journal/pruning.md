@@ -30,7 +30,7 @@ columns' statistics then prune in place of the folders.
 
 **The check.** The differential test's tables have few row groups, so a second one has sorted columns, row groups of 1 to 16 rows and
 constants taken from the data. It fails if too little was pruned. Of its 300 cases, 181 pruned row groups and 31 pruned files.
-RESULT Footers that lie, in six ways, have a test of their own.
+Another 4,500, run once, found nothing. Footers that lie, in five ways, have a test of their own.
 
 ## Spark's timestamps
 

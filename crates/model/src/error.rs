@@ -71,4 +71,7 @@ pub enum TaskError {
     Local(String),
     #[error("the attempt was called off")]
     Cancelled,
+    /// S3 gave no sound answer in time. That is likely to be so for every worker, and to pass.
+    #[error("{0}")]
+    Outage(String),
 }

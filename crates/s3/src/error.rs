@@ -84,7 +84,7 @@ impl Error {
 impl From<Error> for TaskError {
     fn from(error: Error) -> Self {
         match error.kind {
-            ErrorKind::Unavailable => Self::Local(error.message),
+            ErrorKind::Unavailable => Self::Outage(error.message),
             _ => Failure::data(error.message).into(),
         }
     }

@@ -110,7 +110,7 @@ impl Schedule {
                 self.retry(task, mishap(peer), &error, now);
                 self.accuse(who, peer.filter(|&peer| peer != who), overrun >= LONG_SILENCE, now);
             }
-            TaskError::FileUnreadable { .. } => {
+            TaskError::FileUnreadable { .. } | TaskError::Outage(_) => {
                 self.rest(who, now);
                 let failures = if overrun >= LONG_SILENCE { FAILURES_IN_A_SILENCE } else { 1 };
                 (0..failures).for_each(|_| self.retry(task, mishap(None), &error, now));

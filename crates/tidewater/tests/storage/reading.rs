@@ -155,6 +155,23 @@ fn a_job_outlasts_an_outage_that_a_client_reports() {
 }
 
 #[test]
+fn an_outage_is_not_held_against_the_workers() {
+    let server = server_with_input();
+    let (cluster, requests) = (server.cluster(2), AtomicUsize::new(0));
+    // The library does not retry this error, so each one ends an attempt at once.
+    server.proxy.set(move |head| match head.contains(TOKEN) && requests.fetch_add(1, SeqCst) < 12 {
+        true => Fault::error("400 Bad Request", "RequestTimeout"),
+        false => Fault::None,
+    });
+    let report = cluster.path("report.json");
+    let run = ["run", TOTALS, "--table", "t=s3://lake/in", "--split-size", "512KiB", "--report", &report];
+    spawn_as_client(&cluster, &run).wait().succeeded();
+    let report: serde_json::Value = serde_json::from_str(&fs::read_to_string(report).unwrap()).unwrap();
+    assert!(report["redone"]["tasks"].as_u64() >= Some(6), "{report}");
+    assert_eq!(report["redone"]["lost_workers"], serde_json::json!([]));
+}
+
+#[test]
 fn an_object_that_is_replaced_or_removed_during_a_job_fails_it() {
     let server = server_with_input();
     let cluster = server.cluster(1);
