@@ -20,6 +20,7 @@ const ROUNDS_FOR_REMOTE_READS: f64 = 4.0;
 const ROUNDS_FOR_GUESTS: f64 = 0.5;
 /// A fast worker stops reducing when it has received this much more than the median worker will.
 const MOST_OVER_MEDIAN: f64 = 1.35;
+
 /// Below this, an uneven share costs nothing that is worth waiting for.
 const SMALL_SHARE: ByteCount = ByteCount::mib(8);
 
@@ -174,12 +175,11 @@ impl Schedule {
         self.median_received = if shares.is_empty() { 0 } else { *shares.select_nth_unstable(middle).1 };
     }
 
-    /// Whether one more range would put a worker too far above the median. After a fault, time is all
-    /// that counts.
+    /// Whether one more range would put a worker too far above the median.
     pub(crate) fn has_received_enough(&self, who: Who, place: Place) -> bool {
         let (worker, stage) = (&self.workers[who], &self.stages[usize::from(place.stage)]);
         let crew = &stage.crews[place.crew as usize];
-        if stage.is_map() || self.disturbed || crew.running == 0 || self.median_received < SMALL_SHARE.0 {
+        if stage.is_map() || crew.running == 0 || self.median_received < SMALL_SHARE.0 {
             return false;
         }
         let range = (stage.batches[place.crew as usize].bytes / u64::from(stage.width)) as f64;

@@ -147,7 +147,6 @@ impl Schedule {
     }
 
     fn retry(&mut self, task: TaskId, mishap: Mishap, error: &TaskError, now: Duration) {
-        self.disturbed = true;
         let worker = self.workers[mishap.worker].id;
         let mishaps = self.mishaps.entry(task).or_default();
         mishaps.push(mishap);
@@ -277,7 +276,6 @@ impl Schedule {
     /// Changes whether a worker is usable. The work that waits for one that is not goes to its crews.
     pub(crate) fn change(&mut self, who: Who, now: Duration, change: impl FnOnce(&mut Worker)) {
         self.dismiss_guest(who);
-        self.disturbed |= self.started;
         let worker = &mut self.workers[who];
         let slots = |worker: &Worker| if worker.is_usable() { worker.slots } else { 0 };
         let before = slots(worker);

@@ -100,8 +100,6 @@ pub struct Schedule {
     /// Workers whose runs have been given up.
     lost: Vec<WorkerId>,
     suspects: Vec<WorkerId>,
-    /// Something has failed or straggled, or a worker has come or gone.
-    disturbed: bool,
     stranded_since: Option<Duration>,
 
     /// The result's files, by range.
@@ -158,7 +156,6 @@ impl Schedule {
             silent_links: Vec::new(),
             lost: Vec::new(),
             suspects: Vec::new(),
-            disturbed: false,
             stranded_since: None,
             results: BTreeMap::new(),
             placement: None,

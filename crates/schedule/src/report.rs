@@ -104,7 +104,6 @@ impl Schedule {
 
     pub(crate) fn count_start(&mut self, task: TaskId, now: Duration) {
         let is_backup = self.state(task) == State::Running;
-        self.disturbed |= is_backup;
         let bytes = ByteCount(if task.stage == 0 { self.split_bytes(task.index) } else { 0 });
         self.totals.input_begun += bytes;
         let stage = &mut self.stages[task.stage];
