@@ -1,7 +1,9 @@
-//! Combining records' states into their groups, a lane at a time.
+//! Combining records' states into their groups, a few lanes at a time.
 
 use std::cmp::Ordering;
 use std::ops::Range;
+
+use arrow::buffer::ScalarBuffer;
 
 use super::{Place, Table};
 use crate::state::Op;
@@ -65,37 +67,48 @@ impl Table {
     }
 
     fn update(&mut self, groups: &[u32], states: &[Lane]) {
-        let ops = self.shape.ops.iter().zip(states).enumerate();
-        let changes_nothing =
-            |op: &Op, lane: &Lane| matches!(lane, Lane::Constant(word) if *word == op.identity());
-        let lanes: Vec<_> = ops
-            .filter(|(_, (op, lane))| !changes_nothing(op, lane))
-            .map(|(state, (_, lane))| (state, lane))
-            .collect();
-        for (step, groups) in groups.chunks(STEP_ROWS).enumerate() {
-            self.update_step(Records { first: step * STEP_ROWS, groups }, &lanes);
-        }
-    }
-
-    fn update_step(&mut self, records: Records, lanes: &[(usize, &Lane)]) {
-        for &(state, lane) in lanes {
-            let (op, width) = (self.shape.ops[state], self.blank.len());
+        let (mut sums, mut extremes, mut strings) = (Vec::new(), Vec::new(), Vec::new());
+        for (state, (&op, lane)) in self.shape.ops.iter().zip(states).enumerate() {
+            if matches!(lane, Lane::Constant(word) if *word == op.identity()) {
+                continue;
+            }
             let (Place::Word(at) | Place::String(at)) = self.places[self.shape.keys + state] else {
                 unreachable!("room was made for every lane that is not zero")
             };
-            let column = Column { words: &mut self.rows.words_mut()[at..], width };
+            let words = || Words { state, op, at, words: lane.words(groups.len()) };
             match op {
-                Op::Add { carry } => {
-                    for (group, sign) in column.add(records, lane) {
-                        self.carry(group, state + 1, sign * carry);
-                    }
-                }
-                Op::Min => column.each(records, lane, |_, held, word| *held = word.min(*held)),
-                Op::Max => column.each(records, lane, |_, held, word| *held = word.max(*held)),
-                Op::MinString => self.keep_strings(at, records, lane, Ordering::Less),
-                Op::MaxString => self.keep_strings(at, records, lane, Ordering::Greater),
+                Op::Add { .. } => sums.push(words()),
+                Op::Min | Op::Max => extremes.push(words()),
+                Op::MinString => strings.push((at, lane, Ordering::Less)),
+                Op::MaxString => strings.push((at, lane, Ordering::Greater)),
             }
         }
+        // A minimum comes just before the maximum of the same column.
+        let extremes: Vec<_> = extremes.chunk_by(|a, b| (a.op, b.op) == (Op::Min, Op::Max)).collect();
+        let mut wraps = Vec::new();
+        for (step, groups) in groups.chunks(STEP_ROWS).enumerate() {
+            let records = Records { first: step * STEP_ROWS, groups };
+            let mut rows = Rows { words: self.rows.words_mut(), width: self.blank.len(), records };
+            for lanes in sums.chunks(4) {
+                match lanes {
+                    [a, b, c, d] => rows.add([a, b, c, d], &mut wraps),
+                    [a, b, c] => rows.add([a, b, c], &mut wraps),
+                    [a, b] => rows.add([a, b], &mut wraps),
+                    _ => rows.add([&lanes[0]], &mut wraps),
+                }
+            }
+            for lanes in &extremes {
+                match lanes {
+                    [a, b] => rows.each([a, b], |lane, _, held, word| {
+                        *held = if lane == 0 { word.min(*held) } else { word.max(*held) }
+                    }),
+                    [a] if a.op == Op::Min => rows.each([a], |_, _, held, word| *held = word.min(*held)),
+                    _ => rows.each([&lanes[0]], |_, _, held, word| *held = word.max(*held)),
+                }
+            }
+            strings.iter().for_each(|&(at, lane, better)| self.keep_strings(at, records, lane, better));
+        }
+        wraps.into_iter().for_each(|(group, state, amount)| self.carry(group, state, amount));
     }
 
     #[cold]
@@ -127,42 +140,57 @@ impl Table {
     }
 }
 
-/// One word of every row.
-struct Column<'a> {
-    words: &'a mut [i64],
-    width: usize,
+/// A lane of state, with its position in a row.
+struct Words {
+    state: usize,
+    op: Op,
+    at: usize,
+    words: ScalarBuffer<i64>,
 }
 
-impl Column<'_> {
-    #[inline(always)]
-    fn each(
-        self,
-        Records { first, groups }: Records,
-        lane: &Lane,
-        mut combine: impl FnMut(u32, &mut i64, i64),
+/// The table's rows, and some records to combine into them.
+struct Rows<'a> {
+    words: &'a mut [i64],
+    width: usize,
+    records: Records<'a>,
+}
+
+impl Rows<'_> {
+    /// Finding a record's row costs more than combining one lane, so it is done once for several.
+    #[inline(never)]
+    fn each<const N: usize>(
+        &mut self,
+        lanes: [&Words; N],
+        mut combine: impl FnMut(usize, u32, &mut i64, i64),
     ) {
-        let mut visit = |group: u32, word| combine(group, &mut self.words[group as usize * self.width], word);
-        match lane {
-            Lane::Constant(word) => groups.iter().for_each(|&group| visit(group, *word)),
-            Lane::Words(words) => {
-                groups.iter().zip(&words[first..]).for_each(|(&group, &word)| visit(group, word))
+        let (Records { first, groups }, width, words) = (self.records, self.width, &mut *self.words);
+        let lanes = lanes.map(|lane| (lane.at, &lane.words[first..][..groups.len()]));
+        assert!(lanes.iter().all(|&(at, words)| at < width && words.len() == groups.len()));
+        for (record, &group) in groups.iter().enumerate() {
+            let row = &mut words[group as usize * width..][..width];
+            for (lane, &(at, words)) in lanes.iter().enumerate() {
+                // SAFETY: both bounds were asserted above. The compiler would check them for every word,
+                // which doubles the cost of this loop.
+                let (held, word) = unsafe { (row.get_unchecked_mut(at), *words.get_unchecked(record)) };
+                combine(lane, group, held, word);
             }
-            Lane::Bytes(_) => unreachable!("strings are kept, not added"),
         }
     }
 
-    /// Gives the groups whose sums wrapped, with 1 for upwards and -1 for downwards.
-    #[inline(never)]
-    fn add(self, records: Records, lane: &Lane) -> Vec<(u32, i64)> {
-        let mut wraps = Vec::new();
-        self.each(records, lane, |group, held, word| {
+    /// Notes each sum that wraps: its group, the next lane of state, and what that is owed.
+    fn add<const N: usize>(&mut self, lanes: [&Words; N], wraps: &mut Vec<(u32, usize, i64)>) {
+        #[cold]
+        #[inline(never)]
+        fn note(wraps: &mut Vec<(u32, usize, i64)>, group: u32, lane: &Words, word: i64) {
+            let Op::Add { carry } = lane.op else { unreachable!("only sums are added") };
+            wraps.push((group, lane.state + 1, word.signum() * carry));
+        }
+        self.each(lanes, |lane, group, held, word| {
             let wrapped;
             (*held, wrapped) = held.overflowing_add(word);
             if wrapped {
-                std::hint::cold_path();
-                wraps.push((group, word.signum()));
+                note(wraps, group, lanes[lane], word);
             }
         });
-        wraps
     }
 }
