@@ -191,9 +191,9 @@ impl Connection {
     }
 
     /// Receives one frame into the start of the buffer, and gives its size.
-    pub async fn receive_into(&mut self, buffer: &mut [u8]) -> Result<usize, NetError> {
-        let size = self.receive_length(buffer.len()).await?;
-        self.fill(&mut &mut buffer[..size]).await?;
+    pub async fn receive_into(&mut self, buffer: impl BufMut) -> Result<usize, NetError> {
+        let size = self.receive_length(buffer.remaining_mut()).await?;
+        self.fill(&mut buffer.limit(size)).await?;
         self.torn = false;
         Ok(size)
     }

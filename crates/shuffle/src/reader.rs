@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BufMut;
 use futures::{StreamExt, TryStreamExt};
 use tidewater_machine::Cancel;
 use tidewater_model::{ByteCount, Coverage, Failure, StageId, Task, TaskError, TaskStats, WorkerId};
@@ -156,11 +157,10 @@ impl Shuffle {
             Ok(pieces) => pieces,
             Err(lost) => return Ok(Err(lost)),
         };
-        let (mut data, mut filled) = (vec![0; size], 0);
-        while filled < size {
-            match connection.receive_into(&mut data[filled..]).await? {
-                0 => return Ok(Err(connection.receive_message(MESSAGE_BYTES).await?)),
-                received => filled += received,
+        let mut data = Vec::with_capacity(size);
+        while let missing @ 1.. = size - data.len() {
+            if connection.receive_into((&mut data).limit(missing)).await? == 0 {
+                return Ok(Err(connection.receive_message(MESSAGE_BYTES).await?));
             }
         }
         self.dialer.release(connection);

@@ -59,7 +59,7 @@ async fn check_frames(mut connection: Connection) {
         let frame: Vec<u8> = (0..size).map(|n| (n % 251) as u8).collect();
         connection.send(&[&frame]).await.unwrap();
         let mut buffer = vec![0; size + 10];
-        assert_eq!(connection.receive_into(&mut buffer).await.unwrap(), size);
+        assert_eq!(connection.receive_into(&mut buffer[..]).await.unwrap(), size);
         assert_eq!(buffer[..size], frame);
     }
     for number in 0..100u32 {
