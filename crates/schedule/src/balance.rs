@@ -20,7 +20,6 @@ const ROUNDS_FOR_REMOTE_READS: f64 = 4.0;
 const ROUNDS_FOR_GUESTS: f64 = 0.5;
 /// A fast worker stops reducing when it has received this much more than the median worker will.
 const MOST_OVER_MEDIAN: f64 = 1.35;
-
 /// Below this, an uneven share costs nothing that is worth waiting for.
 const SMALL_SHARE: ByteCount = ByteCount::mib(8);
 

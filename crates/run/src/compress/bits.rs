@@ -1,11 +1,14 @@
 //! Columns of numbers that all take the same few bits.
 //!
-//! Numbers are moved with one word's store or load for as many as fit in it.
+//! A column is dealt into four streams of bits, whose words alternate. So four numbers are always at the
+//! same bit of four neighbouring words, and one vector instruction moves them all.
+
+use std::array::from_fn;
 
 use crate::block::{CHECKSUM_BYTES, Corrupt};
 
-/// What fits in a word, whichever bit of its first byte it starts at.
-pub const WORD_BITS: usize = 56;
+const WAYS: usize = 4;
+type Words = [u64; WAYS];
 
 pub fn mask(width: usize) -> u64 {
     u64::MAX.unbounded_shr(64 - width as u32)
@@ -33,35 +36,23 @@ pub fn take_flags(padded: &mut &[u8], count: usize) -> Result<Vec<u64>, Corrupt>
 }
 
 /// Appends the low `width` bits of each number.
-pub fn put(out: &mut Vec<u8>, numbers: &[u64], width: usize) {
-    match WORD_BITS.checked_div(width) {
-        None => {}
-        Some(0) => {
-            put(out, numbers, 32);
-            put(out, &numbers.iter().map(|number| number >> 32).collect::<Vec<_>>(), width - 32);
+pub fn put(out: &mut Vec<u8>, mut numbers: Vec<u64>, width: usize) {
+    numbers.resize(numbers.len().next_multiple_of(WAYS), 0);
+    // Packed where they lie: the words that are stored never overtake those that are loaded.
+    let (groups, mask) = (numbers.as_chunks_mut::<WAYS>().0, mask(width));
+    let (mut held, mut filled, mut stored): (Words, _, _) = ([0; WAYS], 0, 0);
+    for next in 0..groups.len() {
+        let group: Words = from_fn(|way| groups[next][way] & mask);
+        held = from_fn(|way| held[way] | group[way] << filled);
+        filled += width;
+        if filled >= 64 {
+            groups[stored] = held;
+            (stored, filled) = (stored + 1, filled - 64);
+            held = from_fn(|way| group[way] >> 1 >> (width - filled - 1));
         }
-        Some(1) => put_groups::<1>(out, numbers, width),
-        Some(2) => put_groups::<2>(out, numbers, width),
-        Some(3) => put_groups::<3>(out, numbers, width),
-        Some(4..8) => put_groups::<4>(out, numbers, width),
-        Some(_) => put_groups::<8>(out, numbers, width),
     }
-}
-
-fn put_groups<const N: usize>(out: &mut Vec<u8>, numbers: &[u64], width: usize) {
-    let (start, bytes, mask) = (out.len(), (numbers.len() * width).div_ceil(8), mask(width));
-    out.resize(start + bytes + 8, 0);
-    let (room, mut at, mut held) = (&mut out[start..], 0, 0);
-    let mut put = |group: &[u64]| {
-        held |= group.iter().rfold(0, |word, number| word << width | number & mask) << (at % 8);
-        room[at / 8..at / 8 + 8].copy_from_slice(&held.to_le_bytes());
-        held >>= (at % 8 + N * width) & !7;
-        at += N * width;
-    };
-    let (groups, rest) = numbers.as_chunks::<N>();
-    groups.iter().for_each(|group| put(group));
-    put(rest);
-    out.truncate(start + bytes);
+    let words = groups[..stored].as_flattened().iter().chain(&held[..if filled > 0 { WAYS } else { 0 }]);
+    out.extend(words.flat_map(|word| word.to_le_bytes()));
 }
 
 /// Takes `count` bytes from the front, and gives them with some padding after.
@@ -73,28 +64,17 @@ fn take_bytes<'a>(padded: &mut &'a [u8], count: usize) -> Result<&'a [u8], Corru
 
 /// Takes `count` numbers of at most 64 bits from the front.
 pub fn take(padded: &mut &[u8], count: usize, width: usize) -> Result<Vec<u64>, Corrupt> {
-    match WORD_BITS.checked_div(width) {
-        None => Ok(vec![0; count]),
-        Some(0) => {
-            let (low, high) = (take(padded, count, 32)?, take(padded, count, width - 32)?);
-            Ok(low.into_iter().zip(high).map(|(low, high)| high << 32 | low).collect())
-        }
-        Some(1) => take_groups::<1>(padded, count, width),
-        Some(2) => take_groups::<2>(padded, count, width),
-        Some(3) => take_groups::<3>(padded, count, width),
-        Some(4..8) => take_groups::<4>(padded, count, width),
-        Some(_) => take_groups::<8>(padded, count, width),
-    }
-}
-
-fn take_groups<const N: usize>(padded: &mut &[u8], count: usize, width: usize) -> Result<Vec<u64>, Corrupt> {
-    let (bytes, mask) = (take_bytes(padded, (count * width).div_ceil(8))?, mask(width));
-    let group = |number: usize| {
-        let at = number * N * width;
-        let word = load(bytes, at / 8) >> (at % 8);
-        std::array::from_fn::<_, N, _>(|place| word >> (place * width) & mask)
+    let (groups, mask) = (count.div_ceil(WAYS), mask(width));
+    let stored = take_bytes(padded, (groups * width).div_ceil(64) * size_of::<Words>())?;
+    let stored = stored.as_chunks::<{ size_of::<Words>() }>().0;
+    let Some(last) = stored.len().checked_sub(1) else { return Ok(vec![0; count]) };
+    let words = |at: usize| -> Words { from_fn(|way| load(&stored[at.min(last)], 8 * way)) };
+    let group = |number: usize| -> Words {
+        let (at, shift) = (number * width / 64, number * width % 64);
+        let (low, high) = (words(at), words(at + 1));
+        from_fn(|way| (low[way] >> shift | high[way] << 1 << (63 - shift)) & mask)
     };
-    let mut numbers = (0..count.div_ceil(N)).map(group).collect::<Vec<_>>().into_flattened();
+    let mut numbers = (0..groups).map(group).collect::<Vec<_>>().into_flattened();
     numbers.truncate(count);
     Ok(numbers)
 }

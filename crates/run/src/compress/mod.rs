@@ -91,8 +91,7 @@ fn plain_columns(layout: &Layout, contents: &Contents) -> Vec<Vec<Place>> {
     for place in Place::all(layout).filter(|place| place.lane != contents.sorted.lane && !is_coded(place)) {
         match columns.last_mut() {
             Some(column)
-                if column[column.len() - 1].end() == place.at
-                    && place.end() - column[0].at <= bits::WORD_BITS =>
+                if column[column.len() - 1].end() == place.at && place.end() - column[0].at / 8 * 8 <= 64 =>
             {
                 column.push(place)
             }

@@ -28,7 +28,7 @@ pub fn compress(block: Block, codebook: &dyn Codebook) -> Option<Vec<u8>> {
     let contents = Contents { rows, sorted, coded };
     for column in plain_columns(layout, &contents) {
         let (at, end) = (column[0].at, column[column.len() - 1].end());
-        bits::put(&mut body, &order.bits(at, end - at).collect::<Vec<_>>(), end - at);
+        bits::put(&mut body, order.bits(at, end - at).collect(), end - at);
     }
     let written = postcard::to_stdvec(&contents).expect("plain data");
     Some([Layout::new(&[]).to_bytes(), layout.to_bytes(), written, body].concat())
@@ -91,7 +91,7 @@ fn put_sorted<'a>(
         (sorted[row], starts[row]) = (number, start);
         marked[(row + high) / 8] |= 1 << ((row + high) % 8);
     }
-    bits::put(out, &sorted, low_bits);
+    bits::put(out, sorted, low_bits);
     out.extend(marked);
     (Sorted { lane: place.lane, least_hash, low_bits, marks }, Rows { starts, ..rows })
 }
@@ -114,8 +114,10 @@ fn put_coded(rows: &Rows, place: Place, common: &CommonWords, out: &mut Vec<u8>)
     }
     (common_rows * (place.width - common.bits()) > count).then(|| {
         bits::put_flags(out, flags);
-        bits::put(out, &codes[..common_rows], common.bits());
-        bits::put(out, &others[..count - common_rows], place.width);
+        codes.truncate(common_rows);
+        others.truncate(count - common_rows);
+        bits::put(out, codes, common.bits());
+        bits::put(out, others, place.width);
         Coded { lane: place.lane, common_rows }
     })
 }
