@@ -5,8 +5,8 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use crate::cluster::{check_trips, save_trips};
-use crate::common::{Cluster, Running, Signal, Worker, command, duckdb, eventually, tidewater};
-use crate::{TOTALS, TOTALS_CSV, trips};
+use crate::common::{Cluster, Running, Signal, Worker, command, duckdb, eventually, is_alive, tidewater};
+use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
 #[test]
 fn a_folder_or_a_port_that_is_in_use_is_refused() {
@@ -31,6 +31,27 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
     fs::rename(theirs, ours).unwrap();
     cluster.up();
     check_trips(&cluster);
+}
+
+#[test]
+fn a_worker_that_a_job_needs_stays_for_its_grace_or_until_a_second_signal() {
+    for (grace, signals) in [("1s", 1), ("1h", 2)] {
+        let cluster = Cluster::with_environment(3, "64MiB", vec![("TIDEWATER_GRACE", grace.into())]);
+        let job = cluster.run(&["run", ENDLESS, "--table", &endless(cluster.path("")), "--detach"]);
+        let job = job.succeeded().stdout;
+        let report = || cluster.ask(&["job", "show", job.trim()]);
+        eventually("a task on each", || (report()["stages"][0]["running"].as_u64() > Some(4)).then_some(()));
+        let worker = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
+        worker.signal(Signal::TERM);
+        if signals == 2 {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            assert!(is_alive(worker.pid.unwrap()));
+            worker.signal(Signal::TERM);
+        }
+        eventually("its end", || worker.pid.filter(|&pid| !is_alive(pid)));
+        eventually("its loss", || (report()["redone"]["lost_workers"][0] == *worker.id).then_some(()));
+        assert_eq!(report()["state"], "running");
+    }
 }
 
 #[test]
