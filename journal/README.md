@@ -30,6 +30,8 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Recovering before a death is certain](suspicion.md)
 - [How the leader and its workers talk](sessions.md)
 - [The leader at a thousand workers](a-thousand-workers.md)
+- [Long lists of files](long-lists.md)
+- [What SIGTERM should do](stopping.md)
 - [Never running a job twice, with a bounded memory](running-once.md)
 
 **Consensus and storage**
@@ -48,6 +50,7 @@ One file for each decision: the problem and how it showed, the options with thei
 - [One port, plain frames, and no buffers](network.md)
 - [Finding the leader when some workers are frozen](finding-the-leader.md)
 - [Knowing which processes are a local cluster's](local-cluster-processes.md)
+- [One definition for flags, variables and the file](settings.md)
 
 **Clients**
 

@@ -24,8 +24,8 @@ The price of not replicating the rows: on more than 64 workers, `job show` lists
 **The last row was a failure, not a delay.** With 800 workers on a loopback shaped to 100 MB/s, heartbeats queued behind
 the entry, and saving the table cost the leader its place: 10.5 s and an election. In instalments it took 6.6 s and
 none. A second connection for large messages was rejected unbuilt, since Raft answers reordering by sending the entry
-again. **`table put` still publishes in one entry**, so an upload of that many files to that many workers has the old
-problem.
+again. `table put` and plans had the same problem until later, when the 2,400 files got cheaper too: see
+[long-lists.md](long-lists.md).
 
 ## 320,000 splits
 
@@ -42,8 +42,36 @@ runs make its steps long, the runtime served only 61 connections between two ste
 it had not read. Now every ready connection gets its turn, and while its queue stays full, silence counts at an eighth
 of its pace. The two changes were made together, so which mattered more is not known.
 
-The cap is kept. **Half a core is missed as measured**, at 10,000 tasks a second. That is under 80 µs a task, and an
+The cap is kept. **Half a core is missed** at 10,000 tasks a second. That is under 80 µs a task, and an
 idle leader takes 0.13 of a core, so the same job spread over ten minutes projects to about a fifth of one.
+
+### A second look at the processor
+
+The same shape again, with smaller files and the folders on disk: 1,000 workers, 19,200 files, 326,400 splits of 1 to
+2 kB. One run each, beside builds, which set how fast the tasks came.
+
+| | Tasks a second | Leader's share of a core | µs a task, idle cost included |
+|---|---|---|---|
+| Idle | 0 | 0.13 to 0.15 | |
+| Before, on a busy machine | 5,400 | 0.45 | 83 |
+| Now, on a quiet one | 14,400 | 0.83 | 58 |
+| Now, on a busier one | 9,400 | 0.59 | 62 |
+| **Now, with every task thread on one core, for 30 s** | **1,200** | **0.30** | |
+
+40 TB in ten minutes is 533 splits a second, or about 1,100 if the map has half of that time. **At that rate the leader
+takes 0.30 of a core, and meets the must.** It passes half a core at about 7,000 tasks a second, which is 320,000 splits
+in 46 s. With tasks that take no time it goes as fast as it can, so no saving would keep it under a half: it would only
+run more of them. A limit on the rate would, and was rejected, since it would slow a job to idle a core that has no other
+work. Its peak was 35 to 38 MiB.
+
+The profile is flat. Sending takes 35%, most of it the kernel delivering on loopback and waking the receiver, which a
+real leader would not pay. Receiving takes 9%.
+
+- Working out a merge's coverage took 11%, by making a set for each of its thousands of runs. It now sorts numbers.
+  Each attempt's deadline is also no longer worked out before it can have passed. The runs are too noisy to say how much
+  of the fall from 83 µs is theirs.
+- **A wrong guess:** that waking the leader for each report was dear. Letting it step once a millisecond, switched on and
+  off every 3 s within one job, gave 65 µs a task against 58 without. It was removed.
 
 ## The rollup on 1,000 processes, losing 10
 

@@ -10,7 +10,7 @@ Each has a test in `crates/control/tests/scenarios`.
 | The simulator | The copies of workers that died together with the leader were never repaired | The new leader had no session with them to lose, so nothing started a survey | `the_copies_of_a_leader_that_died_are_replaced` |
 | Reading the code | A local cluster admitted jobs of N times its free disk | Each worker reported the same file system. Disks are now told apart by host and device | `a_disk_that_workers_share_is_counted_once` |
 | Review | Workers that all had one label saved **one copy**, with only a warning | Two copies were required only where there were two labels. Such a save is now refused, and so is a drain that would lead there. A lone worker still saves, and says that it has one copy | `workers_that_share_a_label_refuse_to_save`, in `crates/tidewater/tests/commands` |
-| Review | After an election, a job's report forgot the workers that it had lost, and `job list` showed no progress for a moment | Losses were the leader's alone, and waiting requests were served before the first tick. A job that has lost a worker now puts its tally in the log, at most every 2 s, and a new leader adds those that died with the last. The input that the dead leader itself had mapped is still missing from `redone`, since nobody else knew of it | `a_new_leader_reports_earlier_losses_and_the_progress_so_far` |
+| Review | After an election, a job's report forgot the workers that it had lost, and `job list` showed no progress for a moment | Losses were the leader's alone, and waiting requests were served before the first tick. A job that has lost a worker now puts its tally in the log, at most every 2 s, and a new leader adds those that died with the last. The input that the dead leader itself had mapped was still missing from `redone`: see below | `a_new_leader_reports_earlier_losses_and_the_progress_so_far` |
 
 ## A failure that is not a bug
 
@@ -34,3 +34,19 @@ Test: `a_job_is_not_refused_for_the_runs_of_one_that_has_just_ended`.
 **A job was refused for disk that had been freed a second earlier.** The audit's `every_disk_fills_up` found it: a
 worker's figure can be 1.5 s old. The leader now has the client ask again until every figure is newer than its first
 try, so a true refusal takes 1.6 s. Test: `a_job_is_not_refused_for_disk_that_has_just_been_freed`.
+
+## Reports and upgrades
+
+**`redone.input_bytes` left out what a lost leader had mapped.** Nobody who survives knows which splits those were, and
+putting that in the log would cost an entry every few seconds. But a total is enough. Each task now carries the input
+handed out so far, workers tell the next leader the latest that they heard, and when the job succeeds, all beyond its
+input was read again. A task that only waited for a slot counts too, and while the job runs the figure is still the low
+one. Test: `input_that_a_lost_leader_had_mapped_counts_as_read_again`.
+
+**A worker panicked on a data folder from an older build,** whose entries passed their checksums but could not be
+decoded. The folder now names its format, and another is refused with advice. The number is raised by hand.
+Test: `a_folder_of_another_format_is_refused_and_left_alone`.
+
+**A job beside a very long list of files could pass the cap, and a long upload or plan could unseat the leader.** See
+[long-lists.md](long-lists.md). Tests: `jobs_beside_a_very_long_list_of_files_stay_within_the_cap`,
+`heartbeats_do_not_wait_behind_a_long_list`.

@@ -24,6 +24,19 @@ Until then it follows the log and acknowledges only what is already committed, s
 counting for anything. It also tells the leader to forget what it had acknowledged before. That is why
 it can keep its id, where plain `raft-rs` panics.
 
+## Can three workers do better?
+
+Three stall when one restarts while another is down, though a majority is alive. This was looked at again, on paper. From
+B and C alone, "A is dead and B's disk is current" looks the same as the example above, so any rule that goes on in the
+first case loses a commit in the second. Two ways round it cover only some restarts, and were not built:
+
+- *B was back within the leader's lease,* so it cannot have voted meanwhile. That holds for 2 s, and only if C leads.
+- *B told C where its log ended before it stopped.* That helps a planned restart, which nobody should make while another
+  of three is down, and not a crash.
+
+So the stall stays, and is made plain instead. A restarted worker tells clients that it may not vote, and their error
+names it and both cures.
+
 ## The limits, exactly
 
 A restarted worker votes once a survey has been answered by:
