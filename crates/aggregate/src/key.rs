@@ -6,7 +6,7 @@
 //! | wide   | the word, and a flag for NULL                                                      |
 //! | bytes  | a code, and the string itself where the code says that it is not in the dictionary |
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
@@ -22,6 +22,8 @@ use crate::{CommonWords, Lane};
 const NULL: i64 = 0;
 const LITERAL: i64 = 1;
 const FIRST_ENTRY: i64 = 2;
+/// The codes of a larger Arrow dictionary would take memory that nothing has set aside.
+const MOST_RECODED: usize = 32 << 10;
 
 /// A column's common values, chosen from a sample and fixed in the job's plan.
 ///
@@ -97,8 +99,9 @@ pub struct KeyCodec {
 }
 
 /// The codes for the entries of the last Arrow dictionary seen, which many batches in a row share.
+/// It does not keep that dictionary, whose memory the scan gives to the next.
 #[derive(Default)]
-pub struct Recoding(Option<(ArrayRef, Vec<i64>)>);
+pub struct Recoding(Option<(Weak<dyn Array>, Vec<i64>)>);
 
 impl KeyCodec {
     pub fn new(field: Field, dictionary: &Dictionary) -> Self {
@@ -139,10 +142,13 @@ impl KeyCodec {
         nulls: Option<&NullBuffer>,
         recoding: &mut Recoding,
     ) -> [Lane; 2] {
-        if let Some(array) = array.as_dictionary_opt::<Int32Type>() {
+        if let Some(array) = array.as_dictionary_opt::<Int32Type>()
+            && array.values().len() <= MOST_RECODED
+        {
             let (keys, values) = (array.keys().values(), ordinal::strings(array.values()));
-            if !recoding.0.as_ref().is_some_and(|(seen, _)| Arc::ptr_eq(seen, array.values())) {
-                recoding.0 = Some((array.values().clone(), self.codes_of(&values)));
+            let dictionary = Arc::downgrade(array.values());
+            if !recoding.0.as_ref().is_some_and(|(seen, _)| seen.ptr_eq(&dictionary)) {
+                recoding.0 = Some((dictionary, self.codes_of(&values)));
             }
             let (_, by_key) = recoding.0.as_ref().expect("just set");
             // The key of a NULL row may be anything.

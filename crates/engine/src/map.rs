@@ -26,7 +26,7 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
     let (columns, inputs) = (program.query.columns(), attempt.engine.inputs.clone());
     let scan =
         tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, inputs);
-    let mut scan = scan.spilling_to(&attempt.engine.folder);
+    let mut scan = scan.spilling_to(&attempt.engine.folder).with_room_for_dictionaries(shares.dictionaries);
     if let Some(sieve) = Sieve::new(&program.query) {
         scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
     }

@@ -28,6 +28,9 @@ pub(crate) struct Budget {
     all: Allowance,
     /// The part of `all` that may go to things that could be on disk instead.
     optional: Allowance,
+    /// The part of `optional` that stashes may take. On disk they cost far less than a dictionary does,
+    /// since most are read in order.
+    stashes: Allowance,
     pub spill_folder: Arc<Path>,
     slab: Option<(Slab, Arc<Reservation>)>,
     /// Whether a slice that is begun will be read to its end.
@@ -44,10 +47,17 @@ impl Budget {
             total,
             all: Allowance::new(total - batch),
             optional: Allowance::new(total / 2),
+            stashes: Allowance::new(total / 4),
             spill_folder: std::env::temp_dir().into(),
             slab: None,
             reads_on: true,
         }
+    }
+
+    /// Adds memory that only dictionaries can use up. Nothing may have been reserved yet.
+    pub fn add_for_dictionaries(&mut self, bytes: usize) {
+        self.all = Allowance::new(self.total - self.batch + bytes);
+        self.optional = Allowance::new(self.total / 2 + bytes);
     }
 
     /// For the client, which looks at a little of many files.
@@ -104,6 +114,11 @@ impl Budget {
     pub fn ask(&self, bytes: usize) -> Option<Granted> {
         let _kept = self.all.try_reserve(self.total / 4)?;
         Some([self.optional.try_reserve(bytes)?, self.all.try_reserve(bytes)?])
+    }
+
+    /// As [`Budget::ask`], but leaving room for dictionaries.
+    pub fn ask_to_stash(&self, bytes: usize) -> Option<(Granted, Reservation)> {
+        self.ask(bytes).zip(self.stashes.try_reserve(bytes))
     }
 }
 

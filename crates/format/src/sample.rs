@@ -28,6 +28,8 @@ pub struct Sample {
     pub estimated_rows: u64,
     /// About how much of the whole input a scan of these columns reads.
     pub column_bytes: ByteCount,
+    /// What a scan of these columns would take to hold the largest dictionaries that were seen.
+    pub dictionary_bytes: ByteCount,
 }
 
 /// About `rows` rows, from the starts of up to 16 even stretches of the input: the same ones every time.
@@ -62,6 +64,7 @@ pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open
         batches: places.into_iter().flat_map(|place| place.batches).collect(),
         estimated_rows: scale(seen.rows),
         column_bytes: ByteCount(scale(seen.wanted_bytes)),
+        dictionary_bytes: ByteCount(seen.dictionary_bytes as u64),
     })
 }
 

@@ -51,6 +51,12 @@ impl Scan {
         self
     }
 
+    /// Gives it more memory, for dictionaries. Without that, they are sure of about a fifth of it.
+    pub fn with_room_for_dictionaries(mut self, bytes: usize) -> Self {
+        self.slices.budget.add_for_dictionaries(bytes);
+        self
+    }
+
     /// Passes over the row groups that the sieve rules out. Its extents are of the scan's columns.
     pub fn pruning_by(mut self, sieve: Box<Sieve<'static>>) -> Self {
         self.slices.sieve = Some(sieve);
@@ -86,6 +92,8 @@ pub(crate) struct Density {
     pub file_bytes: u64,
     pub rows: u64,
     pub wanted_bytes: u64,
+    /// The most that those columns' dictionaries took together.
+    pub dictionary_bytes: usize,
 }
 
 impl Density {
@@ -94,6 +102,7 @@ impl Density {
             file_bytes: self.file_bytes + other.file_bytes,
             rows: self.rows.saturating_add(other.rows),
             wanted_bytes: self.wanted_bytes + other.wanted_bytes,
+            dictionary_bytes: self.dictionary_bytes.max(other.dictionary_bytes),
         }
     }
 }

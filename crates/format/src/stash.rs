@@ -2,19 +2,29 @@
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use tidewater_machine::Reservation;
 use tidewater_model::TaskError;
 
 use crate::budget::{Budget, Granted};
 use crate::trouble::{Result, Trouble, corrupt};
 
-/// A small read from the file takes this much. A large dictionary mostly holds values that occur
-/// once, in the order of their rows, so the next read tends to follow the last.
+/// A small read from the file takes this much, since the next tends to follow it.
 const NEARBY_BYTES: usize = 512;
+/// Copying a gap of this size costs about as much as one more read.
+const WIDEST_GAP: usize = 8 << 10;
+const LONGEST_GATHER: usize = 64 << 10;
+
+/// Some bytes of a stash, and where in the output they belong.
+pub(crate) struct Piece {
+    pub from: Range<usize>,
+    pub to: usize,
+}
 
 pub(crate) enum Stash {
-    Memory { bytes: Vec<u8>, _granted: Granted },
+    Memory { bytes: Vec<u8>, _granted: (Granted, Reservation) },
     Disk(Spill),
 }
 
@@ -29,7 +39,7 @@ pub(crate) struct Spill {
 impl Stash {
     /// For no more than `size` bytes.
     pub fn new(size: usize, budget: &Budget) -> Result<Self> {
-        if let Some(granted) = budget.ask(size) {
+        if let Some(granted) = budget.ask_to_stash(size) {
             return Ok(Self::Memory { bytes: Vec::with_capacity(size), _granted: granted });
         }
         let file = BufWriter::new(tempfile::tempfile_in(&budget.spill_folder).map_err(no_disk)?);
@@ -55,6 +65,31 @@ impl Stash {
             Self::Disk(spill) if offset + out.len() <= spill.size => spill.read(offset, out).map_err(no_disk),
             _ => Err(corrupt("a page is shorter than it says")),
         }
+    }
+
+    /// Reads many pieces, and those that are near each other at once. Their ends must be in order, as
+    /// well as their starts.
+    pub fn gather(&mut self, mut pieces: &[Piece], out: &mut [u8]) -> Result<()> {
+        let mut stretch = Vec::new();
+        while let [first, ..] = pieces {
+            let start = first.from.start;
+            let is_near = |pair: &&[Piece]| {
+                pair[1].from.start <= pair[0].from.end + WIDEST_GAP
+                    && pair[1].from.end <= start + LONGEST_GATHER
+            };
+            let (near, rest) = pieces.split_at(1 + pieces.windows(2).take_while(is_near).count());
+            pieces = rest;
+            let [_, .., last] = near else {
+                self.read(start, &mut out[first.to..][..first.from.len()])?;
+                continue;
+            };
+            stretch.resize(last.from.end - start, 0);
+            self.read(start, &mut stretch)?;
+            for Piece { from, to } in near {
+                out[*to..][..from.len()].copy_from_slice(&stretch[from.start - start..from.end - start]);
+            }
+        }
+        Ok(())
     }
 }
 

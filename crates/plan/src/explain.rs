@@ -185,9 +185,10 @@ fn levels_reason(shaped: &Shaped) -> String {
 }
 
 fn memory(shares: Shares) -> String {
-    let Shares { input, rows, table, overflow, combiner, buffer, result } = shares;
+    let Shares { input, dictionaries, rows, table, overflow, combiner, buffer, result } = shares;
     let parts = [
         (input, "input"),
+        (dictionaries, "dictionaries"),
         (rows, "rows"),
         (table, "table"),
         (overflow, "overflow"),

@@ -94,6 +94,8 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
 
     let shuffled: f64 = shaped.iter().map(Shaped::bytes_written).sum();
     let result = if program.query.limit().is_some() { 0.0 } else { sample.result_bytes() };
+    // A job that lacks this much disk is refused, and none should be for a guess.
+    let disk = if sample.is_guess { 0.0 } else { shuffled + result * f64::from(destination.copies) };
     let plan = JobPlan {
         sql: sql.into(),
         input,
@@ -101,7 +103,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         program: Work::Query(program.clone().into()).to_bytes().into(),
         result_schema: tidewater_format::encode_schema(&program.query.result_schema()),
         grouping_sets: program.query.sets().len() as u32,
-        disk: ByteCount((shuffled + result * f64::from(destination.copies)) as u64),
+        disk: ByteCount(disk as u64),
         expected: Expected { rows: sample.rows as u64, hottest: sample.hottest.clone() },
         destination,
     };

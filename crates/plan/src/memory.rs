@@ -16,6 +16,8 @@ const AMPLE_COMBINER: usize = 64 << 20;
 pub struct Shares {
     /// The input's decoder, or transfers under way.
     pub input: usize,
+    /// Parquet dictionaries that are too large for `input`. One that spills costs more than a small buffer.
+    pub dictionaries: usize,
     /// Rows of some buckets, sorted finely enough that their values can be counted in the cache.
     pub rows: usize,
     /// The table in which groups or pairs are completed...
@@ -51,8 +53,13 @@ impl Shares {
         let (usable, part) = Self::usable(program);
         let is_narrow = program.query.columns().fields().len() <= NARROW_COLUMNS;
         let input = part(if is_narrow { 27 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
-        let combiner = part(if program.map_combines { 45 } else { 4 }).min(AMPLE_COMBINER);
-        Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
+        // Those that the sample missed may be a little larger.
+        let wanted = program.input_dictionaries.as_usize() / 8 * 9;
+        let dictionaries = wanted.saturating_sub(input / 5).min(part(40));
+        let combiner = if program.map_combines { part(45) - dictionaries / 2 } else { part(4) };
+        let combiner = combiner.min(AMPLE_COMBINER);
+        let buffer = Self::buffer(program, usable - input - dictionaries - combiner);
+        Self { input, dictionaries, combiner, buffer, ..Self::default() }
     }
 
     pub fn merge(program: &Program, purpose: Purpose) -> Self {

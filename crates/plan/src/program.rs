@@ -34,6 +34,8 @@ pub struct Program {
     /// Whether the map is expected to combine enough to deserve a large table. If not, a small one
     /// catches hot keys, and the run buffer gets the rest.
     pub(crate) map_combines: bool,
+    /// What the input's Parquet dictionaries were seen to take.
+    pub(crate) input_dictionaries: ByteCount,
     /// Whether the input is in S3, whose client takes some of each task's memory.
     pub reads_far: bool,
     /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
@@ -81,6 +83,7 @@ impl Program {
             routes: Vec::new(),
             carrier: None,
             map_combines: true,
+            input_dictionaries: ByteCount(0),
             reads_far: false,
             exchanges: Vec::new(),
             compresses,

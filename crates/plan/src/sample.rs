@@ -16,12 +16,17 @@ const MOST_RECORDS: usize = 1 << 20;
 /// Fewer sightings than this may be chance.
 const HOT_SIGHTINGS: usize = 8;
 const MANY_KEYS: usize = 1024;
+/// What is taken to pass a filter that none of the sample passed.
+const GUESSED_SHARE: f64 = 0.1;
 
 pub struct Sample {
     pub sampled_rows: usize,
     pub input_rows: f64,
     /// Of the input's rows, those that pass the filter.
     pub rows: f64,
+    /// Whether the filter let none of the sample through, as one day of many does. It may still let much
+    /// of the input through, so the rows that it refused stand in for those.
+    pub is_guess: bool,
     /// For each grouping set.
     pub groups: Vec<Spread>,
     pub columns: Vec<DistinctColumn>,
@@ -131,18 +136,25 @@ impl Sample {
     pub fn take(program: &mut Program, source: &Source, open: &dyn Open) -> Result<Self, Failure> {
         let wanted = (MOST_RECORDS / program.grouping().streams()).clamp(1024, MOST_ROWS);
         let sample = tidewater_format::sample(source, &program.query.columns(), wanted, open)?;
-        let evaluator = RowEvaluator::new(&program.query)?;
+        program.input_dictionaries = sample.dictionary_bytes;
+        let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
         // A value that the query cannot take is for the job to report.
-        let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
-        let evaluated: Vec<Rows> = evaluated.filter(|rows| rows.count > 0).collect();
+        let evaluate = |evaluator: RowEvaluator| -> Vec<Rows> {
+            let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
+            evaluated.filter(|rows| rows.count > 0).collect()
+        };
+        let mut evaluated = evaluate(RowEvaluator::new(&program.query)?);
+        let kept: usize = evaluated.iter().map(|rows| rows.count).sum();
+        let is_guess = kept == 0 && sample.estimated_rows > sampled_rows as u64;
+        if is_guess {
+            evaluated = evaluate(RowEvaluator::unfiltered(&program.query)?);
+        }
         learn_dictionaries(program, &evaluated);
 
         let grouping = program.grouping();
         let mut encoder = Encoder::new(&grouping, usize::MAX);
         let encode = |rows: &Rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
-        let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
-        let kept: usize = evaluated.iter().map(|rows| rows.count).sum();
         let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
@@ -161,11 +173,11 @@ impl Sample {
         Ok(Self {
             sampled_rows,
             input_rows: sample.estimated_rows as f64,
-            // A filter that lets none of the sample through may still let much of the input through.
+            is_guess,
             rows: sample.estimated_rows as f64
-                * if kept == 0 { 0.1 } else { kept as f64 / sampled_rows as f64 },
+                * if kept == 0 { GUESSED_SHARE } else { kept as f64 / sampled_rows as f64 },
             groups,
-            hottest,
+            hottest: if is_guess { Hottest::default() } else { hottest },
             columns: (0..grouping.distinct_columns()).map(column).collect(),
         })
     }

@@ -43,8 +43,16 @@ pub struct Rows {
 
 impl RowEvaluator {
     pub fn new(query: &Query) -> Result<Self, Failure> {
-        let step =
-            Step::new(&query.columns, query.filter.as_ref(), query.keys.iter().chain(&query.arguments))?;
+        Self::with_filter(query, query.filter.as_ref())
+    }
+
+    /// As if the query had no WHERE.
+    pub fn unfiltered(query: &Query) -> Result<Self, Failure> {
+        Self::with_filter(query, None)
+    }
+
+    fn with_filter(query: &Query, filter: Option<&Expression>) -> Result<Self, Failure> {
+        let step = Step::new(&query.columns, filter, query.keys.iter().chain(&query.arguments))?;
         Ok(Self { step, key_count: query.keys.len() })
     }
 

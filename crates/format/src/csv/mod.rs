@@ -128,7 +128,8 @@ impl SliceReader for CsvSlice {
             }
         }
         let (rows, file_bytes) = (starts.len(), self.records.position() - from);
-        self.density = self.density.plus(Density { file_bytes, rows: rows as u64, wanted_bytes: file_bytes });
+        let read = Density { file_bytes, rows: rows as u64, wanted_bytes: file_bytes, dictionary_bytes: 0 };
+        self.density = self.density.plus(read);
         let arrays = texts.iter_mut().zip(self.wanted.fields()).map(|(text, field)| {
             let (text, kind) = (text.finish(), field.data_type());
             types::parse(text.clone(), kind).map_err(|row| {

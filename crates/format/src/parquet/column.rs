@@ -35,6 +35,8 @@ pub(super) struct Column {
     unmarked: usize,
     /// Values that were decoded for a batch that a wider column then cut short.
     surplus: Option<ArrayRef>,
+    /// The bytes of the largest dictionary so far.
+    pub largest_dictionary: usize,
 }
 
 impl Column {
@@ -62,6 +64,7 @@ impl Column {
             marked: Rows { count: 0, nulls: None },
             unmarked: 0,
             surplus: None,
+            largest_dictionary: 0,
         })
     }
 
@@ -143,6 +146,7 @@ impl Column {
         {
             return Err(corrupt("a dictionary has a bad header"));
         }
+        self.largest_dictionary = self.largest_dictionary.max(size);
         self.page.start(self.chunk.codec, size)?;
         self.values.load_dictionary(&mut self.page, count)
     }

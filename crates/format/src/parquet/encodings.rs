@@ -10,7 +10,7 @@ use super::footer::Leaf;
 use super::hybrid::Numbers;
 use super::inflate::Page;
 use crate::budget::Budget;
-use crate::stash::Stash;
+use crate::stash::{Piece, Stash};
 use crate::stream::{Stream, ends_early};
 use crate::trouble::{Result, Trouble, corrupt};
 
@@ -291,40 +291,55 @@ pub(super) struct SpilledDictionary {
     bounds: Stash,
     width: Option<usize>,
     count: usize,
+    pub longest: usize,
 }
 
 impl SpilledDictionary {
     pub fn load(page: &mut Page, count: usize, width: Option<usize>) -> Result<Self> {
         let mut bounds = Stash::new(if width.is_some() { 4 } else { 4 + 4 * count }, &page.budget)?;
-        if width.is_some() {
-            return Ok(Self { values: page.stash_rest()?, bounds, width, count });
+        if let Some(longest) = width {
+            return Ok(Self { values: page.stash_rest()?, bounds, width, count, longest });
         }
-        let (mut values, mut end) = (Stash::new(page.left(), &page.budget)?, 0u32);
+        let (mut values, mut end, mut longest) = (Stash::new(page.left(), &page.budget)?, 0u32, 0);
         bounds.append(&end.to_le_bytes())?;
         for _ in 0..count {
             let length = plain_length(page, None)?;
             page.pour(length, |piece| values.append(piece))?;
-            end += length as u32;
+            (end, longest) = (end + length as u32, longest.max(length));
             bounds.append(&end.to_le_bytes())?;
         }
-        Ok(Self { values, bounds, width, count })
+        Ok(Self { values, bounds, width, count, longest })
     }
 
-    pub fn get(&mut self, index: u32, out: &mut Scratch) -> Result<()> {
-        let index = index as usize;
-        let [start, end] = match self.width {
-            _ if index >= self.count => return Err(bad_index()),
-            Some(width) => [index * width, (index + 1) * width],
-            None => {
-                let mut bounds = [[0; 4]; 2];
-                self.bounds.read(4 * index, bounds.as_flattened_mut())?;
-                bounds.map(|bound| u32::from_le_bytes(bound) as usize)
-            }
+    /// Makes `out` these values, end to end, and gives their lengths. They are read in the dictionary's
+    /// order, so that many share each call to the system.
+    pub fn gather(&mut self, indices: &[u32], out: &mut Scratch) -> Result<Vec<usize>> {
+        let mut sorted: Vec<u64> =
+            (0..).zip(indices).map(|(row, &index)| u64::from(index) << 32 | row).collect();
+        sorted.sort_unstable();
+        if sorted.last().is_some_and(|last| (last >> 32) as usize >= self.count) {
+            return Err(bad_index());
+        }
+        let sorted = || sorted.iter().map(|&both| ((both >> 32) as usize, both as u32 as usize));
+        let ranges: Vec<_> = if let Some(width) = self.width {
+            indices.iter().map(|&index| index as usize * width..(index as usize + 1) * width).collect()
+        } else {
+            let pieces = sorted().map(|(index, row)| Piece { from: 4 * index..4 * index + 8, to: 8 * row });
+            let mut bounds = vec![[[0; 4]; 2]; indices.len()];
+            self.bounds.gather(&Vec::from_iter(pieces), bounds.as_flattened_mut().as_flattened_mut())?;
+            let offset = |bound| u32::from_le_bytes(bound) as usize;
+            bounds.into_iter().map(|[start, end]| offset(start)..offset(end)).collect()
         };
-        let bytes = out.room_for(end - start)?;
-        let filled = bytes.len();
-        bytes.resize(filled + end - start, 0);
-        self.values.read(start, &mut bytes[filled..])
+        let (lengths, mut total) = (Vec::from_iter(ranges.iter().map(|range| range.len())), 0);
+        let starts = Vec::from_iter(lengths.iter().map(|length| {
+            total += length;
+            total - length
+        }));
+        out.clear();
+        out.room_for(total)?.resize(total, 0);
+        let pieces = sorted().map(|(_, row)| Piece { from: ranges[row].clone(), to: starts[row] });
+        self.values.gather(&Vec::from_iter(pieces), &mut out.bytes)?;
+        Ok(lengths)
     }
 }
 

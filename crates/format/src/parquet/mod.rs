@@ -90,6 +90,7 @@ impl ParquetSlice {
                 file_bytes: file.size,
                 rows: layout.file_rows,
                 wanted_bytes: layout.wanted_bytes,
+                dictionary_bytes: 0,
             },
         })
     }
@@ -163,7 +164,8 @@ impl SliceReader for ParquetSlice {
     }
 
     fn density(&self) -> Density {
-        self.density
+        let dictionary_bytes = self.columns.iter().flatten().map(|column| column.largest_dictionary).sum();
+        Density { dictionary_bytes, ..self.density }
     }
 }
 

@@ -149,27 +149,16 @@ enum Dictionary<T> {
     Spilled(SpilledDictionary),
 }
 
-/// Adds the next value to `out`, in any encoding.
+/// Adds the next value to `out`, in any encoding but a dictionary's.
 #[inline]
-fn next_value<T>(
-    page: &mut Page,
-    encoded: &mut Encoded,
-    dictionary: &mut Dictionary<T>,
-    width: Option<usize>,
-    out: &mut Scratch,
-) -> Result<()> {
-    match (encoded, dictionary) {
-        (Encoded::Plain, _) => {
+fn next_value(page: &mut Page, encoded: &mut Encoded, width: Option<usize>, out: &mut Scratch) -> Result<()> {
+    match encoded {
+        Encoded::Plain => {
             let length = plain_length(page, width)?;
             page.append_to(out.room_for(length)?, length)
         }
-        (Encoded::Other(decoder), _) => decoder.next(page, out),
-        (Encoded::Indices(indices), Dictionary::Spilled(dictionary)) => {
-            let mut index = [0];
-            indices.read(page, &mut index)?;
-            dictionary.get(index[0], out)
-        }
-        (Encoded::Indices(_), _) => Err(bad_index()),
+        Encoded::Other(decoder) => decoder.next(page, out),
+        Encoded::Indices(_) => Err(bad_index()),
     }
 }
 
@@ -203,7 +192,7 @@ impl<T: ArrowNativeType> Fixed<T> {
 
     fn read_present(&mut self, page: &mut Page, encoded: &mut Encoded, count: usize) -> Result<Vec<T>> {
         match (encoded, &mut self.dictionary) {
-            (Encoded::Plain, _) => self.read_plain(page, count),
+            (Encoded::Plain, _) => return self.read_plain(page, count),
             (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) => {
                 self.indices.resize(count, 0);
                 indices.read(page, &mut self.indices)?;
@@ -212,21 +201,26 @@ impl<T: ArrowNativeType> Fixed<T> {
                 {
                     return Err(bad_index());
                 }
-                Ok(self.indices.iter().map(|&index| values[index as usize]).collect())
+                return Ok(self.indices.iter().map(|&index| values[index as usize]).collect());
             }
-            (encoded, dictionary) => {
+            (Encoded::Indices(indices), Dictionary::Spilled(dictionary)) => {
+                self.indices.resize(count, 0);
+                indices.read(page, &mut self.indices)?;
+                dictionary.gather(&self.indices, &mut self.scratch)?;
+            }
+            (encoded, _) => {
                 self.scratch.clear();
                 for done in 1..=count {
-                    next_value(page, encoded, dictionary, Some(self.width), &mut self.scratch)?;
+                    next_value(page, encoded, Some(self.width), &mut self.scratch)?;
                     if self.scratch.bytes.len() != done * self.width {
                         return Err(corrupt("a value is not of its column's width"));
                     }
                 }
-                let mut values = Vec::with_capacity(count);
-                (self.convert)(&self.scratch.bytes, self.width, &mut values);
-                Ok(values)
             }
         }
+        let mut values = Vec::with_capacity(count);
+        (self.convert)(&self.scratch.bytes, self.width, &mut values);
+        Ok(values)
     }
 }
 
@@ -282,7 +276,7 @@ impl Varying {
         ends.push(0);
         for row in 0..rows.count {
             if rows.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-                next_value(page, encoded, &mut self.dictionary, self.width, &mut self.scratch)?;
+                next_value(page, encoded, self.width, &mut self.scratch)?;
             }
             let end = self.scratch.bytes.len();
             ends.push(end.try_into().map_err(|_| page.budget.too_large(end, "a single value"))?);
@@ -306,7 +300,8 @@ impl Values for Varying {
     fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()> {
         let size = page.left() - if self.width.is_none() { 4 * count } else { 0 };
         let Some(granted) = page.budget.ask(size + 4 * count) else {
-            self.dictionary = Dictionary::Spilled(SpilledDictionary::load(page, count, self.width)?);
+            let spilled = SpilledDictionary::load(page, count, self.width)?;
+            (self.longest, self.dictionary) = (spilled.longest.max(1), Dictionary::Spilled(spilled));
             return Ok(());
         };
         let (mut ends, mut bytes) = (Vec::with_capacity(count + 1), Vec::with_capacity(size));
@@ -323,10 +318,9 @@ impl Values for Varying {
     }
 
     fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
-        let (indices, values) = match (&mut *encoded, &self.dictionary) {
-            (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) if !values.is_empty() => {
-                (indices, values)
-            }
+        let indices = match (&mut *encoded, &self.dictionary) {
+            (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) if !values.is_empty() => indices,
+            (Encoded::Indices(indices), Dictionary::Spilled(_)) => indices,
             _ => return self.read_each(page, encoded, rows),
         };
         // Whoever takes the batch may expand it, so it is cut as if that had been done.
@@ -334,6 +328,19 @@ impl Values for Varying {
         let rows = Rows { count, nulls: rows.nulls.as_ref().map(|nulls| nulls.slice(0, count)) };
         let mut keys = vec![0; rows.present()];
         indices.read(page, &mut keys)?;
+        let values = match &mut self.dictionary {
+            Dictionary::InMemory { values, .. } => values,
+            Dictionary::Spilled(dictionary) => {
+                let (lengths, mut end) = (rows.spread(dictionary.gather(&keys, &mut self.scratch)?), 0);
+                let ends = [0].into_iter().chain(lengths).map(|length| {
+                    end += length as i32;
+                    end
+                });
+                let bytes = std::mem::take(&mut self.scratch.bytes);
+                return self.array(ends.collect(), bytes, rows.nulls);
+            }
+            Dictionary::None => return Err(bad_index()),
+        };
         let keys = Int32Array::new(ScalarBuffer::from(Buffer::from_vec(rows.spread(keys))), rows.nulls);
         Ok(Arc::new(DictionaryArray::try_new(keys, values.clone()).map_err(|_| bad_index())?))
     }

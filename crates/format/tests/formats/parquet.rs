@@ -317,3 +317,16 @@ fn a_snappy_page_may_refer_back_past_a_block() {
     numbers[2 * 16_384] = numbers[0];
     assert!(read(&path, 1 << 30).columns() == rows(&numbers).columns());
 }
+
+#[test]
+fn dictionaries_on_disk_are_read_in_any_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, mut random) = (folder.path().join("a.parquet"), StdRng::seed_from_u64(0));
+    let mut number = |_| random.random_bool(0.9).then(|| random.random_range(0..900_000));
+    let numbers: Int64Array = (0..1_200_000).map(&mut number).collect();
+    let text = |number: i64| number.to_string().repeat(number as usize % 5);
+    let strings: StringArray = numbers.iter().map(|number| number.map(text)).collect();
+    let rows = table([Arc::new(numbers) as ArrayRef, Arc::new(strings)]);
+    write(&path, &rows, one_page_each(Compression::SNAPPY));
+    assert!(read(&path, 1 << 30).columns() == rows.columns());
+}

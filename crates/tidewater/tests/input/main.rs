@@ -6,5 +6,6 @@ mod common;
 mod bad;
 mod formats;
 mod growth;
+mod plans;
 
 use common::check_workers;
