@@ -72,6 +72,8 @@ pub enum Fault {
     Drain,
     /// A new worker joins, to be drained later.
     Join,
+    /// Sent SIGTERM. It is recorded once the worker has gone, so nothing is excused while it winds down.
+    Stop,
 }
 
 /// What only somebody on the workers' machines can see.
@@ -82,6 +84,8 @@ pub enum Sight {
     PeakMemory { worker: String, bytes: u64, cap: u64 },
     /// A worker's process ended, though nobody had ended it.
     Crashed { worker: String, how: String },
+    /// A worker was still there when its grace after SIGTERM had run out.
+    Lingered { worker: String },
     /// These workers were not all up in good time after their faults were undone.
     Absent { workers: Vec<String> },
     /// These files still had a missing or corrupt copy when the time for repair was up.
@@ -124,11 +128,25 @@ pub struct Run {
     pub expected: String,
 }
 
-/// One run of the `tidewater` command.
+/// How a call reaches the cluster, or its result the caller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Door {
+    #[default]
+    Command,
+    /// Flight SQL, whose errors are taken for the exit codes that mean the same. It tells of no job.
+    Gateway,
+    /// The command line, with its output in S3, in one folder for all the sendings of a request.
+    S3,
+}
+
+/// One run of the `tidewater` command, or of a Flight SQL client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub began: Millis,
     pub ended: Millis,
+    #[serde(default)]
+    pub door: Door,
     pub ask: Ask,
     pub exit: Exit,
     /// Its standard error.
@@ -203,6 +221,7 @@ impl Fault {
                 | Partition
                 | Blackout
                 | Mute
+                | Stop
         )
     }
 }
@@ -227,7 +246,7 @@ impl Ask {
         }
     }
 
-    pub fn name(&self) -> &'static str {
+    fn name(&self) -> &'static str {
         match self {
             Self::Run(Run { save: Some(_), .. }) => "run --save",
             Self::Run(_) => "run --output",
@@ -243,6 +262,15 @@ impl Ask {
 }
 
 impl Call {
+    pub fn name(&self) -> &'static str {
+        match (self.door, &self.ask) {
+            (Door::Command, ask) => ask.name(),
+            (Door::Gateway, Ask::Run(_)) => "Flight SQL, the rollup",
+            (Door::Gateway, _) => "Flight SQL, a table",
+            (Door::S3, _) => "run --output s3://",
+        }
+    }
+
     pub fn succeeded(&self) -> bool {
         self.exit == Exit::Code(0)
     }

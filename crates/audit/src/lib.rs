@@ -1,8 +1,8 @@
 //! Faults under load on real processes, and a check of what clients saw against each promise.
 //!
-//! The system is seen only from outside: through the `tidewater` command, `/proc`, and the names of
-//! the files on its disks. No crate of the engine is linked. There are three parts, which share
-//! nothing but the [`history`]:
+//! The system is seen only from outside: through the `tidewater` command, a Flight SQL client, `/proc`,
+//! and the names of the files on its disks. No crate of the engine is linked. There are three parts,
+//! which share nothing but the [`history`]:
 //!
 //! - the [`workload`] is a set of clients, which need only a cluster's addresses;
 //! - the [`nemesis`] does seeded harm to a [`rig`] of machines made on this one;

@@ -15,7 +15,7 @@ use tidewater_audit::history::{self, Event, Fault, Recorder, now};
 use tidewater_audit::nemesis::Episode;
 use tidewater_audit::rig::Layout;
 use tidewater_audit::trial::Trial;
-use tidewater_audit::workload::{Caller, Load, Target, Workload};
+use tidewater_audit::workload::{Caller, Load, Services, Target, Workload};
 
 /// Check Tidewater's promises on real processes. Exits with 1 if one was broken
 #[derive(Parser)]
@@ -43,6 +43,11 @@ enum Command {
         shared: PathBuf,
         #[arg(long, default_value = "target/release/tidewater")]
         program: PathBuf,
+        /// This machine, as the workers reach it for S3
+        #[arg(long, default_value = "127.0.0.1")]
+        host: String,
+        #[command(flatten)]
+        services: Services,
         #[command(flatten)]
         load: Load,
     },
@@ -71,9 +76,9 @@ fn main() -> io::Result<ExitCode> {
     let note = |history: &Path, event| Recorder::open(history)?.record(&event).map(|()| ExitCode::SUCCESS);
     let verdict = match Command::parse() {
         Command::Soak { folder, seconds, layout, load } => soak(&folder, seconds, &layout, load)?,
-        Command::Clients { history, cluster, shared, program, load } => {
-            let command = vec![program.canonicalize()?.to_string_lossy().into()];
-            clients(&history, Target { command, addresses: cluster }, load, &shared)?
+        Command::Clients { history, cluster, shared, program, host, services, load } => {
+            let (through, program) = (Vec::new(), program.canonicalize()?);
+            clients(&history, Target { through, host, program, addresses: cluster, services }, load, &shared)?
         }
         Command::Share { folder, load } => return load.write_shared(&folder).map(|_| ExitCode::SUCCESS),
         Command::Struck { history, fault, addresses } => {

@@ -21,6 +21,8 @@ use crate::workload::{CALL_BOUND, Caller, DEFAULT_COPIES, PATIENCE, Workload};
 pub const RECOVERY_BOUND: Duration = Duration::from_secs(120);
 /// Long enough to see that a death was not declared in time.
 const LEAST_HOLD: Duration = Duration::from_secs(8);
+/// A worker's grace after SIGTERM, and the second that it may take beyond that.
+const STOP_BOUND: Duration = Duration::from_secs(26);
 /// A slow disk stands still for this long, again and again.
 const STUTTER: Duration = Duration::from_millis(400);
 
@@ -37,7 +39,10 @@ pub struct Episode {
 impl Fault {
     pub fn needs_sandbox(self) -> bool {
         use Fault::*;
-        !matches!(self, Kill | Pause | EmptyDisk | OldDisk | CorruptLog | Remove | FlipBits | Drain | Join)
+        !matches!(
+            self,
+            Kill | Pause | EmptyDisk | OldDisk | CorruptLog | Remove | FlipBits | Drain | Join | Stop
+        )
     }
 
     fn spoils_disk(self) -> bool {
@@ -59,7 +64,7 @@ impl Episode {
         let minority = (workers - 1) / 2;
         let mut faults = Vec::new();
         if random.random_bool(0.15) {
-            let fault = *[Fault::Kill, Fault::Pause, Fault::PowerLoss, Fault::FullDisk]
+            let fault = *[Fault::Kill, Fault::Pause, Fault::PowerLoss, Fault::FullDisk, Fault::Stop]
                 .choose(random)
                 .expect("not empty");
             faults = vec![fault; if random.random() { workers } else { minority + 1 }];
@@ -138,6 +143,7 @@ impl<'a> Nemesis<'a> {
             let address = self.rig.address(machine).to_string();
             match fault {
                 Kill | PowerLoss | EmptyDisk | OldDisk | CorruptLog | Remove | Drain | SlowDisk => {}
+                Stop => continue,
                 Pause => self.rig.signal(machine, Signal::STOP)?,
                 Partition | Blackout | Mute | Deaf | BrokenLink => self.cut(fault, machine)?,
                 FullDisk => self.rig.disk(machine)?.fill()?,
@@ -154,12 +160,32 @@ impl<'a> Nemesis<'a> {
                 workers: vec![address],
             })?;
         }
+        self.stop(self.machines_with(&[Stop]))?;
         self.machines_with(&[Drain])
             .into_iter()
             .try_for_each(|machine| self.order("drain", machine, workers))?;
         self.machines_with(&[Remove])
             .into_iter()
             .try_for_each(|machine| self.order("remove", machine, workers))
+    }
+
+    fn stop(&mut self, mut machines: Vec<usize>) -> io::Result<()> {
+        machines.iter().try_for_each(|&machine| self.rig.ask_to_stop(machine))?;
+        let (rig, history, mut outcome) = (&mut *self.rig, &self.workload.caller.history, Ok(()));
+        let gone = |worker: &str| {
+            history.record(&Event::Fault { at: now(), fault: Fault::Stop, workers: vec![worker.into()] })
+        };
+        within(STOP_BOUND + Duration::from_millis(DEATH_SLACK_MS), || {
+            let ended: Vec<_> =
+                machines.extract_if(.., |&mut it| rig.has_ended(it).unwrap_or(true)).collect();
+            outcome = ended.into_iter().try_for_each(|machine| gone(rig.address(machine)));
+            machines.is_empty() || outcome.is_err()
+        });
+        outcome?;
+        rig.kill(&machines)?;
+        machines.into_iter().map(|machine| rig.address(machine)).try_for_each(|worker| {
+            history.saw(Sight::Lingered { worker: worker.into() }).and_then(|()| gone(worker))
+        })
     }
 
     fn cut(&mut self, fault: Fault, machine: usize) -> io::Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Promise, Verdict};
-use crate::history::{Ask, Call, Content, Exit, Millis, Run, Stamp, State};
+use crate::history::{Ask, Call, Content, Door, Exit, Millis, Run, Stamp, State};
 
 /// Everything that was said about one job or one upload, in the order in which the calls began.
 #[derive(Default)]
@@ -149,7 +149,9 @@ impl<'a> Requests<'a> {
 
 fn check_exit_code(call: &Call, verdict: &mut Verdict) {
     let writes_folder = matches!(call.ask, Ask::Get { .. } | Ask::Run(Run { save: None, .. }));
-    let follows_job = matches!(call.ask, Ask::Run(_) | Ask::Wait { .. }) && !is_detached(call);
+    let follows_job = matches!(call.ask, Ask::Run(_) | Ask::Wait { .. })
+        && !is_detached(call)
+        && call.door != Door::Gateway;
     let names_job = call.job.as_ref().is_some_and(|job| call.message.contains(&job.id));
     let complaint = match call.exit {
         Exit::Code(0) if writes_folder && call.content.is_none() => "it succeeded and wrote nothing",

@@ -68,7 +68,7 @@ pub fn check(history: &[Event]) -> Verdict {
     }
     calls.sort_by_key(|call| call.began);
     for call in &calls {
-        verdict.count(format!("{}: {:?}", call.ask.name(), call.exit), 1);
+        verdict.count(format!("{}: {:?}", call.name(), call.exit), 1);
         for worker in &call.workers {
             verdict.judge_memory(call.ended, &worker.address, worker.peak_rss_bytes, worker.memory_bytes);
         }
@@ -91,12 +91,12 @@ impl Verdict {
     }
 
     fn blame(&mut self, promise: Promise, call: &Call, what: &str) {
-        let Call { began, ended, ask, exit, message, .. } = call;
+        let Call { began, ended, door, ask, exit, message, .. } = call;
         let took = ended - began;
         self.report(
             promise,
             *ended,
-            format!("{what}: {ask:?} gave {exit:?} after {took} ms, and {message:?}"),
+            format!("{what}: {ask:?} by {door:?} gave {exit:?} after {took} ms, and {message:?}"),
         );
     }
 
@@ -122,6 +122,7 @@ impl Verdict {
             // Nothing else kills a worker but the kernel, at its cgroup's limit.
             Sight::Crashed { how, .. } if how.contains("SIGKILL") => Promise::Bounded,
             Sight::Crashed { .. } | Sight::Absent { .. } => Promise::Available,
+            Sight::Lingered { .. } => Promise::Ends,
             Sight::Unrepaired { .. } => Promise::Repaired,
             Sight::Leftovers { .. } => Promise::Tidy,
         };

@@ -2,14 +2,15 @@
 
 use super::Promise::*;
 use super::*;
-use crate::history::{Ask, Content, Exit, Fault, Job, Run, Stamp, State, Worker};
+use crate::history::{Ask, Content, Door, Exit, Fault, Job, Run, Stamp, State, Worker};
 
 const RIGHT: &str = "the reference";
 
 /// Times are in seconds.
 fn call((began, ended): (u64, u64), ask: Ask, code: i32) -> Call {
     let (began, ended, message) = (began * 1000, ended * 1000, "job 1: the cause".into());
-    Call { began, ended, ask, exit: Exit::Code(code), message, job: None, content: None, workers: Vec::new() }
+    let (door, exit) = (Door::Command, Exit::Code(code));
+    Call { began, ended, door, ask, exit, message, job: None, content: None, workers: Vec::new() }
 }
 
 fn job(request: u32, state: Option<State>) -> Option<Job> {
@@ -133,6 +134,21 @@ fn a_request_runs_or_is_published_twice() {
         &[save((1, 2), 1, 1, 0), save((3, 4), 2, 1, 0), save((5, 6), 1, 2, 0), sees((7, 8), 1)],
     );
     expect(&[Once], 4, &[save((101, 102), 1, 1, 1), save((205, 206), 1, 2, 0)]);
+}
+
+#[test]
+fn the_gateway_or_an_export_ends_early_and_calls_it_success() {
+    for door in [Door::Gateway, Door::S3] {
+        let gets = |content| {
+            let mut call = Call { door, content, ..save((1, 2), 1, 1, 0) };
+            let Ask::Run(run) = &mut call.ask else { unreachable!() };
+            run.save = None;
+            [Call { job: call.job.filter(|_| door == Door::S3), ..call }]
+        };
+        expect(&[], 0, &gets(sees((1, 2), 1).content));
+        expect(&[Exact], 0, &gets(read((1, 2), &[(1, 1)], "half of the rows").content));
+        expect(&[ExitCodes], 0, &gets(None));
+    }
 }
 
 #[test]

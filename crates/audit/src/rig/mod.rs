@@ -24,7 +24,7 @@ pub use self::files::Flip;
 pub use self::sandbox::Sandbox;
 use self::sandbox::shell;
 use crate::history::{Recorder, Sight};
-use crate::workload::Target;
+use crate::workload::{BUCKET, Services, Target};
 
 const CAP_BYTES: u64 = 64 << 20;
 const PORT: u16 = 7440;
@@ -39,6 +39,8 @@ pub struct Layout {
     /// Put each worker in a cgroup of exactly its cap
     #[arg(long)]
     pub cgroups: bool,
+    #[command(flatten)]
+    pub services: Services,
 }
 
 struct Machine {
@@ -55,6 +57,9 @@ pub struct Rig {
     /// The founders, and then one spare.
     machines: Vec<Machine>,
     pub sandbox: Option<Sandbox>,
+    /// Where workers find the clients' machine.
+    client_ip: String,
+    services: Services,
     history: Recorder,
 }
 
@@ -70,9 +75,11 @@ impl Rig {
         });
         let sandbox = or_say("partitions, and disks that fill, hang or lose power", sandbox);
         let (high, low) = (rand::random_range(1..255), rand::random::<u8>());
+        let ip =
+            |host| sandbox.as_ref().map_or(format!("127.{high}.{low}.{}", host + 1), |_| Sandbox::ip(host));
+        let client_ip = ip(mounts.len());
         let machine = |(number, mount)| {
-            let loopback = format!("127.{high}.{low}.{}", number + 1);
-            let address = format!("{}:{PORT}", sandbox.as_ref().map_or(loopback, |_| Sandbox::ip(number)));
+            let address = format!("{}:{PORT}", ip(number));
             let name = format!("tidewater-audit-{high}-{low}-{number}");
             let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, CAP_BYTES))).flatten();
             Machine { address, mount, process: None, cgroup }
@@ -82,6 +89,8 @@ impl Rig {
             program: layout.program.canonicalize()?,
             machines,
             sandbox,
+            client_ip,
+            services: layout.services.clone(),
             history: Recorder::open(history)?,
         })
     }
@@ -107,11 +116,11 @@ impl Rig {
     }
 
     pub fn target(&self) -> Target {
-        let mut command =
-            self.sandbox.as_ref().map_or(Vec::new(), |net| net.on_network_of(self.client_host()));
-        command.push(self.program.to_string_lossy().into());
         Target {
-            command,
+            through: self.sandbox.as_ref().map_or(Vec::new(), |net| net.on_network_of(self.client_host())),
+            host: self.client_ip.clone(),
+            program: self.program.clone(),
+            services: self.services.clone(),
             addresses: (0..self.founders()).map(|machine| self.address(machine).into()).collect(),
         }
     }
@@ -145,8 +154,9 @@ impl Rig {
             .args(["--memory", &CAP_BYTES.to_string(), "--die-with", &std::process::id().to_string()])
             .arg("--data")
             .arg(mount.join("data"))
-            // With TIDEWATER_CREDENTIALS in this process's environment, workers and clients use those instead.
-            .envs([("TIDEWATER_OPEN", "true"), ("TIDEWATER_ALLOW_PATH", "/")])
+            // Credentials win over the first, if there are any.
+            .envs([("TIDEWATER_OPEN", "true"), ("TIDEWATER_ALLOW_PATH", &format!("/,s3://{BUCKET}"))])
+            .envs(self.services.environment(&self.client_ip)?)
             // If this process's group were orphaned, the kernel would hang up on its paused members.
             .process_group(0)
             .stdin(Stdio::null())
@@ -167,15 +177,23 @@ impl Rig {
         machines.iter().try_for_each(|&machine| self.signal(machine, Signal::STOP))?;
         for &machine in machines {
             self.has_ended(machine)?;
+            self.record_memory(machine)?;
             let Some(mut process) = self.machines[machine].process.take() else { continue };
-            if let Some(bytes) = peak_memory(&process) {
-                let worker = self.address(machine).into();
-                self.history.saw(Sight::PeakMemory { worker, bytes, cap: CAP_BYTES })?;
-            }
             process.kill()?;
             process.wait()?;
         }
         Ok(())
+    }
+
+    pub fn ask_to_stop(&self, machine: usize) -> io::Result<()> {
+        self.record_memory(machine).and_then(|()| self.signal(machine, Signal::TERM))
+    }
+
+    fn record_memory(&self, machine: usize) -> io::Result<()> {
+        let Some(bytes) = self.machines[machine].process.as_ref().and_then(peak_memory) else {
+            return Ok(());
+        };
+        self.history.saw(Sight::PeakMemory { worker: self.address(machine).into(), bytes, cap: CAP_BYTES })
     }
 
     /// Whether its process is gone. One that ended by itself, with an error, is recorded as a crash.

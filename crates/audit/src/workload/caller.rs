@@ -1,4 +1,4 @@
-//! Running the `tidewater` command, and recording each run.
+//! Running the `tidewater` command or a Flight SQL client, and recording each run.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -13,7 +13,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::content;
-use crate::history::{Ask, Call, Event, Exit, Job, Millis, Recorder, Run, Stamp, State, Worker, now};
+use super::services::{BUCKET, Bucket, Gateway, Services};
+use crate::history::{Ask, Call, Door, Event, Exit, Job, Millis, Recorder, Run, Stamp, State, Worker, now};
 use crate::within;
 
 /// How long a client looks for a leader.
@@ -24,14 +25,33 @@ pub const CALL_BOUND: Duration = Duration::from_secs(150);
 /// How to reach a cluster.
 #[derive(Clone, Debug)]
 pub struct Target {
-    /// The `tidewater` program, after any that it is to be run through.
-    pub command: Vec<String>,
+    /// What to put before a command to run it on the clients' machine.
+    pub through: Vec<String>,
+    /// How workers reach that machine.
+    pub host: String,
+    pub program: PathBuf,
     pub addresses: Vec<String>,
+    pub services: Services,
+}
+
+impl Target {
+    pub(super) fn command(&self, program: &Path) -> io::Result<Command> {
+        let words: Vec<&Path> = self.through.iter().map(Path::new).chain([program]).collect();
+        let mut command = Command::new(words[0]);
+        command.args(&words[1..]).envs(self.services.environment(&self.host)?).stdin(Stdio::null());
+        Ok(command)
+    }
+
+    pub(super) fn place(&self) -> [String; 2] {
+        [format!("--cluster={}", self.addresses.join(",")), format!("--patience={}s", PATIENCE.as_secs())]
+    }
 }
 
 pub struct Caller {
     target: Target,
     scratch: PathBuf,
+    gateway: Option<Gateway>,
+    bucket: Option<Bucket>,
     pub history: Recorder,
     /// Numbers both requests and calls.
     next: AtomicU32,
@@ -46,7 +66,14 @@ impl Caller {
         fs::create_dir_all(scratch)?;
         let (scratch, history) = (scratch.canonicalize()?, Recorder::open(history)?);
         let (open, latest_job) = (Mutex::default(), Mutex::default());
-        Ok(Self { target, scratch, history, next: AtomicU32::new(1), open, latest_job })
+        let (gateway, bucket) = (Gateway::start(&target, &scratch)?, Bucket::start(&target, &scratch)?);
+        Ok(Self { target, scratch, gateway, bucket, history, next: AtomicU32::new(1), open, latest_job })
+    }
+
+    /// Those besides the command line.
+    pub fn doors(&self) -> Vec<Door> {
+        let gateway = self.gateway.iter().map(|_| Door::Gateway);
+        gateway.chain(self.bucket.iter().map(|_| Door::S3)).collect()
     }
 
     pub fn new_stamp(&self) -> Stamp {
@@ -89,19 +116,54 @@ impl Caller {
         self.call(Ask::Put { table: table.into(), stamp, expected }, &arguments, kill_after)
     }
 
-    pub fn run(&self, run: &Run, flags: &[String], kill_after: Option<Duration>) -> io::Result<Call> {
+    /// Through the gateway.
+    pub fn select(&self, table: &str, kill_after: Option<Duration>) -> io::Result<Call> {
+        let sql = format!("SELECT * FROM {table}");
+        self.call_by(Door::Gateway, Ask::Get { table: table.into() }, &[&sql], kill_after)
+    }
+
+    pub fn run(
+        &self,
+        door: Door,
+        run: &Run,
+        flags: &[String],
+        kill_after: Option<Duration>,
+    ) -> io::Result<Call> {
         let sql = content::stamped_rollup(run.stamp);
+        let output = match door {
+            Door::Command => "output".into(),
+            Door::S3 => format!("s3://{BUCKET}/{}", run.stamp.request),
+            Door::Gateway => return self.call_by(door, Ask::Run(run.clone()), &[&sql], kill_after),
+        };
         let mut arguments = vec!["run", &sql];
-        arguments.extend(run.save.as_deref().map_or(["--output", "output"], |table| ["--save", table]));
+        arguments.extend(run.save.as_deref().map_or(["--output", &output], |table| ["--save", table]));
         arguments.extend(if run.detach { &["--detach"][..] } else { &["--report", "report"] });
         arguments.extend(flags.iter().map(String::as_str));
-        self.call(Ask::Run(run.clone()), &arguments, kill_after)
+        self.call_by(door, Ask::Run(run.clone()), &arguments, kill_after)
     }
 
     pub fn call(&self, ask: Ask, arguments: &[&str], kill_after: Option<Duration>) -> io::Result<Call> {
+        self.call_by(Door::Command, ask, arguments, kill_after)
+    }
+
+    fn call_by(
+        &self,
+        door: Door,
+        ask: Ask,
+        arguments: &[&str],
+        kill_after: Option<Duration>,
+    ) -> io::Result<Call> {
         let (folder, number, began) = (self.folder()?, self.next.fetch_add(1, Ordering::Relaxed), now());
         self.open.lock().insert(number, began);
-        let exit = self.execute(arguments, folder.path(), kill_after);
+        let bucket = self.bucket.as_ref().filter(|_| door == Door::S3);
+        let export =
+            bucket.zip(ask.request()).map(|(bucket, request)| bucket.folder.join(request.to_string()));
+        // An export is so brief that a kill at a random time would seldom meet one.
+        let is_doomed = |after| match &export {
+            Some(export) => export.exists(),
+            None => Duration::from_millis(now().saturating_sub(began)) > after,
+        };
+        let exit = self.execute(door, arguments, folder.path(), || kill_after.is_some_and(is_doomed));
         let ended = now();
         self.open.lock().remove(&number);
 
@@ -121,8 +183,11 @@ impl Caller {
             Some(workers) => serde_json::from_value(workers.take())?,
             None => Vec::new(),
         };
-        let content = content::read(&folder.path().join("output"));
-        let call = Call { began, ended, ask, exit, message, job, content, workers };
+        let content = match &export {
+            Some(export) => content::read_export(export),
+            None => content::read(&folder.path().join("output")),
+        };
+        let call = Call { began, ended, door, ask, exit, message, job, content, workers };
         self.history.record(&Event::Call(Box::new(call.clone())))?;
         Ok(call)
     }
@@ -131,7 +196,7 @@ impl Caller {
     /// Gives what was printed.
     pub fn insist(&self, arguments: &[&str]) -> io::Result<String> {
         let folder = self.folder()?;
-        match self.execute(arguments, folder.path(), None)? {
+        match self.execute(Door::Command, arguments, folder.path(), || false)? {
             Exit::Code(0) => fs::read_to_string(folder.path().join("stdout")),
             exit => {
                 let message = fs::read_to_string(folder.path().join("stderr"))?;
@@ -140,23 +205,34 @@ impl Caller {
         }
     }
 
-    fn execute(&self, arguments: &[&str], folder: &Path, kill_after: Option<Duration>) -> io::Result<Exit> {
-        let mut child = Command::new(&self.target.command[0])
-            .args(&self.target.command[1..])
-            .args(arguments)
-            .args(["--cluster", &self.target.addresses.join(",")])
-            .args(["--patience", &format!("{}s", PATIENCE.as_secs())])
+    fn execute(
+        &self,
+        door: Door,
+        arguments: &[&str],
+        folder: &Path,
+        is_doomed: impl Fn() -> bool,
+    ) -> io::Result<Exit> {
+        let gateway = self.gateway.as_ref().filter(|_| door == Door::Gateway);
+        let mut command = self.target.command(gateway.map_or(&self.target.program, |it| &it.python))?;
+        match gateway {
+            Some(gateway) => command.args(["-c", include_str!("flight.py"), &gateway.uri]).args(arguments),
+            None => command.args(arguments).args(self.target.place()),
+        };
+        let mut child = command
             .current_dir(folder)
-            .stdin(Stdio::null())
             .stdout(File::create(folder.join("stdout"))?)
             .stderr(File::create(folder.join("stderr"))?)
             .spawn()?;
-        let ended = within(kill_after.unwrap_or(CALL_BOUND), || !matches!(child.try_wait(), Ok(None)));
+        let mut ended = false;
+        let is_timely = within(CALL_BOUND, || {
+            ended = !matches!(child.try_wait(), Ok(None));
+            ended || is_doomed()
+        });
         child.kill()?;
         Ok(match child.wait()?.code() {
             Some(code) => Exit::Code(code),
             None if ended => Exit::Crashed,
-            None if kill_after.is_some() => Exit::Killed,
+            None if is_timely => Exit::Killed,
             None => Exit::Hung,
         })
     }

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{COLD_TABLES, HOT_TABLES, Workload, table_name};
-use crate::history::{Ask, Call, Run, State};
+use crate::history::{Ask, Call, Door, Run, State};
 
 /// Only so many of a client's requests are sent again later, all well within the cluster's memory.
 const REQUESTS_KEPT: usize = 16;
@@ -17,6 +17,7 @@ const PLANS: [&[&str]; 4] =
     [&[], &["--split-size", "1MiB"], &["--fan-in", "2"], &["--levels", "2", "--split-size", "2MiB"]];
 
 struct Request {
+    door: Door,
     run: Run,
     flags: Vec<String>,
     job: Option<String>,
@@ -62,6 +63,25 @@ impl<'a> Client<'a> {
     pub fn read(&mut self) -> io::Result<()> {
         sleep(self.moment() / 4);
         self.workload.caller.get(&self.table()).map(drop)
+    }
+
+    /// Goes by a door other than the command line's, and is now and then killed on the way.
+    pub fn visit(&mut self, door: Door) -> io::Result<()> {
+        let (caller, table) = (&self.workload.caller, self.table());
+        let kill_after = self.random.random_bool(0.25).then(|| self.moment() * 2);
+        let mut request = Request { door, ..self.request(None, door == Door::S3) };
+        if door == Door::S3 {
+            // The planner compresses between machines, so no other job has plain runs.
+            request.flags.push("--compress=false".into());
+            self.send(&mut request, kill_after)?;
+            self.file(request);
+            self.resume()
+        } else if self.random.random() {
+            caller.select(&table, kill_after).map(drop)
+        } else {
+            let expected = self.workload.inputs[0].expected.clone();
+            caller.run(door, &Run { reads_shared: false, expected, ..request.run }, &[], kill_after).map(drop)
+        }
     }
 
     /// Learns the outcome of everything that it sent.
@@ -135,11 +155,11 @@ impl<'a> Client<'a> {
         }
         let (reads_shared, expected) = (!input.flags.is_empty(), input.expected.clone());
         let run = Run { stamp, reads_shared, save, detach: false, expected };
-        Request { run, flags, job: None, has_ended: false }
+        Request { door: Door::Command, run, flags, job: None, has_ended: false }
     }
 
     fn send(&self, request: &mut Request, kill_after: Option<Duration>) -> io::Result<()> {
-        let call = self.workload.caller.run(&request.run, &request.flags, kill_after)?;
+        let call = self.workload.caller.run(request.door, &request.run, &request.flags, kill_after)?;
         request.run.stamp.sending += 1;
         self.learn(request, call);
         Ok(())

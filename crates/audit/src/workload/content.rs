@@ -1,5 +1,6 @@
 //! Making the files that go in, and taking the fingerprint of those that come out.
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -65,14 +66,29 @@ fn digest_of_numbers(numbers: &Int64Array) -> Digest {
 
 /// None if there is no such folder. One that cannot be read has a fingerprint that nothing expects.
 pub fn read(folder: &Path) -> Option<Content> {
-    let unreadable = |error| Content { fingerprint: format!("unreadable: {error}"), ..Content::default() };
-    folder.exists().then(|| try_read(folder).unwrap_or_else(unreadable))
+    folder.exists().then(|| try_read(folder, &[]).unwrap_or_else(unreadable))
 }
 
-fn try_read(folder: &Path) -> Result<Content, Box<dyn std::error::Error>> {
+/// As a reader of S3 is told to: not until there is `_SUCCESS`, and then every file but the two marks.
+pub fn read_export(folder: &Path) -> Option<Content> {
+    folder
+        .join("_SUCCESS")
+        .exists()
+        .then(|| try_read(folder, &["_STARTED", "_SUCCESS"]).unwrap_or_else(unreadable))
+}
+
+fn unreadable(error: impl Display) -> Content {
+    Content { fingerprint: format!("unreadable: {error}"), ..Content::default() }
+}
+
+fn try_read(folder: &Path, marks: &[&str]) -> Result<Content, Box<dyn std::error::Error>> {
     let (mut content, mut digest) = (Content::default(), Digest::default());
     for entry in fs::read_dir(folder)? {
-        for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(entry?.path())?)?.build()? {
+        let path = entry?.path();
+        if marks.iter().any(|mark| path.ends_with(mark)) {
+            continue;
+        }
+        for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?.build()? {
             let batch = batch?;
             let column = |name| -> Result<Int64Array, Box<dyn std::error::Error>> {
                 let column = batch.column_by_name(name).ok_or(format!("no column {name}"))?;

@@ -1,13 +1,15 @@
 //! Concurrent clients, which record what they send and get back.
 //!
 //! Writers run the rollup, replace and drop tables, cancel jobs, are killed, and send requests again.
-//! Readers fetch the same tables meanwhile, and a watcher asks who is up. Every write stamps its rows
-//! with its own number, so each read shows exactly which write it saw. The right answers come from
-//! `tidewater_scans`, which works them out without the engine.
+//! Readers fetch the same tables meanwhile, and a watcher asks who is up. With [`Services`], one more client
+//! goes through the gateway, and one exports to S3. Every write stamps its rows with its own number, so
+//! each read shows exactly which write it saw. The right answers come from `tidewater_scans`, which
+//! works them out without the engine.
 
 mod caller;
 mod client;
 mod content;
+mod services;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,7 +23,8 @@ use tidewater_scans::Night;
 
 pub use self::caller::{CALL_BOUND, Caller, PATIENCE, Target};
 use self::client::Client;
-use crate::history::now;
+pub use self::services::{BUCKET, Services};
+use crate::history::{Door, now};
 
 /// These are replaced all the time, under their readers.
 const HOT_TABLES: usize = 2;
@@ -69,7 +72,8 @@ pub struct Workload {
     load: Load,
     /// Sets its request ids apart from those of an earlier workload on the same cluster.
     name: String,
-    inputs: [Input; 2],
+    /// The stored one is first.
+    inputs: Vec<Input>,
     exports: Mutex<BTreeSet<String>>,
 }
 
@@ -80,13 +84,20 @@ fn table_name(number: usize) -> String {
 impl Workload {
     /// Makes two inputs. One is stored in the cluster. The other goes in `shared`, where every worker
     /// must find it, and so leaves a job no excuse for failing while a minority is gone.
+    /// If there is S3, an export of the first is a third.
     pub fn prepare(caller: Caller, load: Load, shared: &Path) -> io::Result<Self> {
         let folder = caller.folder()?;
         let stored = Input { flags: Vec::new(), expected: load.write_night(0, folder.path())? };
         caller.insist(&["table", "put", INPUT_TABLE, &folder.path().to_string_lossy()])?;
         let expected = load.write_shared(shared)?;
         let flags = vec!["--table".into(), format!("{INPUT_TABLE}={}", shared.canonicalize()?.display())];
-        let inputs = [stored, Input { flags, expected }];
+        let mut inputs = vec![stored, Input { flags, expected }];
+        if caller.doors().contains(&Door::S3) {
+            let url = format!("s3://{BUCKET}/scans");
+            caller.insist(&["table", "get", INPUT_TABLE, &url])?;
+            let flags = vec!["--table".into(), format!("{INPUT_TABLE}={url}")];
+            inputs.push(Input { flags, expected: inputs[0].expected.clone() });
+        }
         // This also replaces whatever an earlier workload left.
         for number in 0..HOT_TABLES + COLD_TABLES {
             caller.put(&table_name(number), None)?;
@@ -105,14 +116,19 @@ impl Workload {
         };
         let Load { seed, writers, readers, .. } = self.load;
         thread::scope(|scope| {
-            let client = |number| {
+            let client = |(door, number)| {
                 scope.spawn(move || {
                     let mut client = Client::new(self, seed << 16 | number);
-                    repeat(&mut || if number < writers { client.write() } else { client.read() })?;
+                    repeat(&mut || match door {
+                        Door::Command if number < writers => client.write(),
+                        Door::Command => client.read(),
+                        door => client.visit(door),
+                    })?;
                     client.settle()
                 })
             };
-            let mut threads: Vec<_> = (0..writers + readers).map(client).collect();
+            let doors = (0..writers + readers).map(|_| Door::Command).chain(self.caller.doors());
+            let mut threads: Vec<_> = doors.zip(0..).map(client).collect();
             let mut watch = || self.caller.status().map(|_| thread::sleep(BETWEEN_LOOKS));
             threads.push(scope.spawn(move || repeat(&mut watch)));
             let outcome = meanwhile();

@@ -1,11 +1,13 @@
 //! Each fault under the whole workload. Every test checks every promise.
 
+use std::path::Path;
+
 use tidewater_audit::history::Fault::*;
 use tidewater_audit::nemesis::Episode;
 use tidewater_audit::rig::Layout;
-use tidewater_audit::workload::Load;
+use tidewater_audit::workload::{Load, Services};
 
-use crate::{LOAD, assert_kept, layout, start};
+use crate::{LOAD, assert_kept, common, layout, start};
 
 #[track_caller]
 fn check(workers: usize, episodes: &[Episode]) {
@@ -112,6 +114,18 @@ fn bits_flip_in_runs_and_tables() {
         Load { rows: 2_000_000, ..LOAD },
         &[flip.clone(), flip, briefly(Episode::of_leader(&[CorruptLog]))],
     );
+}
+
+#[test]
+fn an_encrypted_cluster_with_a_gateway_and_s3_is_stopped_and_killed() {
+    let keys = common::scratch();
+    let credentials = keys.path().join("keys");
+    common::tidewater(&["credentials", "new", credentials.to_str().unwrap()]).succeeded();
+    let s3_server = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/tools/bin/s3s-fs"));
+    let services =
+        Services { credentials: Some(credentials), python: Some(common::python_path()), s3_server };
+    let episodes = [Episode::of_leader(&[Stop, Kill]), briefly(Episode::of_leader(&[Stop; 5]))];
+    check_with(&Layout { services, ..layout(5) }, LOAD, &episodes);
 }
 
 #[test]

@@ -15,7 +15,12 @@ use tidewater_audit::workload::Load;
 const LOAD: Load = Load { seed: 1, writers: 2, readers: 1, rows: 400_000 };
 
 fn layout(workers: usize) -> Layout {
-    Layout { program: env!("CARGO_BIN_EXE_tidewater").into(), workers, cgroups: false }
+    Layout {
+        program: env!("CARGO_BIN_EXE_tidewater").into(),
+        workers,
+        cgroups: false,
+        services: Default::default(),
+    }
 }
 
 fn start(layout: &Layout, load: Load) -> (Trial, TempDir) {

@@ -1,0 +1,24 @@
+//! The commands by which somebody who causes faults elsewhere adds them to a history.
+
+use std::fs;
+use std::process::Command;
+
+#[test]
+fn what_is_noted_by_hand_is_counted_and_judged() {
+    let history = tempfile::NamedTempFile::new().unwrap();
+    let audit = |verb: &str, rest: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-audit"));
+        let output = command.arg(verb).arg(history.path()).args(rest).output().unwrap();
+        (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+    };
+    audit("struck", &["power-loss", "a:7440,b:7440"]);
+    audit("healing", &[]);
+    audit("whole", &[]);
+    let (code, verdict) = audit("check", &[]);
+    assert!(code == 0 && verdict.contains("2  fault: PowerLoss"), "{verdict}");
+
+    let sight = r#"{"seen": {"at": 0, "sight": {"lingered": {"worker": "a:7440"}}}}"#;
+    fs::write(&history, fs::read_to_string(&history).unwrap() + sight).unwrap();
+    let (code, verdict) = audit("check", &[]);
+    assert!(code == 1 && verdict.contains("BROKEN Ends"), "{verdict}");
+}
