@@ -37,6 +37,15 @@ key always counted twice. Both are now left out. Seeds 9000 to 9599 pass, with t
 The rollup of 4 million rows agreed with DuckDB when one shipment made 70% of the rows and none of the sample, and when
 a task had 2 MiB, on one worker and on five with two levels. Reading `pages.rs` and `ring.rs` found no fault.
 
-**Still slow:** a CUBE of 12 keys with a DISTINCT count that has hot values. Over 10,000 rows, on one worker of 64 MiB,
-it was making progress within the cap but had not ended after 400 s. A likely cause is that the combiner looks through
-all 8,192 streams whenever a table needs room.
+## A CUBE of 12 keys with hot distinct values
+
+Over 10,000 rows, on one worker of 64 MiB, it had not ended after 400 s. The guess was that the combiner looks through all
+8,192 streams whenever a table needs room. It did, but that was only a quarter of the profile. There were two causes more.
+
+- **Sheaves of two rows.** Their number came from the count of records, nearly all of which were the hot values' pairs.
+  Each sheaf then visited 4,096 tables. Small sheaves are now counted together.
+- **Every bucket held every set,** so each span of the group stage made 4,096 tables, overflowed, and took the worker to
+  63.4 MiB. With 128 sets or more, each now has only a stretch of the hash space, and a bucket meets about a hundred.
+
+It now makes its 36.5 million rows in 33 s on a busy machine, within 53.3 MiB. Guarded, at a tenth of the size, by
+`the_largest_cube_counts_distinct_values_of_which_some_are_hot`.

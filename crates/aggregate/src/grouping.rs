@@ -142,6 +142,20 @@ impl Grouping {
         }
     }
 
+    /// Where there are very many sets, moves each one's hashes into a stretch of the hash space of its own.
+    ///
+    /// A reader needs a table for every set that it meets, and thousands do not fit. The stretches are
+    /// spread evenly and overlap many times over, so that large sets and small ones still even out.
+    pub fn confine(&self, id: StreamId, hashes: &mut [u64]) {
+        const SETS_AT_ONCE: usize = 64;
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        let shift = (self.sets() / SETS_AT_ONCE).max(1).ilog2();
+        if shift > 0 && !matches!(self.stream(id), Stream::Rows { .. }) {
+            let start = u64::from(id.0).wrapping_mul(GOLDEN_RATIO);
+            hashes.iter_mut().for_each(|hash| *hash = start.wrapping_add(*hash >> shift));
+        }
+    }
+
     /// The common words of the key that starts at this lane. Partials are combined, so none is common there.
     pub fn common(&self, id: StreamId, lane: usize) -> Option<&CommonWords> {
         let key = match self.stream(id) {

@@ -34,6 +34,9 @@ impl<'a> Spool<'a> {
 
     pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
         hash_lanes(routing, batch.rows, Program::seed(self.exchange, self.depth, stream), &mut self.hashes);
+        if self.depth == 0 && !routing.is_empty() {
+            self.attempt.job.grouping.confine(stream, &mut self.hashes);
+        }
         self.writer.add(&mut self.buffer, stream, batch, &self.hashes)
     }
 

@@ -61,25 +61,34 @@ fn groups_that_widen_late_stay_within_the_cap() {
     check_sums(600_000, "i // 2", "if(i < 300000, 0, pow(10, (hash(i * 31 + j) % 40)::INT))");
 }
 
-/// The tables of its 4,096 grouping sets do not fit a task together, even with one group each.
-#[test]
-fn the_largest_cube_ends_within_the_cap() {
-    let cluster = Cluster::start(1);
-    let path = cluster.path("t.parquet");
-    duckdb(&format!("COPY (SELECT (hash(i) >> 1)::BIGINT AS n FROM range(300) t(i)) TO '{path}'"));
+/// Runs the largest CUBE that is allowed, and compares how many groups have each value of `counts`.
+fn check_cube(workers: usize, rows: u32, counts: &str) {
+    let cluster = Cluster::start(workers);
+    let (path, output) = (cluster.path("t.parquet"), cluster.path("output"));
+    let columns = "(hash(i) >> 1)::BIGINT AS n, if(i % 3 = 0, i % 2, i) AS v";
+    duckdb(&format!("COPY (SELECT {columns} FROM range({rows}) t(i)) TO '{path}'"));
     let primes = [2, 3, 5, 7, 11, 13, 17, 19, 23, 29, 31, 37];
     let keys = primes.map(|prime| format!("n % {prime}"));
-    let (sql, output) =
-        (format!("SELECT count(*) AS c FROM t GROUP BY CUBE ({})", keys.join(", ")), cluster.path("output"));
+    let sql = format!("SELECT {counts} FROM t GROUP BY CUBE ({})", keys.join(", "));
     cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--output", &output]).succeeded();
     check_workers(&cluster);
     // By the Chinese remainder theorem, a set's groups are the remainders by the product of its primes.
     let factor = |(bit, prime)| format!("if((s >> {bit}) % 2 = 1, {prime}, 1)::BIGINT");
-    let product: Vec<_> = primes.iter().enumerate().map(factor).collect();
-    let expected = format!(
-        "SELECT count(*) AS c FROM '{path}', range(4096) sets(s) GROUP BY s, n % ({})",
-        product.join(" * ")
-    );
-    let sizes = |groups: &str| duckdb(&format!("SELECT c, count(*) FROM {groups} GROUP BY c ORDER BY c"));
-    assert_eq!(sizes(&format!("'{output}/*.parquet'")), sizes(&format!("({expected})")));
+    let product = primes.iter().enumerate().map(factor).collect::<Vec<_>>().join(" * ");
+    let expected =
+        format!("(SELECT {counts} FROM '{path}', range(4096) sets(s) GROUP BY s, n % ({product}))");
+    let sizes = |groups: &str| duckdb(&format!("SELECT *, count(*) FROM {groups} GROUP BY ALL ORDER BY ALL"));
+    assert_eq!(sizes(&format!("'{output}/*.parquet'")), sizes(&expected));
+}
+
+/// The tables of its 4,096 grouping sets do not fit a task together, even with one group each.
+#[test]
+fn the_largest_cube_ends_within_the_cap() {
+    check_cube(1, 300, "count(*) AS c");
+}
+
+/// Hot values go as pairs, thousands for each row, and the other rows must not be spread as thinly.
+#[test]
+fn the_largest_cube_counts_distinct_values_of_which_some_are_hot() {
+    check_cube(2, 1000, "count(*) AS c, count(DISTINCT v) AS d");
 }
