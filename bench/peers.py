@@ -26,7 +26,8 @@ SPARK_SETTINGS = {
     "spark.driver.extraJavaOptions": f"-XX:+UseParallelGC -XX:+UseTransparentHugePages -Xms{SPARK_MEMORY_MIB}m",
     "spark.memory.offHeap.enabled": "true",
     "spark.memory.offHeap.size": f"{SPARK_MEMORY_MIB}m",
-    "spark.sql.shuffle.partitions": "32",
+    "spark.sql.shuffle.partitions": "64",
+    # The shuffle then takes 76 bytes of disk a row.
     "spark.shuffle.compress": "false",
     "spark.shuffle.checksum.enabled": "false",
     "spark.shuffle.file.buffer": "1m",

@@ -39,9 +39,12 @@ def rollup(counted="shipment_id"):
 
 ROLLUP = rollup()
 
-# Once rows are partitioned by shipment, Spark finds distinct ones without shuffling a copy for each grouping set.
-SPARK_ROLLUP = ROLLUP.sql.replace("GROUPING(", "grouping_id(").replace(
-    "FROM scans", "FROM (SELECT /*+ REPARTITION(shipment_id) */ * FROM scans)"
+# Once rows are partitioned by shipment, Spark finds distinct ones where they are. Every branch names every key, in a
+# HAVING that is always true, so that none is pruned and all three can share one scan and one shuffle.
+SPARK_ROLLUP = " UNION ALL ".join(
+    part.replace("FROM scans", "FROM (SELECT /*+ REPARTITION(shipment_id) */ * FROM scans)")
+    + f" HAVING {' + '.join(f'count({other})' for other in ROLLUP_SETS if other != key)} >= 0"
+    for key, part in zip(ROLLUP_SETS, ROLLUP.sets)
 )
 
 SEVERAL_DISTINCT = Query(f"""SELECT depot, {MEASURES},

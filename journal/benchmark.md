@@ -35,12 +35,39 @@ huge pages.
 | The same | GC, 32 partitions, 16 GB off the heap | 28.5 | 192 |
 | The same | GC, 32 partitions, no two-level hash map | 39.6 | 204 |
 | As written, partitioned by shipment first | GC | 30.7 | 199 |
-| **The same, from a cold cache, with the settings of `bench/peers.py`** | | 39.4 | 181 |
+| The same, from a cold cache, with all the settings that helped | | 39.4 | 181 |
 
 The guess was that three queries would be Spark's best form, as they are DuckDB's, and that the collector would matter.
 The collector made no measurable difference; it is kept for the larger heap of the full size. What mattered was a hint
 that gives Spark Tidewater's own plan, one shuffle by shipment: it made the query as written over three times cheaper.
-The settings were chosen at a twelfth of the full size, and may not be the best there.
+
+**That form failed at full size,** probably for want of disk. Its plan shows why it needs so much: Spark forgets how rows are partitioned when it expands
+them for the grouping sets, and shuffles them all again. Three queries keep the partitioning, but each shuffles its own
+columns. If all three are made to name the same columns, Spark shares one shuffle among them, of 76 bytes a row.
+
+So it was tuned again on 96 million rows, on a quiet machine of 32 cores, four runs at a time on 8 cores each, with 11 GB
+of heap and as much off it. The first four ran together and then the last four, so compare within those.
+
+| Form of the query | Shuffle compression | Partitions | Seconds | CPU seconds |
+|---|---|---|---|---|
+| As written, partitioned by shipment first | LZ4 | 48 | 83.7 | 589 |
+| Three queries, each partitioned by shipment | LZ4 | 48 | 82.1 | 582 |
+| Three queries that share one shuffle | LZ4 | 48 | 75.8 | 536 |
+| The same | none | 48 | 74.8 | 522 |
+| The same | zstd | 48 | 71.7 | 508 |
+| The same | none | 128 | 67.4 | 475 |
+| **The same** | **none** | **16** | **64.8** | **457** |
+| Three queries, each partitioned by shipment | none | 48 | 67.0 | 493 |
+
+The best, with four times the partitions for four times the rows, is what `bench/peers.py` runs. On 384 million rows and
+8 cores, alone, with 31 GB of heap and as much off it, in turn with Tidewater at `c671a7a`, every answer exact:
+
+| | Seconds | CPU seconds | Peak memory |
+|---|---|---|---|
+| Spark 4.3.0 | 167.0, 165.6, 170.5 | 1,273, 1,271, 1,292 | 15.5 GiB |
+| Tidewater | 14.0, 15.3, 13.9 | 81, 87, 82 | 8 times 54 MiB |
+
+Tidewater's worst run is 10.9 times as fast as Spark's median. The target of 5 is met, and the aim of 20 is missed.
 
 ## Checking
 
