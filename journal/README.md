@@ -8,6 +8,7 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Who sends what to whom](routing-distinct.md)
 - [What a run looks like](run-format.md)
 - [Getting the disk's speed in 64 MiB](disk-io.md)
+- [Sorted runs, columns and pushing, built and timed](three-alternatives.md)
 - [Scheduling the night](scheduling-the-night.md)
 
 **Reading, computing and writing**
@@ -39,6 +40,7 @@ One file for each decision: the problem and how it showed, the options with thei
 - [The replicated log: elections, joining, and the disk](consensus.md)
 - [Restarting from a disk that may be old](old-disks.md)
 - [Copies on disk, and moving them in one mebibyte](store.md)
+- [Saving a large result without waiting for it](saving-results.md)
 - [Copysets](copysets.md)
 - [Deleting files that nothing needs, and never one that something does](collecting-files.md)
 - [Storing a table: copy the files, or write them anew?](table-put.md)
@@ -46,6 +48,7 @@ One file for each decision: the problem and how it showed, the options with thei
 **Processes and the network**
 
 - [The worker's process: its threads, and what it costs](worker-process.md)
+- [Thirty-two tasks in one process](many-slots.md)
 - [One binary, linked at a fixed address](fixed-address-binary.md)
 - [One port, plain frames, and no buffers](network.md)
 - [Finding the leader when some workers are frozen](finding-the-leader.md)

@@ -24,7 +24,8 @@ With the hub at 30%, the busiest worker receives 1.00 to 1.05 times the median.
 
 Pushing rows to their reducers as they are mapped would give large writes and reads. But a dead reducer then takes a
 part of every split with it, and all the input must be read again, unless each mapper also keeps a copy, which is a
-second write of everything. Push was not built. Its nearest relative was measured:
+second write of everything. Even without that copy, push [was no faster](three-alternatives.md). Merging while mapping
+can also be done by pulling:
 
 | | Sent | Seconds |
 |---|---|---|

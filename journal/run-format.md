@@ -35,13 +35,14 @@ three, for two more lookups a row and rows of varying length. That is 20. The re
 
 Columns compress better when they are long, but a block here is about 1,400 rows, and sorting them into buckets would
 take a scattered store for each lane. A packed row takes one, and the same bytes then go to disk and wire untouched.
-Packing and unpacking are still done a lane at a time. Columns were not built, so this is reasoning and not a result.
+Packing and unpacking are still done a lane at a time. [Built and timed](three-alternatives.md), columns
+were no smaller, and a tenth slower.
 
 ## Buckets, not a full sort
 
 A reducer needs only that equal values meet in something that fits its cache. So records are sorted by the top of their
 hash at the map, and again into *sheaves* of 4,000 at the reducer. The two scatters take 5% of the profile. A
-comparison sort was not built: twenty comparisons a row would cost more than the whole map does.
+full sort [took 30% longer](three-alternatives.md).
 
 | | Seconds |
 |---|---|
