@@ -148,6 +148,10 @@ impl Grouping {
         self.key_starts[self.keys.len()]
     }
 
+    pub fn value_range(&self, column: usize) -> Range<usize> {
+        self.key_lanes()..self.key_lanes() + self.distinct[column].codec.lanes()
+    }
+
     pub(crate) fn value_lanes<'a>(&self, column: usize, rows: &'a Batch) -> &'a [Lane] {
         &rows.lanes[self.key_lanes()..][..self.distinct[column].codec.lanes()]
     }

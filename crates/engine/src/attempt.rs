@@ -34,6 +34,17 @@ impl Job {
         Self { grouping: program.grouping(), splits: Splits::of(&plan.input), plan, program, longest_block }
     }
 
+    pub fn sort_by(&self) -> tidewater_run::SortBy {
+        let stream = |column| {
+            let id = self.grouping.id(tidewater_aggregate::Stream::Rows { column });
+            (id, self.grouping.value_range(column), Program::seed(0, 0, id))
+        };
+        (0..self.grouping.distinct_columns())
+            .filter(|_| tidewater_model::trying("full-sort"))
+            .map(stream)
+            .collect()
+    }
+
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
     pub fn buckets(&self, exchange: usize, level: usize, ranges: Option<Ranges>) -> Buckets {
         let shape = &self.plan.exchanges[exchange];
@@ -53,6 +64,7 @@ pub struct Attempt<'a> {
     pub cancel: &'a Cancel,
     files_made: Cell<u32>,
     spilled: Cell<ByteCount>,
+    pub pushed: Cell<ByteCount>,
 }
 
 /// What an attempt made: a run, or in the last stage the result's files.
@@ -65,7 +77,15 @@ pub struct Made {
 
 impl<'a> Attempt<'a> {
     pub fn new(engine: &'a Engine, job: &'a Job, task: &'a Task, cancel: &'a Cancel) -> Self {
-        Self { engine, job, task, cancel, files_made: Cell::new(0), spilled: Cell::default() }
+        Self {
+            engine,
+            job,
+            task,
+            cancel,
+            files_made: Cell::new(0),
+            spilled: Cell::default(),
+            pushed: Cell::default(),
+        }
     }
 
     pub fn run(&self, stage: Stage) -> Result<Made, TaskError> {
@@ -74,6 +94,8 @@ impl<'a> Attempt<'a> {
             Stage::Merge { exchange, level } => merge::run(self, exchange, level),
             Stage::Reduce { exchange } => reduce::run(self, exchange),
         }?;
+        // Counted at the sender, which is the only one with a task.
+        made.stats.received_bytes += self.pushed.get();
         made.stats.spilled_bytes = self.spilled.get();
         Ok(made)
     }
@@ -85,6 +107,13 @@ impl<'a> Attempt<'a> {
     /// Asks the task's sources what they hold for it, as a task of this level.
     pub fn survey(&self, exchange: usize, level: usize) -> Result<Survey, TaskError> {
         let buckets = self.job.buckets(exchange, level, Some(self.task.ranges));
+        if exchange == 0 && tidewater_model::trying("push") {
+            // The map's own runs are empty, and are asked only for their coverage.
+            let mut task = self.task.clone();
+            let holder = self.engine.shuffle.owner_of(task.ranges.start, self.job.plan.exchanges[0].ranges);
+            task.sources.push(tidewater_model::Source { holder, runs: vec![tidewater_shuffle::PUSHED] });
+            return self.engine.shuffle.survey(&task, buckets.span, self.cancel);
+        }
         self.engine.shuffle.survey(self.task, buckets.span, self.cancel)
     }
 

@@ -79,6 +79,20 @@ impl Engine {
         let shuffle = Shuffle { holdings: Holdings::new(memory.serving.as_usize()), dialer, runtime };
         let run_memory = RunMemory::new(memory.runs.as_usize());
         let inputs = allowed.except(&folder).guard(store.clone());
+        let (inboxes, inbox_memory) = (folder.clone(), run_memory.clone());
+        let inbox = move |job, span| {
+            let (path, seal) = (
+                inboxes.join(format!("{job}-pushed.run")),
+                tidewater_run::Seal::of(job, tidewater_shuffle::PUSHED),
+            );
+            tidewater_run::RunWriter::new(
+                path,
+                seal,
+                tidewater_run::Buckets { span, of: 0 },
+                inbox_memory.clone(),
+            )
+        };
+        shuffle.holdings.take_pushes(Box::new(inbox), memory.task.as_usize() / 6);
         Ok(Arc::new(Self { folder, memory, run_memory, store, inputs, shuffle, jobs: Mutex::default() }))
     }
 

@@ -15,13 +15,29 @@ pub struct Spool<'a> {
     exchange: usize,
     depth: u32,
     hashes: Vec<u64>,
+    columns: Option<tidewater_run::Columns>,
+    pub pusher: Option<tidewater_shuffle::Pusher>,
 }
 
 impl<'a> Spool<'a> {
     /// See [`Program::seed`] for `exchange` and `depth`.
     pub fn new(attempt: &'a Attempt, exchange: usize, depth: u32, buckets: Buckets, memory: usize) -> Self {
-        let buffer = Partitioner::new(buckets.clone(), memory);
-        Self { attempt, buffer, writer: attempt.start_run(buckets), exchange, depth, hashes: Vec::new() }
+        let (job, is_first) = (attempt.job, (exchange, depth) == (0, 0));
+        let columns = (is_first && tidewater_model::trying("columns"))
+            .then(|| tidewater_run::Columns::new(buckets.clone(), memory));
+        let pusher = (is_first && tidewater_model::trying("push")).then(|| {
+            attempt.engine.shuffle.pusher(
+                attempt.task.job,
+                job.plan.exchanges[0].ranges,
+                job.program.exchanges[0].1,
+            )
+        });
+        let buffer = Partitioner::new(buckets.clone(), if pusher.is_some() { memory / 6 } else { memory });
+        let mut writer = attempt.start_run(buckets);
+        if is_first {
+            writer.sort_by = job.sort_by();
+        }
+        Self { attempt, buffer, writer, exchange, depth, hashes: Vec::new(), columns, pusher }
     }
 
     pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
@@ -30,10 +46,33 @@ impl<'a> Spool<'a> {
 
     pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
         hash_lanes(routing, batch.rows, Program::seed(self.exchange, self.depth, stream), &mut self.hashes);
+        if let Some(columns) = &mut self.columns {
+            return self.writer.add_columns(columns, stream, batch, &self.hashes);
+        }
+        if let Some(pusher) = &mut self.pusher {
+            let mut done = 0;
+            while done < batch.rows {
+                let step = batch.slice(done, (batch.rows - done).min(tidewater_aggregate::BATCH_ROWS));
+                let taken = self.buffer.push(stream, &step, &self.hashes[done..]);
+                done += taken;
+                if taken < step.rows {
+                    pusher.push(&mut self.buffer)?;
+                }
+            }
+            return Ok(());
+        }
         self.writer.add(&mut self.buffer, stream, batch, &self.hashes)
     }
 
     pub fn finish(mut self) -> Result<Run, TaskError> {
+        if let Some(columns) = &mut self.columns {
+            self.writer.spill_columns(columns)?;
+        }
+        if let Some(pusher) = &mut self.pusher {
+            pusher.push(&mut self.buffer)?;
+            pusher.wait()?;
+            self.attempt.pushed.set(pusher.sent);
+        }
         self.attempt.finish_run(self.writer, &mut self.buffer)
     }
 

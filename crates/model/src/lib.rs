@@ -37,3 +37,10 @@ pub use report::{
 pub use table::{Manifest, StoredFile};
 pub use task::{Sealed, Source, Task, TaskStats};
 pub use units::{ByteCount, Ranges};
+
+/// Whether `TIDEWATER_TRY` names this alternative design. For measuring only.
+pub fn trying(alternative: &str) -> bool {
+    static TRY: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("TIDEWATER_TRY").unwrap_or_default());
+    *TRY == alternative
+}

@@ -62,6 +62,15 @@ impl Dialer {
         self.0.credentials.as_ref()
     }
 
+    pub fn workers(&self) -> Vec<WorkerId> {
+        let all: std::collections::BTreeSet<_> =
+            self.0.directory.borrow().addresses.keys().copied().collect();
+        let mut all: Vec<_> = all.into_iter().chain([self.me()]).collect();
+        all.sort();
+        all.dedup();
+        all
+    }
+
     pub fn me(&self) -> WorkerId {
         self.identity().worker
     }

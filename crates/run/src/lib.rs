@@ -15,16 +15,20 @@
 //! [`Unpacker`] turns them back into batches.
 
 mod block;
+mod columns;
 mod layout;
 mod pack;
 mod partition;
 mod run;
+mod sorted;
 mod unpack;
 mod write;
 
 pub use block::{Block, BlockReader, Corrupt, Seal};
+pub use columns::Columns;
 pub use pack::packed_bytes;
 pub use partition::{Buckets, Partitioner};
 pub use run::{Run, Stretch, spans};
+pub use sorted::{SortBy, SortedBlocks};
 pub use unpack::Unpacker;
-pub use write::{RunMemory, RunWriter};
+pub use write::{Parcel, RunMemory, RunWriter};

@@ -47,7 +47,7 @@ pub fn packed_bytes(batch: &Batch) -> usize {
 }
 
 /// Whether the lane fitted its field.
-fn pack_lane(layout: &Layout, batch: &Batch, index: usize, words: &mut [u64]) -> bool {
+pub(crate) fn pack_lane(layout: &Layout, batch: &Batch, index: usize, words: &mut [u64]) -> bool {
     let ((field, at), lane, rows) = (layout.fields[index], &batch.lanes[index], batch.rows);
     let place = Place { at, width: field.width(), rows };
     match (field, lane) {

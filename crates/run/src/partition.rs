@@ -121,7 +121,7 @@ impl Partitioner {
     }
 
     /// Adds records, each to the bucket of its hash, and says how many there was room for.
-    pub(crate) fn push(&mut self, stream: StreamId, batch: &Batch, hashes: &[u64]) -> usize {
+    pub fn push(&mut self, stream: StreamId, batch: &Batch, hashes: &[u64]) -> usize {
         let mut chains = self.take_chains(stream);
         let mut words = std::mem::take(&mut self.words);
         let layout = chains.packer.pack(batch, &mut words);

@@ -29,7 +29,7 @@ enum Gathering {
 
 /// The `width` bits from bit `at` of the row that starts at byte `start`.
 #[inline(always)]
-fn bits(padded: &[u8], start: usize, at: usize, width: usize) -> u64 {
+pub(crate) fn bits(padded: &[u8], start: usize, at: usize, width: usize) -> u64 {
     let word = u64::from_le_bytes(padded[start + at / 8..][..8].try_into().expect("eight bytes"));
     (word >> (at % 8)) & (u64::MAX >> (64 - width))
 }
@@ -49,6 +49,9 @@ impl Unpacker {
 
     /// Gathers a block of any stream, and emits each batch that is full or whose stream has ended.
     pub fn feed(&mut self, mut block: Block, emit: Emit) -> Result<(), TaskError> {
+        if block.stream.0 & crate::columns::COLUMNAR != 0 {
+            return emit(StreamId(block.stream.0 ^ crate::columns::COLUMNAR), crate::columns::read(&block));
+        }
         if block.stream != self.stream {
             self.flush(emit)?;
             self.stream = block.stream;

@@ -13,7 +13,7 @@ use crate::partition::{Buckets, Partitioner};
 use crate::run::{Data, Index, Run, RunFile, Spill};
 
 /// A block is closed at this size, so that a reader needs little room for one.
-const BLOCK_BYTES: usize = 32 << 10;
+pub(crate) const BLOCK_BYTES: usize = 32 << 10;
 /// With the block that passes it, a write stays within one huge page.
 const WRITE_BYTES: usize = HUGE_PAGE - 4 * BLOCK_BYTES;
 
@@ -38,12 +38,52 @@ pub struct RunWriter {
     /// Made at the first spill that does not fit in memory.
     file: Option<Arc<RunFile>>,
     file_bytes: u64,
+    pub sort_by: crate::SortBy,
+}
+
+/// Some buckets of a buffer, on their way to their owner.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub struct Parcel {
+    pub buckets: std::ops::Range<u32>,
+    pub ends: Vec<u32>,
+    pub rows: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl Parcel {
+    pub fn of(buffer: &Partitioner, buckets: std::ops::Range<u32>, seal: Seal) -> Self {
+        let layouts = buffer.written_layouts();
+        let rows = buffer.rows() * buckets.len() as u64 / buffer.buckets().span.len() as u64;
+        let most = buckets
+            .clone()
+            .flat_map(|bucket| buffer.extents(bucket))
+            .map(|(_, rows)| rows.padded.len())
+            .sum::<usize>();
+        let (mut bytes, mut ends) = (Vec::with_capacity(most + 256 * buckets.len()), vec![0]);
+        for bucket in buckets.clone() {
+            let mut extents = buffer.extents(bucket).peekable();
+            while let Some(&(layout, Block { stream, .. })) = extents.peek() {
+                let start = bytes.len();
+                bytes.extend([0; HEADER_BYTES]);
+                bytes.extend_from_slice(&layouts[layout as usize]);
+                while let Some((_, rows)) =
+                    extents.next_if(|(next, _)| *next == layout && bytes.len() < start + BLOCK_BYTES)
+                {
+                    bytes.extend_from_slice(rows.rows());
+                }
+                bytes.extend([0; CHECKSUM_BYTES]);
+                seal.close(&mut bytes[start..], bucket, stream);
+            }
+            ends.push(bytes.len() as u32);
+        }
+        Self { buckets, ends, rows, bytes }
+    }
 }
 
 /// The bytes of a spill that have been put together and not yet written.
-struct Staging {
-    bytes: Pages,
-    filled: usize,
+pub(crate) struct Staging {
+    pub bytes: Pages,
+    pub filled: usize,
     /// Bytes of the spill that came before these.
     written: u64,
     /// With none, the whole spill stays here.
@@ -58,6 +98,7 @@ impl RunWriter {
             memory,
             file: None,
             file_bytes: 0,
+            sort_by: Vec::new(),
         }
     }
 
@@ -109,6 +150,67 @@ impl RunWriter {
         let most_bytes: usize = extents
             .map(|(layout, rows)| HEADER_BYTES + layouts[layout as usize].len() + rows.padded.len())
             .sum();
+        let (seal, sort_by) = (self.run.seal, self.sort_by.clone());
+        self.stage(most_bytes, buffer.rows(), |staging, bucket| match sort_by.is_empty() {
+            true => staging.add_bucket(bucket, buffer.extents(bucket), &layouts, seal),
+            false => crate::sorted::add_bucket(
+                staging,
+                &buffer.extents(bucket).collect::<Vec<_>>(),
+                &layouts,
+                seal,
+                &sort_by,
+            ),
+        })?;
+        buffer.clear();
+        Ok(())
+    }
+
+    pub fn merge(&mut self, parcels: &[Parcel]) -> io::Result<()> {
+        let (bytes, rows) =
+            parcels.iter().fold((0, 0), |sum, parcel| (sum.0 + parcel.bytes.len(), sum.1 + parcel.rows));
+        self.stage(bytes, rows, |staging, bucket| {
+            parcels.iter().try_for_each(|parcel| {
+                let ends = &parcel.ends[(bucket - parcel.buckets.start) as usize..];
+                staging.add(&parcel.bytes[ends[0] as usize..ends[1] as usize]);
+                staging.write_if_full()
+            })
+        })
+    }
+
+    pub fn add_columns(
+        &mut self,
+        buffer: &mut crate::Columns,
+        stream: StreamId,
+        batch: &Batch,
+        hashes: &[u64],
+    ) -> Result<(), TaskError> {
+        let mut done = 0;
+        while done < batch.rows {
+            let step = batch.slice(done, (batch.rows - done).min(BATCH_ROWS));
+            let taken = buffer.push(stream, &step, &hashes[done..]);
+            done += taken;
+            if taken < step.rows {
+                self.spill_columns(buffer)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn spill_columns(&mut self, buffer: &mut crate::Columns) -> Result<(), TaskError> {
+        let seal = self.run.seal;
+        let spilled = self.stage(buffer.most_bytes() + 64, buffer.rows, |staging, bucket| {
+            buffer.write_bucket(staging, bucket, seal)
+        });
+        buffer.clear();
+        spilled.map_err(|error| TaskError::Local(error.to_string()))
+    }
+
+    fn stage(
+        &mut self,
+        most_bytes: usize,
+        rows: u64,
+        mut add_bucket: impl FnMut(&mut Staging, u32) -> io::Result<()>,
+    ) -> io::Result<()> {
         let index_bytes = 4 * self.run.buckets.span.len();
         let kept = self.memory.data.try_reserve(align_up(most_bytes as u64) as usize);
         let file = if kept.is_some() { None } else { Some((self.file()?, self.file_bytes)) };
@@ -120,7 +222,7 @@ impl RunWriter {
 
         let mut ends = Vec::with_capacity(self.run.buckets.span.len());
         for bucket in self.run.buckets.span.clone() {
-            staging.add_bucket(bucket, buffer.extents(bucket), &layouts, self.run.seal)?;
+            add_bucket(&mut staging, bucket)?;
             ends.push(staging.position() as u32);
         }
         let size = staging.position();
@@ -138,8 +240,7 @@ impl RunWriter {
             }
         };
         self.run.spills.push(Spill { data, index, size });
-        self.run.rows += buffer.rows();
-        buffer.clear();
+        self.run.rows += rows;
         Ok(())
     }
 
@@ -161,13 +262,35 @@ impl Staging {
         self.written + self.filled as u64
     }
 
-    fn add(&mut self, bytes: &[u8]) {
+    pub fn add_block(
+        &mut self,
+        bucket: u32,
+        stream: StreamId,
+        layout: &[u8],
+        seal: Seal,
+        body: impl FnOnce(&mut Self),
+    ) -> io::Result<()> {
+        let start = self.filled;
+        self.filled += HEADER_BYTES;
+        self.add(layout);
+        body(self);
+        self.filled += CHECKSUM_BYTES;
+        seal.close(&mut self.bytes[start..self.filled], bucket, stream);
+        self.write_if_full()
+    }
+
+    fn write_if_full(&mut self) -> io::Result<()> {
+        if self.filled >= WRITE_BYTES { self.write(align_down(self.filled as u64) as usize) } else { Ok(()) }
+    }
+
+    #[inline]
+    pub fn add(&mut self, bytes: &[u8]) {
         self.bytes[self.filled..][..bytes.len()].copy_from_slice(bytes);
         self.filled += bytes.len();
     }
 
     /// Joins extents with the same layout into blocks.
-    fn add_bucket<'a>(
+    pub fn add_bucket<'a>(
         &mut self,
         bucket: u32,
         extents: impl Iterator<Item = (u32, Block<'a>)>,

@@ -154,7 +154,8 @@ impl Schedule {
                 self.time_out(task, who, elapsed, now);
             }
         }
-        if !stragglers.is_empty() {
+        // A second attempt at a split would push its rows again.
+        if !stragglers.is_empty() && !tidewater_model::trying("push") {
             self.back_up(&stragglers, now);
         }
     }

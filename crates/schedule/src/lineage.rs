@@ -178,7 +178,13 @@ impl Schedule {
         stage.set_state(task.index, State::Ready);
         let (is_redo, slice) = (stage.counted.contains(task.index), task.index % stage.width);
         let crew = stage.crew_of(task.index);
-        let crew = &mut stage.crews[crew];
+        let (crew, width) = (&mut stage.crews[crew], stage.width);
+        if task.stage == 1 && tidewater_model::trying("push") {
+            let mut seats: Vec<_> = (0..crew.members.len()).collect();
+            seats.sort_by_key(|&seat| self.workers[crew.members[seat].worker].id);
+            let owner = seats[slice as usize * seats.len() / width as usize];
+            return crew.line(Line::Seat(owner as u32)).push(task.index);
+        }
         let is_there = |&seat: &u32| {
             crew.members.get(seat as usize).is_some_and(|seat| self.workers[seat.worker].is_usable())
         };

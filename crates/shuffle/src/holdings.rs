@@ -27,6 +27,7 @@ pub struct Holdings {
     turns: Arc<Semaphore>,
     spare: Mutex<Vec<Pages>>,
     slab: Slab,
+    pub(crate) inbox: crate::push::Inbox,
     /// For the bytes of requests that are still arriving.
     pub(crate) request_room: Semaphore,
 }
@@ -80,6 +81,7 @@ impl Holdings {
         Arc::new(Self {
             runs: Mutex::default(),
             turns,
+            inbox: Default::default(),
             spare: Mutex::default(),
             slab: Slab::new(memory),
             request_room: Semaphore::new(MESSAGE_BYTES),
@@ -119,6 +121,9 @@ impl Holdings {
 
     pub(crate) async fn describe(self: Arc<Self>, selection: Selection) -> Result<Description, Lost> {
         on_disk_thread(move || {
+            if selection.runs == [crate::PUSHED] {
+                self.seal_inbox(selection.job);
+            }
             let runs = self.select(&selection)?;
             let buckets = if runs.is_empty() { 0 } else { selection.buckets.len() };
             let (mut sizes, mut covers, mut rows) = (vec![0; buckets], Vec::new(), 0.0);

@@ -9,8 +9,10 @@
 
 mod holdings;
 mod protocol;
+mod push;
 mod reader;
 mod serve;
 
 pub use holdings::{HeldRun, Holdings};
+pub use push::{PUSHED, Pusher};
 pub use reader::{Reader, Shuffle, Survey};

@@ -13,8 +13,9 @@ impl Holdings {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
         while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES, &self.request_room).await {
-            let (Request::Describe(Selection { job, .. }) | Request::Transfer(Selection { job, .. }, _)) =
-                request;
+            let (Request::Describe(Selection { job, .. })
+            | Request::Transfer(Selection { job, .. }, _)
+            | Request::Push(job, _)) = request;
             // When a wait for the disk runs out, the reader has given up too, so we just hang up.
             let answered = match request {
                 Request::Describe(selection) => {
@@ -23,6 +24,7 @@ impl Holdings {
                         Err(_) => Ok(false),
                     }
                 }
+                Request::Push(job, parcel) => self.take_push(&mut connection, job, parcel).await,
                 Request::Transfer(selection, bytes) => {
                     self.send_transfer(&mut connection, selection, bytes).await
                 }

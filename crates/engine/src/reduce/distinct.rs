@@ -38,8 +38,30 @@ pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
         unpacker: Unpacker::new(LARGEST_SHEAF_ROWS, LARGEST_SHEAF_BYTES),
         outlet: Outlet::new(attempt, exchange + 1, 0, None, shares),
     };
+    let fits = spans.iter().all(|span| survey.bytes_in(span) <= shares.rows as u64);
+    let mut sorted = (fits && tidewater_model::trying("full-sort"))
+        .then(|| tidewater_run::SortedBlocks::new(attempt.job.sort_by(), shares.rows));
     for span in &spans {
         let sheaves = sheaves_for(survey.bytes_in(span), reduce);
+        if let Some(sorted) = &mut sorted {
+            sorted.restart(sheaves.of);
+            let mut unpacker = Unpacker::new(tidewater_aggregate::BATCH_ROWS, BATCH_BYTES);
+            let mut add = |id, batch: Batch| match grouping.stream(id) {
+                Stream::Pairs { .. } => counter.pairs.add(id, &batch),
+                partials => counter.outlet.add(partials, &batch),
+            };
+            reader.read_span(span, &mut made.stats, |block| {
+                if sorted.take(&block)? { Ok(()) } else { unpacker.feed(block, &mut add) }
+            })?;
+            unpacker.flush(&mut add)?;
+            sorted.settle();
+            let mut scratch = Vec::new();
+            for sheaf in 0..sheaves.of {
+                counter.count_blocks(sorted.sheaf(sheaf as usize, &mut scratch))?;
+            }
+            counter.count_pairs()?;
+            continue;
+        }
         rows.restart(sheaves.clone());
         read_batches(&mut reader, span, &mut made.stats, &mut |id, batch| match grouping.stream(id) {
             Stream::Rows { .. } => rows.push(id, &batch),
@@ -81,19 +103,24 @@ impl Counter<'_> {
             self.reduce.attempt.check()?;
             let mut blocks: Vec<_> = joined.flat_map(|sheaf| buffer.blocks(sheaf)).collect();
             blocks.sort_by_key(|block| block.stream.0);
-            let mut blocks = blocks.into_iter().peekable();
-            while let Some(id) = blocks.peek().map(|block| block.stream) {
-                let mut is_whole = true;
-                while let Some(mut block) = blocks.next_if(|block| block.stream == id) {
+            self.count_blocks(blocks)?;
+        }
+        Ok(())
+    }
+
+    fn count_blocks(&mut self, blocks: Vec<Block>) -> Result<(), TaskError> {
+        let mut blocks = blocks.into_iter().peekable();
+        while let Some(id) = blocks.peek().map(|block| block.stream) {
+            let mut is_whole = true;
+            while let Some(mut block) = blocks.next_if(|block| block.stream == id) {
+                self.unpacker.gather(&mut block)?;
+                while !block.is_empty() {
+                    is_whole = false;
+                    self.count_gathered(id, false)?;
                     self.unpacker.gather(&mut block)?;
-                    while !block.is_empty() {
-                        is_whole = false;
-                        self.count_gathered(id, false)?;
-                        self.unpacker.gather(&mut block)?;
-                    }
                 }
-                self.count_gathered(id, is_whole)?;
             }
+            self.count_gathered(id, is_whole)?;
         }
         Ok(())
     }
