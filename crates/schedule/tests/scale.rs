@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use common::{exchange, member, plan, table};
-use tidewater_model::{ByteCount, FileId, JobId, Sealed, StoredFile, Task, TaskStats, WorkerId};
+use common::{exchange, member, plan, seal, table};
+use tidewater_model::{ByteCount, JobId, TaskStats};
 use tidewater_schedule::{Order, Schedule};
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
@@ -35,20 +35,6 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-fn seal(worker: WorkerId, task: Task) -> Sealed {
-    let holders = [worker].into_iter().chain(task.copies.iter().copied()).collect();
-    let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
-    let (files, stats) = (if task.copies.is_empty() { Vec::new() } else { vec![file] }, TaskStats::default());
-    Sealed {
-        attempt: task.attempt,
-        stage: task.stage,
-        ranges: task.ranges,
-        covers: task.covers,
-        files,
-        stats,
-    }
-}
-
 /// Workers take turns, and seal each task as soon as they are given it.
 #[test]
 fn the_largest_job_fits_in_a_leader() {
@@ -65,7 +51,7 @@ fn the_largest_job_fits_in_a_leader() {
         for _ in 0..turns.len() {
             let worker = turns.pop_front().unwrap();
             if let Some(task) = schedule.next_task(worker, false, now) {
-                schedule.sealed(worker, seal(worker, task), now);
+                schedule.sealed(worker, seal(worker, task, TaskStats::default()), now);
                 turns.push_back(worker);
                 tasks += 1;
             }

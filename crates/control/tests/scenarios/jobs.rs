@@ -1,3 +1,5 @@
+//! Jobs: their turns, their disk, and what they keep through lost workers and leaders.
+
 use std::collections::BTreeSet;
 
 use tidewater_control::protocol::{Readable, Reply, Request};

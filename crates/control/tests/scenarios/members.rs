@@ -1,3 +1,5 @@
+//! Workers that die, pause, join and leave.
+
 use tidewater_control::protocol::{Reply, Request, WorkerState};
 
 use crate::client::plan;

@@ -1,3 +1,5 @@
+//! Tables: their readers, their uploads, and the collection and repair of their files.
+
 use tidewater_control::Event;
 use tidewater_control::protocol::{LEASE, Reply, Request};
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_model::{
     ByteCount, Destination, Exchange, FileId, Format, Input, InputFile, JobPlan, Level, Location, Member,
-    WorkerId,
+    Sealed, StoredFile, Task, TaskStats, WorkerId,
 };
 use tidewater_schedule::Placement;
 
@@ -48,5 +48,21 @@ pub fn plan(input: Input, exchanges: Vec<Exchange>) -> JobPlan {
         grouping_sets: 3,
         disk: ByteCount(0),
         expected: Default::default(),
+    }
+}
+
+/// What a worker would report of a task that went well.
+#[allow(dead_code, reason = "the model of faults seals true contents instead")]
+pub fn seal(worker: WorkerId, task: Task, stats: TaskStats) -> Sealed {
+    let holders = [worker].into_iter().chain(task.copies.iter().copied()).collect();
+    let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
+    let files = if task.copies.is_empty() { Vec::new() } else { vec![file] };
+    Sealed {
+        attempt: task.attempt,
+        stage: task.stage,
+        ranges: task.ranges,
+        covers: task.covers,
+        files,
+        stats,
     }
 }

@@ -12,12 +12,11 @@ use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use tidewater_model::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, JobReport, Sealed, Stage, StoredFile, Task, TaskStats,
-    WorkerId,
+    AttemptId, ByteCount, JobId, JobPlan, JobReport, Sealed, Stage, Task, TaskStats, WorkerId,
 };
 use tidewater_schedule::{Order, Schedule};
 
-use crate::common::{exchange, member, plan, table};
+use crate::common::{exchange, member, plan, seal, table};
 
 const STEP_S: f64 = 0.01;
 const STEPS_PER_TICK: u32 = 10;
@@ -258,26 +257,15 @@ impl Cluster {
                 free_s -= job.own_s * job.left;
                 job.left -= done;
                 sealed.extend(
-                    machine.jobs.pop_front_if(|job| job.left <= 0.0).map(|job| (worker, seal(worker, job))),
+                    machine
+                        .jobs
+                        .pop_front_if(|job| job.left <= 0.0)
+                        .map(|job| (worker, seal(WorkerId(worker as u64), job.task, job.stats))),
                 );
             }
             self.debts_s[worker] = (self.debts_s[worker] - free_s.max(0.0)).max(0.0);
         }
         sealed
-    }
-}
-
-fn seal(worker: usize, Job { task, stats, .. }: Job) -> Sealed {
-    let holders = [WorkerId(worker as u64)].into_iter().chain(task.copies.iter().copied()).collect();
-    let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
-    let files = if task.copies.is_empty() { Vec::new() } else { vec![file] };
-    Sealed {
-        attempt: task.attempt,
-        stage: task.stage,
-        ranges: task.ranges,
-        covers: task.covers,
-        files,
-        stats,
     }
 }
 

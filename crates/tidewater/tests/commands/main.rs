@@ -45,7 +45,3 @@ fn names_in(folder: impl AsRef<Path>) -> Vec<String> {
     names.sort();
     names
 }
-
-fn read_json(path: &str) -> serde_json::Value {
-    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
-}

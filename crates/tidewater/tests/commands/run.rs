@@ -6,9 +6,9 @@ use std::path::Path;
 use serde_json::json;
 
 use crate::common::{
-    Cluster, Running, Signal, command, duckdb, eventually, python, scratch, signal, tidewater,
+    Cluster, Running, Signal, command, duckdb, eventually, python, read_json, scratch, signal, tidewater,
 };
-use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, names_in, read_json, trips};
+use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, names_in, trips};
 
 /// The command lines of the processes that were told of this folder.
 fn processes_in(folder: &Path) -> Vec<String> {

@@ -1,7 +1,7 @@
 //! `tidewater serve`, in front of a test's cluster.
 
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use super::{Cluster, Signal, eventually, signal};
 
@@ -31,6 +31,14 @@ impl Gateway {
             || lines.next().expect("the gateway to start").unwrap().split_once(' ').unwrap().1.into();
         (gateway.flight, gateway.http) = (url(), url());
         gateway
+    }
+
+    /// As [`Cluster::python`], and tells it the way to this gateway.
+    pub fn python(&self, cluster: &Cluster, suite: &str, code: &str) -> Command {
+        let mut python = cluster.python(suite, code);
+        python.envs([("FLIGHT_URL", &*self.flight), ("HTTP_URL", &self.http), ("TOKEN", TOKEN)]);
+        python.env("GATEWAY_PID", self.pid().to_string());
+        python
     }
 
     pub fn pid(&self) -> u32 {

@@ -1,8 +1,9 @@
 //! What the tests of real processes share: the binary, local clusters and Python.
 
 // Each test binary compiles this module, and uses a different part of it.
-#![allow(dead_code)]
+#![allow(dead_code, unused_imports)]
 
+mod cluster;
 mod gateway;
 
 use std::ffi::OsStr;
@@ -12,19 +13,33 @@ use std::process::{Child, Command, Stdio};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-#[allow(unused_imports)]
+pub use cluster::{Cluster, Worker, check_workers};
 pub use gateway::{Gateway, TOKEN};
 use rustix::process::Pid;
 pub use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Far longer than anything takes, even on a loaded machine. Past it, something has hung.
 pub const HANG: Duration = Duration::from_secs(180);
 
 /// A folder on the same disk as the build, because /tmp may be memory.
 pub fn scratch() -> TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+pub fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+/// The start of loopback addresses that no other test uses, such as "127.3.77.".
+pub fn own_network() -> String {
+    format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>())
+}
+
+pub fn read_json(path: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
 /// Waits until `found` gives a value.
@@ -50,7 +65,7 @@ pub fn python(script: &str, arguments: &[&str]) -> String {
 }
 
 pub fn python_path() -> PathBuf {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/venv/bin/python");
+    let path = in_repository("target/venv/bin/python");
     assert!(path.exists(), "the tests need DuckDB and pyarrow: run `cargo xtask setup`");
     path
 }
@@ -66,7 +81,7 @@ pub fn duckdb(sql: &str) -> Vec<String> {
 
 /// The binary, with these arguments.
 pub fn command(arguments: &[impl AsRef<OsStr>]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let mut command = Command::new(BINARY);
     command.args(arguments).env_remove("TIDEWATER_CLUSTER");
     command
 }
@@ -85,6 +100,24 @@ pub fn signal(pid: u32, signal: Signal) {
 pub fn is_alive(pid: u32) -> bool {
     let has_ended = |status: &str| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
     std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| !has_ended(&status))
+}
+
+/// The most memory that a living process has had, as the kernel counts it.
+pub fn peak_kib(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    status
+        .split_once("VmHWM:")
+        .expect("a living process")
+        .1
+        .split_whitespace()
+        .next()
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
+pub fn peak_mib(pid: u32) -> f64 {
+    peak_kib(pid) as f64 / 1024.0
 }
 
 /// A process whose output is being collected. It is killed if this is dropped.
@@ -162,151 +195,5 @@ impl Outcome {
     #[track_caller]
     pub fn json(self) -> Value {
         serde_json::from_str(&self.succeeded().stdout).unwrap()
-    }
-}
-
-/// One entry of `cluster status --json`.
-#[derive(Clone, Debug, serde::Deserialize)]
-pub struct Worker {
-    pub id: String,
-    pub state: String,
-    pub leader: bool,
-    pub address: String,
-    /// None when its process is not running.
-    pub pid: Option<u32>,
-    pub data_dir: PathBuf,
-}
-
-impl Worker {
-    #[track_caller]
-    pub fn signal(&self, sent: Signal) {
-        signal(self.pid.expect("a running worker"), sent);
-    }
-
-    /// The most memory that its process has had, as the kernel counts it.
-    pub fn peak_kib(&self) -> u64 {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid.unwrap())).unwrap();
-        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
-    }
-
-    /// Kills the process, and waits until it is gone.
-    #[track_caller]
-    pub fn kill(&self) {
-        self.signal(Signal::KILL);
-        eventually("a worker to die", || self.pid.filter(|&pid| !is_alive(pid)));
-    }
-}
-
-/// A local cluster in a scratch folder. It is stopped, and the folder removed, when this is dropped.
-pub struct Cluster {
-    root: TempDir,
-    /// For its workers and its clients.
-    environment: Vec<(&'static str, String)>,
-}
-
-impl Cluster {
-    #[track_caller]
-    pub fn start(workers: usize) -> Self {
-        Self::with_memory(workers, "64MiB")
-    }
-
-    #[track_caller]
-    pub fn with_memory(workers: usize, memory: &str) -> Self {
-        Self::with_environment(workers, memory, Vec::new())
-    }
-
-    #[track_caller]
-    pub fn with_environment(workers: usize, memory: &str, environment: Vec<(&'static str, String)>) -> Self {
-        Self::with_options(&["--workers", &workers.to_string(), "--memory", memory], environment)
-    }
-
-    /// The options are those of `cluster up`.
-    #[track_caller]
-    pub fn with_options(options: &[&str], environment: Vec<(&'static str, String)>) -> Self {
-        let cluster = Self { root: scratch(), environment };
-        cluster.run(&[&["cluster", "up"], options].concat()).succeeded();
-        cluster
-    }
-
-    /// Restarts the workers that are not running.
-    #[track_caller]
-    pub fn up(&self) {
-        self.run(&["cluster", "up"]).succeeded();
-    }
-
-    /// A path for the test's own files, beside the cluster's folder.
-    pub fn path(&self, name: &str) -> String {
-        self.root.path().join(name).to_str().unwrap().into()
-    }
-
-    pub fn folder(&self) -> String {
-        self.path("cluster")
-    }
-
-    /// The binary, with these arguments and `--cluster`.
-    pub fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = command(&[arguments, &["--cluster", &self.folder()]].concat());
-        command.envs(self.environment.clone());
-        command
-    }
-
-    pub fn spawn(&self, arguments: &[&str]) -> Running {
-        Running::start(&mut self.command(arguments))
-    }
-
-    #[track_caller]
-    pub fn run(&self, arguments: &[&str]) -> Outcome {
-        self.spawn(arguments).wait()
-    }
-
-    /// Runs a command with `--json`, and gives its answer.
-    #[track_caller]
-    pub fn ask(&self, arguments: &[&str]) -> Value {
-        self.run(&[arguments, &["--json"]].concat()).json()
-    }
-
-    #[track_caller]
-    pub fn workers(&self) -> Vec<Worker> {
-        serde_json::from_value(self.ask(&["cluster", "status"])["workers"].take()).unwrap()
-    }
-
-    #[track_caller]
-    pub fn leader(&self) -> Worker {
-        self.workers().into_iter().find(|worker| worker.leader).expect("a leader")
-    }
-
-    /// The end of each worker's log.
-    fn print_logs(&self) {
-        for log in std::fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten() {
-            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
-            let lines: Vec<_> = text.lines().collect();
-            eprintln!(
-                "---- {}\n{}",
-                log.path().display(),
-                lines[lines.len().saturating_sub(20)..].join("\n")
-            );
-        }
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        let _ = self.command(&["cluster", "down"]).output();
-        if thread::panicking() {
-            self.print_logs();
-        }
-    }
-}
-
-/// No worker has died, and none has ever been over 64 MiB as the kernel counts it.
-#[track_caller]
-pub fn check_workers(cluster: &Cluster) {
-    const CAP_KIB: u64 = 64 << 10;
-    for worker in cluster.workers() {
-        let pid = worker.pid.unwrap_or_else(|| panic!("{worker:?} has died"));
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        let peak_kib: u64 = peak.trim().trim_end_matches(" kB").parse().unwrap();
-        assert!(peak_kib <= CAP_KIB, "{worker:?} reached {peak_kib} KiB");
     }
 }

@@ -12,17 +12,13 @@ mod settings;
 mod systemd;
 
 use std::fs;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use common::{Outcome, Running, eventually, python, python_path, tidewater};
+use common::{
+    BINARY, Outcome, Running, eventually, in_repository, own_network, python, python_path, tidewater,
+};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 const ROWS: &str = "1000000";
-
-fn in_repository(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
-}
 
 fn read(path: &str) -> String {
     fs::read_to_string(in_repository(path)).unwrap()
@@ -33,11 +29,6 @@ fn read(path: &str) -> String {
 fn validate(tool: &str, flags: &[&str], path: &str) -> Outcome {
     let mut tool = Command::new(python_path().with_file_name(tool));
     Running::start(tool.args(flags).arg(in_repository(path))).wait().succeeded()
-}
-
-/// The start of loopback addresses that no other test uses, such as "127.3.77.".
-fn own_network() -> String {
-    format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>())
 }
 
 /// Waits until a probe passes. As a kubelet does, it checks no certificate.

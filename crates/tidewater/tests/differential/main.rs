@@ -35,7 +35,7 @@ fn check(script: &str, first_seed: &str, cases: &str) {
     let status = Command::new(common::python_path())
         .arg("-B")
         .arg(format!("{}/tests/differential/{script}", env!("CARGO_MANIFEST_DIR")))
-        .arg(env!("CARGO_BIN_EXE_tidewater"))
+        .arg(common::BINARY)
         .arg(scratch.path())
         .args([first_seed, cases])
         .status()

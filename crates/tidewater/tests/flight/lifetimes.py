@@ -10,7 +10,8 @@ from pathlib import Path
 
 import duckdb
 from adbc_driver_flightsql import dbapi
-from rig import GATEWAY_PID, ask, connect, eventually, raises, rows, same, tidewater, write_outside
+from harness import ask, eventually, tidewater
+from rig import GATEWAY_PID, connect, raises, rows, same, write_outside
 
 ENDLESS = "SELECT sum(length(reverse(repeat(CAST(n AS VARCHAR), 20)))) FROM outside"
 # Each group's text is another, so that the result is large as Parquet too.

@@ -5,22 +5,14 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-use std::process::Command;
-
-use common::{Cluster, Gateway, Running, TOKEN, python_path};
+use common::{Cluster, Gateway, Running, TOKEN};
 
 /// The gateway also offers the folder `outside`, as a table of that name.
 fn check(workers: usize, arguments: &[&str], module: &str, function: &str) -> Gateway {
     let cluster = Cluster::start(workers);
     let outside = format!("outside={}", cluster.path("outside"));
     let gateway = Gateway::start(&cluster, &[&["--table", &outside], arguments].concat());
-    let mut python = Command::new(python_path());
-    python
-        .args(["-B", "-c", &format!("import {module}; {module}.{function}()")])
-        .env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flight"))
-        .current_dir(cluster.path(""))
-        .envs([("BINARY", env!("CARGO_BIN_EXE_tidewater")), ("URI", &gateway.flight), ("TOKEN", TOKEN)])
-        .envs([("TIDEWATER_CLUSTER", cluster.folder()), ("GATEWAY_PID", gateway.pid().to_string())]);
+    let mut python = gateway.python(&cluster, "flight", &format!("import {module}; {module}.{function}()"));
     print!("{}", Running::start(&mut python).wait().succeeded().stdout);
     assert!(!gateway.log().contains(TOKEN));
     gateway

@@ -14,7 +14,8 @@ import pyarrow
 import pyarrow.flight
 import pyarrow.parquet
 from adbc_driver_flightsql import dbapi
-from rig import TOKEN, URI, ask, connect, raises, rows, same, tidewater, write_outside
+from harness import ask, tidewater
+from rig import TOKEN, URI, connect, raises, rows, same, write_outside
 
 TRIPS = """
     SELECT i AS id, ['Oslo', 'Oslo', 'Tromsø', 'O''Hare', NULL][1 + i % 5] AS city, i % 997 AS rider,

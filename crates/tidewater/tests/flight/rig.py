@@ -1,16 +1,12 @@
-"""What the tests share. `main.rs` starts them in a scratch folder, with a cluster and a gateway running."""
+"""The driver's way to the gateway that `main.rs` has started."""
 
 import contextlib
-import json
 import os
-import subprocess
-import time
 
 import duckdb
 from adbc_driver_flightsql import dbapi
 
-URI, TOKEN, GATEWAY_PID = os.environ["URI"], os.environ["TOKEN"], int(os.environ["GATEWAY_PID"])
-HANG_S = 120
+URI, TOKEN, GATEWAY_PID = os.environ["FLIGHT_URL"], os.environ["TOKEN"], int(os.environ["GATEWAY_PID"])
 
 
 def connect(token=TOKEN):
@@ -23,27 +19,11 @@ def rows(connection, sql, parameters=None):
         return cursor.execute(sql, parameters).fetchall()
 
 
-def tidewater(*arguments):
-    return subprocess.run([os.environ["BINARY"], *arguments], check=True, stdout=subprocess.PIPE).stdout
-
-
-def ask(*arguments):
-    return json.loads(tidewater(*arguments, "--json"))
-
-
 def write_outside(sql):
     """Makes the table `outside`, for the gateway and for DuckDB."""
     os.mkdir("outside")
     duckdb.execute("SET enable_progress_bar = false; SET TimeZone = 'UTC'")
     duckdb.execute(f"COPY ({sql}) TO 'outside/0.parquet'; CREATE VIEW outside AS FROM 'outside/0.parquet'")
-
-
-def eventually(what, found):
-    deadline = time.monotonic() + HANG_S
-    while not (value := found()):
-        assert time.monotonic() < deadline, f"gave up waiting for {what}"
-        time.sleep(0.02)
-    return value
 
 
 @contextlib.contextmanager

@@ -7,7 +7,7 @@ import time
 
 from selenium import webdriver
 
-from rig import HANG_S
+from harness import HANG_S
 
 FLAGS = [
     "--headless",

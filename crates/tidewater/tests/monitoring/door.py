@@ -1,7 +1,8 @@
 """Who gets in over TLS: programs with the token, and a browser that has signed in."""
 
 from browser import Browser
-from rig import TOKEN, URL, eventually, fetch, tidewater, trips
+from harness import eventually, tidewater
+from rig import TOKEN, URL, fetch, trips
 
 job = tidewater("run", "SELECT sum(fare) FROM trips", trips(), "--detach")
 eventually("the gateway to hear of the job", lambda: fetch(f"{URL}/api/jobs/{job}")[0] == 200)

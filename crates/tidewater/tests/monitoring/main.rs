@@ -5,9 +5,7 @@
 mod common;
 mod worker;
 
-use std::process::Command;
-
-use common::{Cluster, Gateway, TOKEN, python_path, tidewater};
+use common::{Cluster, Gateway, TOKEN, tidewater};
 
 /// Its network is so slow that the rollup cannot end before a test has seen all that it wants of it.
 fn crawling_cluster(mut environment: Vec<(&'static str, String)>) -> Cluster {
@@ -15,35 +13,32 @@ fn crawling_cluster(mut environment: Vec<(&'static str, String)>) -> Cluster {
     Cluster::with_environment(5, "64MiB", environment)
 }
 
-/// Runs a script from this folder. `rig.py` takes the arguments.
-fn drive(script: &str, cluster: &Cluster, gateway: &Gateway, keys: &str) {
-    let script = format!("{}/tests/monitoring/{script}", env!("CARGO_MANIFEST_DIR"));
-    let (binary, pid) = (env!("CARGO_BIN_EXE_tidewater"), gateway.pid().to_string());
-    let arguments = ["-B", &script, binary, &cluster.folder(), &gateway.http, TOKEN, &pid, keys];
-    assert!(Command::new(python_path()).args(arguments).status().unwrap().success(), "{script} failed");
+/// Runs a Python file beside this one, with a gateway in front of the cluster.
+fn drive(module: &str, cluster: &Cluster) {
+    let gateway = Gateway::start(cluster, &[]);
+    let status = gateway.python(cluster, "monitoring", &format!("import {module}")).status().unwrap();
+    assert!(status.success(), "{module}.py failed");
     assert!(!gateway.log().contains(TOKEN));
 }
 
-fn drive_encrypted(script: &str) {
+fn drive_encrypted(module: &str) {
     let folder = common::scratch();
     let keys = folder.path().join("keys").to_str().unwrap().to_owned();
     tidewater(&["credentials", "new", &keys]).succeeded();
-    let cluster = crawling_cluster(vec![("TIDEWATER_CREDENTIALS", keys.clone())]);
-    drive(script, &cluster, &Gateway::start(&cluster, &[]), &keys);
+    drive(module, &crawling_cluster(vec![("TIDEWATER_CREDENTIALS", keys)]));
 }
 
 #[test]
 fn the_page_follows_a_bad_night() {
-    let cluster = crawling_cluster(Vec::new());
-    drive("night.py", &cluster, &Gateway::start(&cluster, &[]), "");
+    drive("night", &crawling_cluster(Vec::new()));
 }
 
 #[test]
 fn every_route_but_the_probes_needs_the_token() {
-    drive_encrypted("door.py");
+    drive_encrypted("door");
 }
 
 #[test]
 fn prometheus_scrapes_the_metrics_and_raises_the_example_alerts() {
-    drive_encrypted("metrics.py");
+    drive_encrypted("metrics");
 }

@@ -6,7 +6,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from rig import KEYS, SCRATCH, TOKEN, URL, eventually, fetch, kill_workers, start_rollup, tidewater, trips
+from harness import eventually, tidewater
+from rig import KEYS, SCRATCH, TOKEN, URL, fetch, kill_workers, start_rollup, trips
 
 ROOT = Path(__file__).parents[4]
 PROGRAMS = ROOT / "target/prometheus/usr/bin"

@@ -4,7 +4,8 @@ import os
 import signal
 
 from browser import Browser
-from rig import GATEWAY_PID, TOKEN, URL, kill_workers, start_rollup, tidewater, trips
+from harness import tidewater
+from rig import GATEWAY_PID, TOKEN, URL, kill_workers, start_rollup, trips
 
 
 def signs_in(page):

@@ -1,36 +1,18 @@
 """The cluster and the gateway that `main.rs` has started."""
 
-import json
 import os
 import signal
 import ssl
-import subprocess
-import sys
-import time
 import urllib.error
 import urllib.request
 from pathlib import Path
 
-BINARY, CLUSTER, URL, TOKEN, GATEWAY_PID, KEYS = sys.argv[1:]
-SCRATCH = Path(CLUSTER).parent
+from harness import HANG_S, ask, eventually, tidewater
+
+URL, TOKEN, GATEWAY_PID = os.environ["HTTP_URL"], os.environ["TOKEN"], os.environ["GATEWAY_PID"]
+KEYS = os.environ.get("TIDEWATER_CREDENTIALS")
+SCRATCH = Path.cwd()
 BEARER = {"Authorization": f"Bearer {TOKEN}"}
-# Far longer than anything takes, even on a loaded machine.
-HANG_S = 120
-
-
-def tidewater(*arguments, code=0):
-    environment = os.environ | {"TIDEWATER_CLUSTER": CLUSTER} | ({"TIDEWATER_CREDENTIALS": KEYS} if KEYS else {})
-    done = subprocess.run([BINARY, *map(str, arguments)], env=environment, capture_output=True, text=True, timeout=HANG_S)
-    assert done.returncode == code, done
-    return done.stdout.strip()
-
-
-def eventually(what, found):
-    deadline = time.monotonic() + HANG_S
-    while not (value := found()):
-        assert time.monotonic() < deadline, f"gave up waiting for {what}"
-        time.sleep(0.05)
-    return value
 
 
 def fetch(url, headers=BEARER, body=None):
@@ -55,14 +37,14 @@ def start_rollup(*arguments):
     tidewater("scans", "write", SCRATCH / "scans", "--rows", 3_000_000, "--rows-per-file", 100_000)
     table = f"--table=scans={SCRATCH}/scans"
     job = tidewater("run", tidewater("scans", "sql"), table, "--split-size=2MiB", "--save=totals", "--detach", *arguments)
-    stages = lambda: json.loads(tidewater("job", "show", job, "--json"))["stages"]
+    stages = lambda: ask("job", "show", job)["stages"]
     eventually("the map to end", lambda: any(stage["done"] == stage["tasks"] for stage in stages()[:1]))
     return job
 
 
 def kill_workers(count, leader=False):
     """Kills followers, or the leader, and gives their ids."""
-    workers = json.loads(tidewater("cluster", "status", "--json"))["workers"]
+    workers = ask("cluster", "status")["workers"]
     victims = [worker for worker in workers if worker["pid"] and worker["leader"] == leader][:count]
     for worker in victims:
         os.kill(worker["pid"], signal.SIGKILL)

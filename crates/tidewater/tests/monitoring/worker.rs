@@ -6,7 +6,9 @@ use std::net::TcpStream;
 
 use serde_json::Value;
 
-use crate::common::{Cluster, Gateway, Running, Signal, command, eventually, scratch, signal, tidewater};
+use crate::common::{
+    Cluster, Gateway, Running, Signal, command, eventually, own_network, scratch, signal, tidewater,
+};
 
 /// Empty if nothing answers.
 fn ask(address: &str, request: &[u8]) -> String {
@@ -19,8 +21,7 @@ fn ask(address: &str, request: &[u8]) -> String {
 
 #[test]
 fn a_worker_is_ready_only_while_it_can_vote_for_a_leader() {
-    // A loopback address of its own, so that no other test can have these ports.
-    let host = format!("127.{}.{}.2", rand::random_range(1..255), rand::random::<u8>());
+    let host = own_network() + "2";
     let (folder, health) = (scratch(), format!("{host}:20010"));
     let found = |port: u16, arguments: &[&str]| {
         let mut node = command(&["node", "--memory", "64MiB", "--listen", &format!("{host}:{port}")]);

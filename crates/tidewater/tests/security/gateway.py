@@ -12,7 +12,8 @@ import urllib.request
 
 from adbc_driver_flightsql import DatabaseOptions, dbapi
 
-flight, http, token, keys, other_keys = sys.argv[1:]
+flight, http, token = os.environ["FLIGHT_URL"], os.environ["HTTP_URL"], os.environ["TOKEN"]
+keys, other_keys = sys.argv[1:]
 assert flight.startswith("grpc+tls://") and http.startswith("https://")
 TRUSTING = ssl.create_default_context(cafile=f"{keys}/ca.pem")
 TOTALS = "SELECT city, sum(fare) FROM t GROUP BY city ORDER BY city"

@@ -1,10 +1,9 @@
 //! The gateway with credentials. What its clients see is checked in `gateway.py`.
 
 use std::fs;
-use std::process::Command;
 
-use crate::common::{Cluster, Gateway, Running, TOKEN, python_path};
-use crate::{Keys, allow_many_files, peak_mib, trips};
+use crate::common::{Cluster, Gateway, Running, TOKEN, peak_mib};
+use crate::{Keys, allow_many_files, trips};
 
 #[test]
 fn the_gateway_serves_over_tls_and_a_crowd_keeps_nobody_out() {
@@ -17,11 +16,8 @@ fn the_gateway_serves_over_tls_and_a_crowd_keeps_nobody_out() {
     let options =
         ["--credentials", &keys.folder(), "--allow-path", &data, "--table", &table, "--log-level", "trace"];
     let gateway = Gateway::start(&cluster, &options);
-    let mut python = Command::new(python_path());
-    python
-        .arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/security/gateway.py"))
-        .current_dir(cluster.path(""));
-    python.args([&gateway.flight, &gateway.http, TOKEN, &keys.folder(), &others.folder()]);
+    let mut python = gateway.python(&cluster, "security", "import gateway");
+    python.args([keys.folder(), others.folder()]);
     Running::start(&mut python).wait().succeeded();
 
     let told = gateway.log() + &fs::read_to_string(format!("/proc/{}/cmdline", gateway.pid())).unwrap();

@@ -16,7 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tidewater_control::protocol::{Reply, Request};
 use tidewater_format::{Paths, pin};
-use tidewater_model::{Destination, Failure, JobId, JobPlan, JobState};
+use tidewater_model::{Destination, Failure, JobId, JobPlan};
 use tidewater_net::{Connection, Dialer, Identity, NetError, Service};
 use tidewater_plan::Overrides;
 
@@ -128,7 +128,7 @@ impl Forger {
         }
         for request in std::iter::repeat_n(Request::Watch(id), watches).chain([Request::Cancel(id)]) {
             if let Reply::Job(report) = self.ask(&request)?
-                && matches!(report.state, JobState::Succeeded | JobState::Failed)
+                && report.state.has_ended()
             {
                 self.ask(&Request::Release(id))?;
                 return Ok(report.error);
@@ -142,10 +142,4 @@ impl Forger {
 fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-}
-
-fn peak_mib(pid: u32) -> f64 {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let kib = status.split_once("VmHWM:").expect("a living process").1.split_whitespace().next().unwrap();
-    kib.parse::<f64>().unwrap() / 1024.0
 }

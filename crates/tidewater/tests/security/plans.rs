@@ -10,8 +10,8 @@ use tidewater_fuzz::mutate;
 use tidewater_model::{ByteCount, JobPlan};
 use tidewater_plan::Overrides;
 
-use crate::common::{Cluster, duckdb, scratch};
-use crate::{Forger, TOTALS, peak_mib, trips};
+use crate::common::{Cluster, duckdb, peak_mib, scratch};
+use crate::{Forger, TOTALS, trips};
 
 const QUERIES: [&str; 6] = [
     "SELECT s, b, count(DISTINCT n), sum(d), avg(f), min(s), grouping(s) FROM t GROUP BY ROLLUP (s, b)",

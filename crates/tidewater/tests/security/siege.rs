@@ -9,8 +9,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 
-use crate::common::{Cluster, HANG, tidewater};
-use crate::{Keys, allow_many_files, peak_mib};
+use crate::common::{Cluster, HANG, peak_mib, tidewater};
+use crate::{Keys, allow_many_files};
 
 const NIGHT: [&str; 4] = ["--rows", "12000000", "--rows-per-file", "4000000"];
 const MOMENT: Duration = Duration::from_millis(20);

@@ -10,7 +10,7 @@ mod reading;
 mod server;
 mod spark;
 
-use common::{Cluster, duckdb};
+use common::{Cluster, duckdb, read_json};
 use serde_json::Value;
 
 /// Runs a query that gives no text with a comma in it. Gives its rows, sorted, and its report.
@@ -20,7 +20,7 @@ fn answer(cluster: &Cluster, sql: &str, flags: &[&str]) -> (Vec<String>, Value) 
     let outcome = cluster.run(&[&["run", sql, "--format", "csv", "--report", &report], flags].concat());
     let mut rows: Vec<String> = outcome.succeeded().stdout.lines().skip(1).map(String::from).collect();
     rows.sort();
-    (rows, serde_json::from_str(&std::fs::read_to_string(report).unwrap()).unwrap())
+    (rows, read_json(&report))
 }
 
 /// DuckDB's rows for a query, with `t` standing for `source`, as [`answer`] gives them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::common::{Cluster, Running, check_workers, command, eventually, tidewater};
+use crate::common::{Cluster, Running, check_workers, command, eventually, read_json, tidewater};
 use crate::proxy::Fault;
 use crate::server::{SECRET, Server, TOKEN};
 use crate::{answer, reference};
@@ -166,7 +166,7 @@ fn an_outage_is_not_held_against_the_workers() {
     let report = cluster.path("report.json");
     let run = ["run", TOTALS, "--table", "t=s3://lake/in", "--split-size", "512KiB", "--report", &report];
     spawn_as_client(&cluster, &run).wait().succeeded();
-    let report: serde_json::Value = serde_json::from_str(&fs::read_to_string(report).unwrap()).unwrap();
+    let report = read_json(&report);
     assert!(report["redone"]["tasks"].as_u64() >= Some(6), "{report}");
     assert_eq!(report["redone"]["lost_workers"], serde_json::json!([]));
 }

@@ -2,12 +2,11 @@
 
 use std::fs;
 use std::net::{TcpListener, TcpStream};
-use std::path::Path;
 use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::common::{Cluster, Running, eventually, python, scratch};
+use crate::common::{Cluster, Running, eventually, in_repository, python, scratch};
 use crate::proxy::Proxy;
 
 const KEY: &str = "larkspur";
@@ -24,7 +23,7 @@ pub struct Server {
 
 impl Server {
     pub fn start() -> Self {
-        let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/tools/bin/s3s-fs");
+        let program = in_repository("target/tools/bin/s3s-fs");
         assert!(program.exists(), "the tests need an S3 server: run `cargo xtask setup`");
         let folder = scratch();
         fs::create_dir_all(folder.path().join("buckets/lake")).unwrap();

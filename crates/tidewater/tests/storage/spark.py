@@ -1,10 +1,9 @@
-"""spark.py BINARY CLUSTER: Spark writes tables here, both engines run the same SQL, and Spark compares."""
+"""Spark writes tables here, both engines run the same SQL, and Spark compares."""
 
 import itertools
 import os
-import subprocess
-import sys
 
+import harness
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -42,7 +41,6 @@ SELECT day, city, count(DISTINCT n) AS ns, sum(cents) AS cents, sum(money) AS mo
 FROM t WHERE day = DATE '2027-01-01' AND cents > -100 GROUP BY ROLLUP (day, city)
 """
 
-binary, cluster = sys.argv[1:]
 spark = SparkSession.builder.master("local[2]").config(map=SETTINGS).getOrCreate()
 spark.sparkContext.setLogLevel("ERROR")
 outputs = (f"out{number}" for number in itertools.count())
@@ -50,7 +48,7 @@ outputs = (f"out{number}" for number in itertools.count())
 
 def tidewater(sql, table):
     output = next(outputs)
-    subprocess.run([binary, "run", sql, "--table", f"t={table}", "--output", output, "--cluster", cluster], check=True)
+    harness.tidewater("run", sql, "--table", f"t={table}", "--output", output)
     return spark.read.parquet(output)
 
 

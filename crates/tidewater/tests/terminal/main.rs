@@ -3,19 +3,12 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-use std::process::Command;
-
-use common::{Cluster, Running, duckdb, python_path};
-use serde_json::{Value, json};
+use common::{Cluster, Running, duckdb, read_json};
+use serde_json::json;
 
 fn check(function: &str) {
     let cluster = Cluster::start(3);
-    let mut python = Command::new(python_path());
-    python
-        .args(["-B", "-c", &format!("import screens; screens.{function}()")])
-        .env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/terminal"))
-        .envs([("BINARY", env!("CARGO_BIN_EXE_tidewater")), ("TIDEWATER_CLUSTER", &cluster.folder())])
-        .current_dir(cluster.path(""));
+    let mut python = cluster.python("terminal", &format!("import screens; screens.{function}()"));
     Running::start(&mut python).wait().succeeded();
 }
 
@@ -47,7 +40,7 @@ fn the_hottest_keys_are_exact_even_where_the_sample_missed_them() {
                HAVING count(*) = 0";
     let report = cluster.path("report.json");
     cluster.run(&["run", sql, "--table", &format!("t={input}"), "--report", &report]).succeeded();
-    let report: Value = serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
+    let report = read_json(&report);
     let hot = |key: &str, rows: u32| json!({"key": key, "rows": rows, "share": f64::from(rows) / 990_000.0, "exact": true});
     let long = format!("depot={}…", "x".repeat(74));
     assert_eq!(report["hot_keys"], json!([hot(&long, 396_000), hot("depot=NULL", 300_000)]));

@@ -12,9 +12,7 @@ import time
 
 import duckdb
 import pyte
-
-BINARY = os.environ["BINARY"]
-HANG_S = 120
+from harness import BINARY, HANG_S, tidewater
 
 
 class Terminal(pyte.Screen):
@@ -96,9 +94,9 @@ def progress():
 
 
 def widths():
-    subprocess.run([BINARY, "scans", "save", "scans", "--rows", "200000"], check=True)
-    rollup = subprocess.run([BINARY, "scans", "sql"], check=True, capture_output=True, text=True).stdout
-    subprocess.run([BINARY, "run", rollup, "--save", "totals"], check=True)
+    tidewater("scans", "save", "scans", "--rows", 200_000)
+    rollup = tidewater("scans", "sql")
+    tidewater("run", rollup, "--save", "totals")
     show = [BINARY, "table", "show", "totals", "--rows", "3"]
     piped = subprocess.run(show, check=True, capture_output=True, text=True).stdout
     assert len(piped.splitlines()) == 7 and len(set(map(len, piped.splitlines()))) == 1, piped
