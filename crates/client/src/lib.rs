@@ -54,12 +54,8 @@ impl Client {
     /// Connects to nobody yet. Call it inside the multi-threaded runtime that will drive the client.
     ///
     /// `patience` bounds each request, and should be several times as long as an election.
-    pub fn new(addresses: Vec<String>, patience: Duration) -> Self {
-        Self::secured(addresses, patience, None)
-    }
-
     /// With credentials, it talks only to workers that prove themselves, and only over TLS.
-    pub fn secured(addresses: Vec<String>, patience: Duration, credentials: Option<Credentials>) -> Self {
+    pub fn new(addresses: Vec<String>, patience: Duration, credentials: Option<Credentials>) -> Self {
         let leader = Arc::new(Leader::new(addresses, patience, credentials));
         Self { remote: Arc::new(Remote::new(leader.dialer.clone(), Handle::current())), leader }
     }

@@ -156,7 +156,7 @@ impl Job {
 
     /// Cancels the job if it goes on, and lets go of its result if it has one.
     pub async fn end(mut self, client: &Client) {
-        if matches!(self.state, Some(JobState::Queued | JobState::Running)) {
+        if self.state.is_some_and(|state| !state.has_ended()) {
             match client.cancel(self.name.id).await {
                 Ok(report) => self.state = Some(report.state),
                 Err(Error::NoMajority { .. }) => {

@@ -43,7 +43,7 @@ pub struct Queries {
     places: Arc<Semaphore>,
     planners: Semaphore,
     /// By ticket. Each holds a place.
-    unfetched: Mutex<HashMap<Bytes, (SchemaRef, oneshot::Sender<Outlet>)>>,
+    unfetched: Mutex<HashMap<Bytes, (SchemaRef, oneshot::Sender<Download>)>>,
 }
 
 /// An answer that waits to be fetched.
@@ -55,7 +55,7 @@ pub struct Offer {
 
 /// The way to a client that is fetching. The outcome goes apart from the rows, so that it never waits
 /// behind them, and so that a download that merely stops cannot pass for a whole one.
-struct Outlet {
+struct Download {
     rows: mpsc::Sender<RecordBatch>,
     outcome: oneshot::Sender<Result<()>>,
 }
@@ -108,7 +108,7 @@ impl Queries {
         };
         let (schema, task) = self.unfetched.lock().remove(ticket).ok_or_else(spent)?;
         let ((rows, batches), (outcome, ending)) = (mpsc::channel(1), oneshot::channel());
-        task.send(Outlet { rows, outcome }).map_err(|_| spent())?;
+        task.send(Download { rows, outcome }).map_err(|_| spent())?;
         let batches = stream::try_unfold((batches, ending), |(mut batches, ending)| async {
             match batches.recv().await {
                 Some(batch) => Ok(Some((batch, (batches, ending)))),
@@ -147,12 +147,12 @@ impl Queries {
         let (ticket, schema) = (Bytes::from_owner(rand::random::<[u8; 16]>()), answer.schema());
         let (task, fetched) = oneshot::channel();
         self.unfetched.lock().insert(ticket.clone(), (schema.clone(), task));
-        let outlet = match caller.send(Ok(Offer { ticket: ticket.clone(), schema, rows: answer.rows() })) {
+        let download = match caller.send(Ok(Offer { ticket: ticket.clone(), schema, rows: answer.rows() })) {
             Ok(()) => timeout(TICKET_LIFE, fetched).await.ok().and_then(Result::ok),
             Err(_) => None,
         };
         self.unfetched.lock().remove(&ticket);
-        let Some(Outlet { rows, outcome }) = outlet else {
+        let Some(Download { rows, outcome }) = download else {
             answer.close().await;
             return Err(gone());
         };

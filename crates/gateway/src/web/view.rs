@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tidewater_client::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStatus};
-use tidewater_model::{JobId, JobReport, JobState, WorkerId};
+use tidewater_model::{JobId, JobReport, WorkerId};
 
 /// An election takes about 3 s, and should not pass for an outage.
 pub const STALE_AFTER: Duration = Duration::from_secs(5);
@@ -101,7 +101,7 @@ impl Job {
     }
 
     pub fn has_ended(&self) -> bool {
-        matches!(self.summary.state, JobState::Succeeded | JobState::Failed)
+        self.summary.state.has_ended()
     }
 
     /// By the clock of its client.
@@ -121,6 +121,8 @@ impl Job {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_model::JobState;
+
     use super::*;
 
     #[test]

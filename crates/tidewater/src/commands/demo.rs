@@ -35,7 +35,7 @@ pub async fn demo(Demo { rows, size }: Demo) -> Result<()> {
     let cluster = interrupts.guard(temporary.start(size)).await?;
     let workers = count(cluster.slots().len() as u64, "worker");
     note(format!("Started {workers} of {} each, on this machine. Running:\n\n{ROLLUP}", cluster.memory()));
-    let client = Client::new(cluster.addresses(), PATIENCE);
+    let client = Client::new(cluster.addresses(), PATIENCE, None);
     let tables = vec![("scans".into(), scans.to_string_lossy().into())];
     let rollup = ask(&client, ROLLUP.into(), tables, Some("totals"), &interrupts).await?;
     print(describe(rollup.report()))?;

@@ -62,7 +62,7 @@ impl Follower {
     /// Shows an accepted job's progress until it ends. A job that failed is an error.
     pub async fn watch(&mut self, client: &Client) -> Result<()> {
         let mut progress = Progress::new(self.delivery.deadline);
-        while matches!(self.report.state, JobState::Queued | JobState::Running) {
+        while !self.report.state.has_ended() {
             let mut next = std::pin::pin!(client.watch(self.id));
             let heard = match timeout(QUIET, &mut next).await {
                 Ok(report) => report?,

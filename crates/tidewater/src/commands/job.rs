@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_client::{JobName, JobSummary};
-use tidewater_model::{JobId, JobReport, JobState};
+use tidewater_model::{JobId, JobReport};
 
 use super::connect;
 use super::follow::Follower;
@@ -50,7 +50,7 @@ async fn wait(JobTarget { job, target }: JobTarget, delivery: Delivery) -> Resul
         outcome = following => outcome,
         () = interrupts.reach(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
     };
-    if matches!(follower.report().state, JobState::Succeeded | JobState::Failed) {
+    if follower.report().state.has_ended() {
         print_if(target.json, follower.report())?;
     }
     follower.conclude(outcome)

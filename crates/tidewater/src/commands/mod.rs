@@ -46,7 +46,7 @@ impl Place {
                     .into(),
             )),
             Self::Local(local) => local.connect(keys, patience),
-            Self::Addresses(addresses) => Ok(Client::secured(addresses.clone(), patience, keys.of_client()?)),
+            Self::Addresses(addresses) => Ok(Client::new(addresses.clone(), patience, keys.of_client()?)),
         }
     }
 }

@@ -105,7 +105,7 @@ impl Running {
             return Ok(None);
         }
         let cluster = self.temporary.insert(Temporary::new()?).start(self.args.size).await?;
-        let client = Client::new(cluster.addresses(), self.args.patience.patience);
+        let client = Client::new(cluster.addresses(), self.args.patience.patience, None);
         let prepared = while_doing(PLANNING, client.prepare(query, self.options())).await?;
         Ok(Some((client, Some(prepared))))
     }

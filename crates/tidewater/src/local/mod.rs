@@ -155,7 +155,7 @@ impl LocalCluster {
     /// The cluster's own credentials serve unless others are given. One that has none is reached without.
     pub fn connect(&self, given: &Keys, patience: Duration) -> Result<Client> {
         let credentials = self.roster.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
-        Ok(Client::secured(self.addresses(), patience, Keys { credentials }.of_client()?))
+        Ok(Client::new(self.addresses(), patience, Keys { credentials }.of_client()?))
     }
 
     fn save(&self) -> std::io::Result<()> {
