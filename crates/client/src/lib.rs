@@ -11,13 +11,11 @@
 //! - Memory does not grow with the size of a table or a result.
 
 mod error;
-mod export;
 mod fetch;
 mod leader;
 mod lease;
 mod output;
 mod query;
-mod staged;
 mod table;
 mod upload;
 

@@ -1,5 +1,8 @@
 //! Writing a table or a job's result out as Parquet files: all of them, or none.
 
+mod folder;
+mod s3;
+
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -10,8 +13,8 @@ use tidewater_machine::{DirectFile, Pages};
 use tidewater_model::{ByteCount, InputFile, StoredFile};
 use tidewater_s3::Url;
 
-use crate::export::{Export, Part};
-use crate::staged::OutputFolder;
+use self::folder::OutputFolder;
+use self::s3::{Export, Part};
 use crate::{Error, Result, Snapshot, blocking};
 
 const FILES_AT_ONCE: usize = 8;

@@ -19,7 +19,7 @@ const PART: &str = "part-";
 
 /// A folder that was empty or its owner's when it was checked. Every call blocks.
 #[derive(Clone, Debug)]
-pub(crate) struct Export {
+pub(super) struct Export {
     folder: Url,
     owner: String,
     /// Whether the owner had ended an export here already.
@@ -28,7 +28,7 @@ pub(crate) struct Export {
 
 /// One file of an export.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Part {
+pub(super) struct Part {
     name: String,
     size: u64,
 }

@@ -18,10 +18,10 @@ const LOCKED_WITHIN: Duration = Duration::from_secs(60);
 /// A place for output that was missing or empty when it was checked. Checking makes nothing, so a
 /// job that fails or is killed leaves no trace here.
 #[derive(Clone, Debug)]
-pub(crate) struct OutputFolder(PathBuf);
+pub(super) struct OutputFolder(PathBuf);
 
 /// A hidden folder beside the target. It is removed if dropped before it is published.
-pub(crate) struct Staged {
+pub(super) struct Staged {
     folder: TempDir,
     /// The folder, locked, which tells it from one that a killed client left.
     held: File,
