@@ -9,23 +9,12 @@ use tidewater_model::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, Sealed, StoredFile, Task, TaskError, WorkerId,
 };
 
-use crate::message::Message;
+use crate::message::{Message, Vitals};
 use crate::protocol::{Reply, Request};
 
 /// Pairs a request with its reply. The driver numbers them as it likes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
-
-/// A worker's room, as last measured.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Vitals {
-    /// Tells the file systems of one host apart, so that workers which share one do not each count it.
-    pub device: u64,
-    pub free_disk: ByteCount,
-    pub disk_size: ByteCount,
-    pub rss: ByteCount,
-    pub peak_rss: ByteCount,
-}
 
 #[derive(Debug)]
 pub enum Event {

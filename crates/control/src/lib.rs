@@ -29,10 +29,10 @@ use tidewater_model::WorkerId;
 
 use crate::catalog::Change;
 use crate::context::Context;
-pub use crate::event::{Action, Event, Ticket, Vitals};
+pub use crate::event::{Action, Event, Ticket};
 use crate::leader::Leader;
-pub use crate::message::Message;
 use crate::message::{Body, Envelope, Kind};
+pub use crate::message::{Message, Vitals};
 use crate::protocol::Version;
 use crate::worker::Worker;
 

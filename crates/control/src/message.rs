@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Sealed, Task, TaskError, WorkerId};
 
 use crate::channel::Batch;
-use crate::event::Vitals;
 use crate::protocol::Version;
 
 #[derive(Clone, Debug)]
@@ -169,4 +168,15 @@ pub(crate) enum News {
     },
     /// All the files that it should hold, does not, and has failed to fetch.
     Lacks(Vec<FileId>),
+}
+
+/// A worker's room, as last measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Vitals {
+    /// Tells the file systems of one host apart, so that workers which share one do not each count it.
+    pub device: u64,
+    pub free_disk: ByteCount,
+    pub disk_size: ByteCount,
+    pub rss: ByteCount,
+    pub peak_rss: ByteCount,
 }

@@ -13,7 +13,7 @@ use tidewater_model::{AttemptId, Coverage, Sealed};
 
 use crate::stage::{State, TaskId};
 use crate::workers::Who;
-use crate::{Order, Schedule};
+use crate::{Schedule, Wish};
 
 /// By stage, part of the level before, and coverage: the runs that were made from each batch.
 pub type Candidates = BTreeMap<(usize, u32, Coverage), Vec<Candidate>>;
@@ -49,7 +49,7 @@ impl Schedule {
         } else if let Some(task) = task.filter(|&task| is_sound && self.state(task) != State::Done) {
             self.accept(task, who, sealed, now);
         } else if !self.is_last(stage) {
-            self.orders.push_back(Order::Drop(worker.id, sealed.attempt));
+            self.wishes.push_back(Wish::Drop(worker.id, sealed.attempt));
         }
     }
 
@@ -133,7 +133,7 @@ impl Schedule {
                     self.mark_done(task, run.holder, run.attempt.serial, age);
                     self.count_task(task, run.run_bytes);
                 }
-                None => self.orders.push_back(Order::Drop(self.workers[run.holder].id, run.attempt)),
+                None => self.wishes.push_back(Wish::Drop(self.workers[run.holder].id, run.attempt)),
             }
         }
     }

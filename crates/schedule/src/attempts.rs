@@ -10,7 +10,7 @@ use tidewater_model::{AttemptId, Failure, Sealed, TaskError, WorkerId};
 
 use crate::stage::{State, TaskId};
 use crate::workers::{Errand, Who};
-use crate::{Order, Schedule};
+use crate::{Schedule, Wish};
 
 /// A straggler has taken this many times the usual time, and this much more. Machines differ twofold.
 const STRAGGLER_FACTOR: u32 = 3;
@@ -68,7 +68,7 @@ impl Schedule {
 
     pub(crate) fn cancel(&mut self, task: TaskId, who: Who, now: Duration) {
         let attempt = self.end(task, who, now);
-        self.orders.push_back(Order::Cancel(self.workers[who].id, attempt.id));
+        self.wishes.push_back(Wish::Cancel(self.workers[who].id, attempt.id));
     }
 
     pub(crate) fn cancel_all(&mut self, task: TaskId, now: Duration) {

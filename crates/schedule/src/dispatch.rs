@@ -13,7 +13,7 @@ use crate::compact::Bits;
 use crate::crew::{Line, Place, Seat};
 use crate::stage::{State, TaskId};
 use crate::workers::Who;
-use crate::{Order, Schedule};
+use crate::{Schedule, Wish};
 
 /// A task is queued behind a running one only while each slot has this many more to run. A worker of
 /// half the speed then ends both before the others run out.
@@ -218,7 +218,7 @@ impl Schedule {
         let worker = &mut self.workers[who];
         if worker.idle && worker.is_usable() && !worker.record.is_resting(now) {
             (worker.idle, worker.seen_at) = (false, now);
-            self.orders.push_back(Order::Wake(worker.id));
+            self.wishes.push_back(Wish::Wake(worker.id));
         }
     }
 }

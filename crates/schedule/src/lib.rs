@@ -1,7 +1,7 @@
 //! One job's task graph, as the leader keeps it: who runs what, and what is redone after a fault.
 //!
 //! There is no I/O and no clock here. Events come in as calls that carry `now`, and tasks and
-//! [`Order`]s go out, so the same calls always give the same answers. Liveness, messages and sharing
+//! [`Wish`]es go out, so the same calls always give the same answers. Liveness, messages and sharing
 //! slots between jobs are the caller's business.
 //!
 //! - One attempt at each task is accepted, and only if it is exactly what was asked for.
@@ -13,23 +13,23 @@
 //!
 //! In reading order: `stage`, `crew` and `workers` are the state; `grid` lays it out; `lineage` and
 //! `adopt` decide what is to be done; `dispatch`, `balance` and `pairs` decide where; `attempts`,
-//! `faults` and `suspicion` see it through; `result` and `report` end it.
+//! `blame` and `loss` see it through; `result` and `report` end it.
 
 mod adopt;
 mod attempts;
 mod balance;
+mod blame;
 mod compact;
 mod crew;
 mod dispatch;
-mod faults;
 mod grid;
 mod lineage;
+mod loss;
 mod pairs;
 mod placement;
 mod report;
 mod result;
 mod stage;
-mod suspicion;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -51,7 +51,7 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// Something for the caller to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Order {
+pub enum Wish {
     /// This worker was refused a task, and may now have one: ask again.
     Wake(WorkerId),
     /// Stop this attempt. It has already been written off, and its end need not be reported.
@@ -92,7 +92,7 @@ pub struct Schedule {
 
     next_serial: u32,
     attempts: BTreeMap<(TaskId, Who), attempts::Attempt>,
-    mishaps: BTreeMap<TaskId, Vec<faults::Mishap>>,
+    mishaps: BTreeMap<TaskId, Vec<blame::Mishap>>,
     /// Failed tasks, by when their pause ends.
     retries: BTreeSet<(Duration, TaskId)>,
     /// When a reader gave up waiting, and for whom. These have yet to be judged.
@@ -110,7 +110,7 @@ pub struct Schedule {
     connections: pairs::Pairs,
     totals: report::Totals,
     progress: f64,
-    orders: VecDeque<Order>,
+    wishes: VecDeque<Wish>,
     outcome: Option<Result<Finished, Failure>>,
 }
 
@@ -162,7 +162,7 @@ impl Schedule {
             domains: result::Domains::default(),
             connections: pairs::Pairs::default(),
             progress: 0.0,
-            orders: VecDeque::new(),
+            wishes: VecDeque::new(),
             outcome,
         };
         members.into_iter().for_each(|member| schedule.admit(member, now));
@@ -189,7 +189,7 @@ impl Schedule {
 
     /// A task for a worker. `queued` says that its slots are all busy, so that the task would wait.
     ///
-    /// After a refusal, ask again when one of the worker's attempts ends, or on [`Order::Wake`].
+    /// After a refusal, ask again when one of the worker's attempts ends, or on [`Wish::Wake`].
     pub fn next_task(&mut self, worker: WorkerId, queued: bool, now: Duration) -> Option<Task> {
         self.start(now);
         let who = self.heed(worker)?;
@@ -233,15 +233,6 @@ impl Schedule {
     pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
         if let Some(who) = self.heed(worker).filter(|&who| self.workers[who].standing == Standing::Up) {
             self.change(who, now, |worker| worker.standing = Standing::Draining);
-        }
-    }
-
-    /// A worker is dead or has restarted: its attempts, its runs and its copies of the result are gone.
-    pub fn worker_lost(&mut self, worker: WorkerId, now: Duration) {
-        if let Some(who) = self.heed(worker).filter(|&who| self.workers[who].standing != Standing::Down) {
-            self.change(who, now, |worker| (worker.standing, worker.benched_until) = (Standing::Down, None));
-            self.write_off(who, now);
-            self.check_copies(now);
         }
     }
 
@@ -289,8 +280,8 @@ impl Schedule {
     }
 
     /// Drain these after every other call.
-    pub fn poll_order(&mut self) -> Option<Order> {
-        self.orders.pop_front()
+    pub fn poll_wish(&mut self) -> Option<Wish> {
+        self.wishes.pop_front()
     }
 
     /// Only [`Schedule::reconsider`] changes one. The caller drops all of the job's attempts and runs.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use tidewater_model::{AttemptId, ByteCount, WorkerId};
 
+use crate::blame::Record;
 use crate::crew::Place;
-use crate::faults::Record;
+use crate::loss::Suspicion;
 use crate::stage::TaskId;
-use crate::suspicion::Suspicion;
 
 /// A worker's position in [`Workers`], small enough to keep for every task.
 pub type Who = u16;

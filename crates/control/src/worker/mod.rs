@@ -16,8 +16,8 @@ use self::stop::Stop;
 use crate::catalog::Change;
 use crate::channel::{Batch, Channel};
 use crate::context::Context;
-use crate::event::{Action, Vitals};
-use crate::message::{Body, News, Order, Orders, Report, SessionId};
+use crate::event::Action;
+use crate::message::{Body, News, Order, Orders, Report, SessionId, Vitals};
 
 /// A worker with no news reports this often, so six reports in a row must be lost for it to die.
 const HEARTBEAT: Duration = Duration::from_millis(500);

@@ -1,4 +1,4 @@
-//! Failed attempts and lost workers: whom to blame, where to try again, and when to give up.
+//! Failed attempts: whom to blame, where to try again, and when to give up.
 //!
 //! A failure is held against both the task and the workers involved, and evidence decides between them.
 //! A task that fails wherever it goes fails the job. A worker that fails whatever it does is *benched*:
@@ -13,8 +13,8 @@ use tidewater_model::{AttemptId, Failure, FailureKind, TaskError, WorkerId};
 
 use crate::compact::mix;
 use crate::stage::{State, TaskId};
-use crate::workers::{Errand, Standing, Who, Worker};
-use crate::{Order, Schedule};
+use crate::workers::{Errand, Who};
+use crate::{Schedule, Wish};
 
 /// With the pauses between them, these take about 20 s: time for a restart or a repair.
 const MOST_FAILURES: usize = 24;
@@ -97,7 +97,7 @@ impl Schedule {
             TaskError::Cancelled => self.restart_if_stopped(task, now),
             TaskError::RunLost { holder, run, .. } => match self.find_run(task, *holder, *run) {
                 Some((input, holder)) => {
-                    self.orders.push_back(Order::Drop(self.workers[holder].id, *run));
+                    self.wishes.push_back(Wish::Drop(self.workers[holder].id, *run));
                     self.lose(input, now);
                     self.retry(input, Mishap { worker: holder, ..mishap(None) }, &error, now);
                     self.complain(holder, now);
@@ -205,7 +205,7 @@ impl Schedule {
         })
     }
 
-    fn recall_errands(&mut self, who: Who, now: Duration) {
+    pub(crate) fn recall_errands(&mut self, who: Who, now: Duration) {
         let errands = std::mem::take(&mut self.workers[who].errands);
         self.retries.extend(errands.iter().filter(|errand| !errand.backup).map(|errand| (now, errand.task)));
     }
@@ -273,70 +273,8 @@ impl Schedule {
         }
     }
 
-    /// Changes whether a worker is usable. The work that waits for one that is not goes to its crews.
-    pub(crate) fn change(&mut self, who: Who, now: Duration, change: impl FnOnce(&mut Worker)) {
-        self.dismiss_guest(who);
-        let worker = &mut self.workers[who];
-        let slots = |worker: &Worker| if worker.is_usable() { worker.slots } else { 0 };
-        let before = slots(worker);
-        change(worker);
-        let after = slots(worker);
-        for place in worker.places.clone() {
-            let crew = &mut self.stages[usize::from(place.stage)].crews[place.crew as usize];
-            crew.slots = crew.slots + after - before;
-            if after == 0 {
-                crew.shared.append(std::mem::take(&mut crew.members[place.seat as usize].queue));
-                self.wake_crew(place.stage.into(), place.crew as usize, now);
-            }
-        }
-        if after == 0 {
-            self.recall_errands(who, now);
-        } else if before == 0 && self.started {
-            self.find_places(who);
-            self.workers[who].idle = true;
-            self.wake(who, now);
-        }
-    }
-
-    /// Gives up a worker's attempts and runs for good.
-    pub(crate) fn write_off(&mut self, who: Who, now: Duration) {
-        let id = self.workers[who].id;
-        let mut runs = self.do_without(who, now);
-        runs.extend(self.workers[who].suspicion.end().into_iter().flatten());
-        self.suspects.retain(|&suspect| suspect != id);
-        if self.workers[who].standing != Standing::Down {
-            self.orders.extend(runs.into_iter().map(|(_, run)| Order::Drop(id, run)));
-        }
-        self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != who));
-        self.excuse(who);
-        if self.started && !self.lost.contains(&id) {
-            self.lost.push(id);
-        }
-    }
-
-    /// Has all that depends on a worker done again, and gives the runs that it held. It reads every
-    /// slot, which is cheaper than an index.
-    pub(crate) fn do_without(&mut self, who: Who, now: Duration) -> Vec<(TaskId, AttemptId)> {
-        let (id, mut runs) = (self.workers[who].id, Vec::new());
-        let involved = self.attempts.iter().filter(|(key, it)| key.1 == who || it.copies.contains(&id));
-        let involved: Vec<_> = involved.map(|(&key, _)| key).collect();
-        for &(task, runner) in &involved {
-            self.cancel(task, runner, now);
-        }
-        for stage in 0..self.stages.len() - 1 {
-            let slots = (0..).zip(&self.stages[stage].slots);
-            let held = slots.filter(|(_, slot)| slot.holder == who && slot.state == State::Done);
-            for task in held.map(|(index, _)| TaskId { stage, index }).collect::<Vec<_>>() {
-                runs.extend(self.accepted(task).map(|(_, run)| (task, run)));
-                self.lose(task, now);
-            }
-        }
-        involved.into_iter().for_each(|(task, _)| self.restart_if_stopped(task, now));
-        runs
-    }
-
     /// Strikes out the failures that a broken link to this worker explains.
-    fn excuse(&mut self, who: Who) {
+    pub(crate) fn excuse(&mut self, who: Who) {
         self.mishaps.retain(|_, mishaps| {
             mishaps.retain(|it| it.peer.is_none_or(|peer| peer != who && it.worker != who));
             !mishaps.is_empty()

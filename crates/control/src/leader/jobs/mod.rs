@@ -4,6 +4,9 @@
 //! goes to the job with the fewest attempts under way, so a small job waits for one task of a rollup
 //! to end, and never for the rollup.
 
+mod admission;
+mod running;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -12,25 +15,19 @@ use std::time::Duration;
 
 use tidewater_consensus::MAX_COMMAND;
 use tidewater_model::{
-    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobReport, JobState, LEADER_RESTS_FROM,
-    RedoneReport, Sealed, TaskError, WorkerId,
+    AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, LEADER_RESTS_FROM, RedoneReport,
+    Sealed, TaskError, WorkerId,
 };
-use tidewater_schedule::{Finished, Order as Wish, Schedule};
+use tidewater_schedule::{Finished, Schedule, Wish};
 
-use super::instalments;
+use self::running::Running;
 use super::links::{Link, Links};
 use super::reports::{self, WorkerLists};
-use super::roll_call::RollCall;
-use crate::catalog::{Command, OpenJob, listing, refusal};
+use crate::catalog::{Command, OpenJob};
 use crate::context::Context;
 use crate::message::Order;
 use crate::protocol::Version;
 
-const MOST_RUNNING: usize = 32;
-/// A job that has been queued this long fails.
-const LONGEST_QUEUED: Duration = Duration::from_secs(3600);
-/// For this long after a job's end, workers may still be removing its runs, or not yet have said so.
-const CLEARING: Duration = Duration::from_secs(15);
 /// An entry is an fsync on every worker, so a job's losses are put in the log no more often than this.
 const BETWEEN_RECAPS: Duration = Duration::from_secs(2);
 
@@ -45,87 +42,6 @@ pub(super) struct Jobs {
     pub worker_lists: WorkerLists,
     /// When a job ended, and the disk that will be free once its runs have been removed.
     clearing: Option<(Duration, ByteCount)>,
-}
-
-struct Running {
-    schedule: Schedule,
-    accepted: Version,
-    disk: ByteCount,
-    attempts: usize,
-    /// The latest instalment of its result's files.
-    instalment: Version,
-    /// Between the success of a job that saves a table, and the proposal of its end.
-    roll_call: Option<RollCall>,
-    /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
-    inherited: RedoneReport,
-    next_recap: Duration,
-    /// The job's age when its schedule was made.
-    timed_from: Duration,
-    /// The input that earlier leaders had handed out, by the word of the workers.
-    begun_before: ByteCount,
-}
-
-impl Running {
-    fn redone(&self) -> RedoneReport {
-        let mut redone = self.inherited.clone();
-        redone.add(self.schedule.redone());
-        redone
-    }
-
-    fn date_losses(&mut self, id: JobId, age: Duration) {
-        for worker in self.redone().lost_workers {
-            self.inherited.lost_at_s.entry(worker).or_insert_with_key(|worker| {
-                tracing::warn!(job = %id, %worker, "job lost a worker, and redoes its work");
-                age.as_secs_f64()
-            });
-        }
-    }
-
-    /// Nobody knows which splits were mapped by a leader that is lost, or by workers lost with it. But once
-    /// a job has succeeded, all that was handed out beyond its input was read again.
-    fn report(&self) -> JobReport {
-        let timed_from_s = self.timed_from.as_secs_f64();
-        let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
-        if report.coverage.is_some() {
-            let beyond = ByteCount(self.begun().0.saturating_sub(report.input.bytes.0));
-            report.redone.input_bytes = report.redone.input_bytes.max(beyond);
-        }
-        report
-    }
-
-    fn begun(&self) -> ByteCount {
-        self.begun_before + self.schedule.input_begun()
-    }
-
-    /// Until the end is proposed, a fault can still send a job back to work.
-    fn tell(&mut self, change: impl FnOnce(&mut Schedule)) {
-        self.schedule.reconsider(change);
-        self.roll_call = self.roll_call.take().filter(|_| self.schedule.outcome().is_some());
-    }
-
-    fn outcome(
-        &mut self,
-        cx: &mut Context,
-        links: &mut Links,
-        id: JobId,
-    ) -> Option<Result<Finished, Failure>> {
-        let outcome = self.schedule.outcome()?;
-        if let (Ok(finished), None) = (outcome, &self.roll_call) {
-            if cx.catalog.version < self.instalment {
-                return None;
-            }
-            if let Some(next) = instalments::next(cx, id, &listing::pack(&finished.manifest.files)) {
-                self.instalment = cx.propose(&next).unwrap_or(self.instalment);
-                return None;
-            }
-        }
-        if let (Ok(finished), true) = (outcome, saves(cx, id)) {
-            let roll_call =
-                self.roll_call.get_or_insert_with(|| RollCall::begin(links, &finished.manifest.files));
-            return roll_call.is_answered(links).then(|| outcome.clone());
-        }
-        Some(outcome.clone())
-    }
 }
 
 impl Jobs {
@@ -230,40 +146,9 @@ impl Jobs {
         }
     }
 
-    pub fn ended(&mut self, cx: &Context, links: &Links, id: JobId) {
-        let room = self.room_now(cx, links);
-        if self.room_lately(cx) <= room {
-            self.clearing = Some((cx.awake, room));
-        }
-        self.running.remove(&id);
-        self.ending.remove(&id);
-        self.queue_has_changed = true;
-    }
-
     /// Whether any job could miss this worker if it left now.
     pub fn need(&self, worker: WorkerId) -> bool {
         !self.ending.is_empty() || self.running.values().any(|job| job.schedule.uses(worker))
-    }
-
-    /// The disk that will be free once the running jobs have given theirs back.
-    fn room_now(&self, cx: &Context, links: &Links) -> ByteCount {
-        let in_use: f64 = self.running.values().map(|job| job.disk.0 as f64 * job.schedule.progress()).sum();
-        ByteCount(links.free_disk(cx).0.saturating_add(in_use as u64))
-    }
-
-    fn room_lately(&self, cx: &Context) -> ByteCount {
-        self.clearing.filter(|(ended, _)| cx.awake < *ended + CLEARING).map_or(ByteCount(0), |(_, room)| room)
-    }
-
-    /// Refuses a job that would not fit even after the others have given their disk back.
-    pub fn check_disk(&self, cx: &Context, links: &Links, needed: ByteCount) -> Result<(), Failure> {
-        let room = self.room_now(cx, links).max(self.room_lately(cx));
-        if needed > room {
-            return Err(refusal(format!(
-                "this needs about {needed} of disk, and the workers have {room} free: drop a table or add workers"
-            )));
-        }
-        Ok(())
     }
 
     pub fn progress(&self, id: JobId) -> (JobState, f64) {
@@ -335,25 +220,6 @@ impl Jobs {
         }
     }
 
-    /// Starts the queued jobs that fit beside the running ones. A small job may pass a large one, but
-    /// the oldest always runs, so none is passed for ever.
-    fn admit(&mut self, cx: &Context, links: &Links) {
-        let mut open: Vec<&OpenJob> = cx.catalog.jobs.all_open().collect();
-        if open.len() == self.running.len() {
-            return;
-        }
-        open.sort_by_key(|open| open.accepted);
-        let promised = self.running.values().map(|job| job.disk.0 as f64 * (1.0 - job.schedule.progress()));
-        let mut free = links.free_disk(cx).0.saturating_sub(promised.sum::<f64>() as u64);
-        for (place, open) in open.into_iter().enumerate() {
-            let fits = place == 0 || (open.job.disk.0 <= free && self.running.len() < MOST_RUNNING);
-            if fits && !self.running.contains_key(&open.job.id) {
-                free = free.saturating_sub(open.job.disk.0);
-                self.start(cx, links, open);
-            }
-        }
-    }
-
     fn start(&mut self, cx: &Context, links: &Links, open: &OpenJob) -> &mut Running {
         let id = open.job.id;
         self.running.entry(id).or_insert_with(|| {
@@ -390,7 +256,7 @@ impl Jobs {
 
     fn grant_wishes(&mut self, links: &mut Links) {
         for (&id, job) in &mut self.running {
-            while let Some(wish) = job.schedule.poll_order() {
+            while let Some(wish) = job.schedule.poll_wish() {
                 match wish {
                     Wish::Wake(worker) => drop(self.offers.insert(worker)),
                     Wish::Cancel(worker, attempt) => links.order(worker, Order::Cancel(id, attempt)),
@@ -426,18 +292,6 @@ impl Jobs {
                 Order::Run { task: Arc::new(task), accepted: job.accepted, begun: job.begun() },
             );
         }
-    }
-
-    /// A schedule bounds a job under one leader. This bounds it under any number of them.
-    fn overdue(&self, cx: &Context, open: &OpenJob) -> Option<Failure> {
-        let age = cx.age(open.job.id);
-        let Some(job) = self.running.get(&open.job.id) else {
-            let message = || format!("the job waited {} s for {} of free disk", age.as_secs(), open.job.disk);
-            return (age > LONGEST_QUEUED).then(|| refusal(message()));
-        };
-        let bound = job.schedule.time_bound().saturating_mul(2).saturating_add(LONGEST_QUEUED);
-        let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
-        (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
     }
 }
 

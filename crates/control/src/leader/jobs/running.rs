@@ -1,0 +1,95 @@
+//! One running job: its schedule, what earlier leaders had lost of it, and the last steps before its end.
+
+use std::time::Duration;
+
+use tidewater_model::{ByteCount, Failure, JobId, JobReport, RedoneReport};
+use tidewater_schedule::{Finished, Schedule};
+
+use super::saves;
+use crate::catalog::listing;
+use crate::context::Context;
+use crate::leader::instalments;
+use crate::leader::links::Links;
+use crate::leader::roll_call::RollCall;
+use crate::protocol::Version;
+
+pub(super) struct Running {
+    pub schedule: Schedule,
+    pub accepted: Version,
+    pub disk: ByteCount,
+    pub attempts: usize,
+    /// The latest instalment of its result's files.
+    pub instalment: Version,
+    /// Between the success of a job that saves a table, and the proposal of its end.
+    pub roll_call: Option<RollCall>,
+    /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
+    pub inherited: RedoneReport,
+    pub next_recap: Duration,
+    /// The job's age when its schedule was made.
+    pub timed_from: Duration,
+    /// The input that earlier leaders had handed out, by the word of the workers.
+    pub begun_before: ByteCount,
+}
+
+impl Running {
+    pub fn redone(&self) -> RedoneReport {
+        let mut redone = self.inherited.clone();
+        redone.add(self.schedule.redone());
+        redone
+    }
+
+    pub fn date_losses(&mut self, id: JobId, age: Duration) {
+        for worker in self.redone().lost_workers {
+            self.inherited.lost_at_s.entry(worker).or_insert_with_key(|worker| {
+                tracing::warn!(job = %id, %worker, "job lost a worker, and redoes its work");
+                age.as_secs_f64()
+            });
+        }
+    }
+
+    /// Nobody knows which splits were mapped by a leader that is lost, or by workers lost with it. But once
+    /// a job has succeeded, all that was handed out beyond its input was read again.
+    pub fn report(&self) -> JobReport {
+        let timed_from_s = self.timed_from.as_secs_f64();
+        let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
+        if report.coverage.is_some() {
+            let beyond = ByteCount(self.begun().0.saturating_sub(report.input.bytes.0));
+            report.redone.input_bytes = report.redone.input_bytes.max(beyond);
+        }
+        report
+    }
+
+    pub fn begun(&self) -> ByteCount {
+        self.begun_before + self.schedule.input_begun()
+    }
+
+    /// Until the end is proposed, a fault can still send a job back to work.
+    pub fn tell(&mut self, change: impl FnOnce(&mut Schedule)) {
+        self.schedule.reconsider(change);
+        self.roll_call = self.roll_call.take().filter(|_| self.schedule.outcome().is_some());
+    }
+
+    pub fn outcome(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        id: JobId,
+    ) -> Option<Result<Finished, Failure>> {
+        let outcome = self.schedule.outcome()?;
+        if let (Ok(finished), None) = (outcome, &self.roll_call) {
+            if cx.catalog.version < self.instalment {
+                return None;
+            }
+            if let Some(next) = instalments::next(cx, id, &listing::pack(&finished.manifest.files)) {
+                self.instalment = cx.propose(&next).unwrap_or(self.instalment);
+                return None;
+            }
+        }
+        if let (Ok(finished), true) = (outcome, saves(cx, id)) {
+            let roll_call =
+                self.roll_call.get_or_insert_with(|| RollCall::begin(links, &finished.manifest.files));
+            return roll_call.is_answered(links).then(|| outcome.clone());
+        }
+        Some(outcome.clone())
+    }
+}
