@@ -6,14 +6,9 @@
 
 mod args;
 mod commands;
-mod deadline;
 mod error;
-mod examples;
 mod interrupt;
 mod local;
-mod logging;
-mod security;
-mod settings;
 mod terminal;
 
 use std::io;
@@ -28,7 +23,7 @@ use crate::error::Result;
 const CLIENT_THREADS: usize = 4;
 
 fn main() -> ExitCode {
-    let outcome = settings::parse().map_err(Into::into).and_then(execute);
+    let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
     outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
 }
 
@@ -42,7 +37,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Scans(command) => as_client(commands::scans::execute(command)),
         Command::Serve(serve) => as_client(commands::serve::serve(serve)),
         Command::Node(node) => commands::node::serve(node),
-        Command::Credentials(command) => security::execute(command),
+        Command::Credentials(command) => commands::credentials::execute(command),
         Command::Completions { shell } => print_completions(shell),
         Command::Sweep { folder } => local::sweep(&folder),
     }

@@ -8,10 +8,10 @@ use tidewater_client::{Cluster, WorkerState};
 use tidewater_model::{ByteCount, WorkerId};
 
 use super::{Place, connect};
+use crate::args::security::Locks;
 use crate::args::{ClusterCommand, Size, Target};
 use crate::error::Result;
 use crate::local::{LocalCluster, Slot};
-use crate::security::Locks;
 use crate::terminal::{count, duration, note, print, print_json, table};
 
 const SHARED_MACHINE: &str =

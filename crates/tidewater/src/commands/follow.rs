@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::{export, print_rows};
 use crate::args::Delivery;
-use crate::deadline::Deadline;
+use crate::args::deadline::Deadline;
 use crate::error::{Error, Result, unusable};
 use crate::terminal::note;
 use crate::terminal::progress::{Progress, margin};

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod cluster;
+pub mod credentials;
 pub mod demo;
 mod follow;
 pub mod job;
@@ -15,10 +16,10 @@ use std::path::Path;
 
 use tidewater_client::{Client, Output, Snapshot};
 
+use crate::args::security::Keys;
 use crate::args::{Patience, Target};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
-use crate::security::Keys;
 use crate::terminal::rows::{Format, Printer};
 use crate::terminal::{note, progress, screen_width};
 

@@ -5,9 +5,9 @@ use tidewater_net::credentials::NODE_FILE;
 use tidewater_node::Config;
 
 use crate::args::Node;
+use crate::args::security::is_loopback;
 use crate::error::{Result, unusable};
 use crate::local;
-use crate::security::is_loopback;
 
 /// Starts no thread before the worker does, which must first set up the allocator.
 pub fn serve(node: Node) -> Result<()> {

@@ -11,8 +11,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::Place;
 use crate::args::Serve;
+use crate::args::security::is_loopback;
 use crate::error::Result;
-use crate::security::is_loopback;
 use crate::terminal::print;
 use crate::terminal::report::describe_within;
 

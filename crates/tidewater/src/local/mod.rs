@@ -34,8 +34,8 @@ pub use start::Started;
 pub use temporary::{Temporary, sweep};
 
 use crate::args::Size;
+use crate::args::security::{Keys, Locks};
 use crate::error::{Result, unusable};
-use crate::security::{Keys, Locks};
 
 pub const MOST_WORKERS: u32 = 4096;
 const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);

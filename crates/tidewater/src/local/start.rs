@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{LocalCluster, Slot, cores_each, kill, label, process, take_turn};
 use crate::args::Size;
+use crate::args::security::{Keys, Locks};
 use crate::error::{Error, Result, unusable};
-use crate::security::{Keys, Locks};
 
 /// How long a cluster may take to be ready: this much, and as much again for each 250 workers.
 const STARTING: Duration = Duration::from_secs(45);
@@ -135,7 +135,7 @@ impl Started {
         ]);
         command.args(["--memory", &roster.memory.0.to_string()]);
         command.args(["--cores", &cores_each(roster.addresses.len()).to_string()]);
-        command.env_remove(crate::settings::VARIABLE).env_remove("TIDEWATER_HEALTH");
+        command.env_remove(crate::args::settings::VARIABLE).env_remove("TIDEWATER_HEALTH");
         command.env_remove("TIDEWATER_CREDENTIALS").env_remove("TIDEWATER_ALLOW_PATH");
         if let Some(folder) = &roster.credentials {
             command.arg("--credentials").arg(folder);

@@ -10,8 +10,8 @@ use std::{env, fs, io};
 
 use super::{LocalCluster, Started};
 use crate::args::Size;
+use crate::args::security::Locks;
 use crate::error::{Result, unusable};
-use crate::security::Locks;
 
 const PREFIX: &str = "tidewater-temporary-";
 const CLUSTER: &str = "cluster";

@@ -11,7 +11,7 @@ use tidewater_model::{ByteCount, JobReport, JobState};
 
 use super::report::{percent, rate};
 use super::{count, duration, note, width_of};
-use crate::deadline::Deadline;
+use crate::args::deadline::Deadline;
 
 /// Plain lines come this often at first, and then ever less, so that a night's job leaves a short log.
 const LINE_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];

@@ -10,15 +10,12 @@ use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
 use tidewater_format::Allowed;
 use tidewater_model::Failure;
-use tidewater_net::{Credentials, credentials};
-
-use crate::error::Result;
-use crate::terminal::note;
+use tidewater_net::Credentials;
 
 #[derive(Debug, Subcommand)]
 pub enum CredentialsCommand {
     /// Make a cluster's keys and certificates, and a token for its gateway, in a new folder
-    #[command(after_help = crate::examples::CREDENTIALS)]
+    #[command(after_help = super::examples::CREDENTIALS)]
     New {
         /// A new folder
         dir: PathBuf,
@@ -53,14 +50,6 @@ pub struct Door {
     /// Listen beyond loopback even without credentials. Nothing is then encrypted, and workers obey anyone
     #[arg(long, env = "TIDEWATER_OPEN", value_parser = BoolishValueParser::new())]
     pub open: bool,
-}
-
-pub fn execute(CredentialsCommand::New { dir, mut hosts }: CredentialsCommand) -> Result<()> {
-    hosts.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
-    credentials::make(&dir, &hosts)?;
-    let (_, advice) = crate::examples::CREDENTIALS.split_once("\n\n").unwrap_or_default();
-    note(format!("Made credentials in {}. {advice}", dir.display()));
-    Ok(())
 }
 
 impl Keys {
