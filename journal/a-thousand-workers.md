@@ -59,7 +59,7 @@ The same shape again, with smaller files and the folders on disk: 1,000 workers,
 | **Now, with every task thread on one core, for 30 s** | **1,200** | **0.30** | |
 
 40 TB in ten minutes is 533 splits a second, or about 1,100 if the map has half of that time. **At that rate the leader
-takes 0.30 of a core, and meets the must.** It passes half a core at about 7,000 tasks a second, which is 320,000 splits
+takes 0.30 of a core, which is under the half that was asked.** It passes half a core at about 7,000 tasks a second, which is 320,000 splits
 in 46 s. With tasks that take no time it goes as fast as it can, so no saving would keep it under a half: it would only
 run more of them. A limit on the rate would, and was rejected, since it would slow a job to idle a core that has no other
 work. Its peak was 35 to 38 MiB.
@@ -75,7 +75,7 @@ real leader would not pay. Receiving takes 9%.
 
 ## The rollup on 1,000 processes, losing 10
 
-384 million rows, through `nightly.py time --workers 1000 --cores 32 --lose 10`. Every version passed.
+384 million rows on 32 cores, timed from outside. Every version gave the exact answer.
 
 | | Ready | Clean | With the loss | False deaths | Elections | Peak |
 |---|---|---|---|---|---|---|

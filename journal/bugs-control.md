@@ -14,15 +14,15 @@ Each has a test in `crates/control/tests/scenarios`.
 
 ## A failure that is not a bug
 
-One of three runs of `nightly.py time --workers 15 --lose 7 --lose-leader` on 16 million rows could not fetch its
-table: the one with `--at 0.9`. The job took 1.8 s, less than an election, so it had been committed before the seven
+One of three nights on 16 million rows that lost 7 of 15 workers, the leader among them, could not fetch its
+table: the one with the loss at 90%. The job took 1.8 s, less than an election, so it had been committed before the seven
 were lost, in the moment before its client exited. One file's three holders were among them. Three copies outlive
 any two losses, not seven, and nothing that happens before the commit can change that.
 
 That moment was longer than it had to be. From its last line of output to its exit, the client took 4 to 25 ms (eight
 runs, 15 workers, a busy machine). `strace` showed 10 to 23 ms in truncating the `--report` file, at the time when every
-worker is deleting its runs. The report is now overwritten in place, and eight more runs took 2 to 5 ms. What is left is one log entry after the roll call,
-and the end of the process.
+worker is deleting its runs. The report is now overwritten in place, and eight more runs took 2 to 5 ms.
+What is left is one log entry after the roll call, and the end of the process.
 
 ## Admission
 

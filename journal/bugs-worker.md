@@ -9,10 +9,10 @@
 | Review | `cluster up` brought a drained or removed worker back | Nothing told its slot from that of one that had crashed. Its folder now has a mark, and only a larger `--workers` fills the slot again | `workers_are_drained_and_removed` |
 | Review | Frames from peers could take a quarter of the cap | The limit was a guess. It is now the size of the largest snapshot, 7.7 MiB at a cap of 64 MiB, and `MemoryPlan` states it beside the clients' 4 MiB | None of its own |
 
-**Still open: a large plan.** Those frames are limited, but nothing is set aside for them or for what they become. A job over
+**A large plan.** Those frames were limited, but nothing was set aside for them or for what they become. A job over
 21,000 files with paths of about 170 bytes raised the peak of a follower from 43 to 55 MiB, and of the leader to 60 MiB,
-while a rollup was mapping. The planner now takes a job's list out of that job's own tasks. The tasks of other jobs do not
-give way, so one of those that uses all of its memory could still pass a cap of 64 MiB.
+while a rollup was mapping. The first cure took a job's list out of that job's own tasks, which left the jobs beside it
+uncovered. [long-lists.md](long-lists.md) has the second, and what is still open.
 
 **Not a leak.** After 12 saves in a row, 366 files were seen on disk. A replaced version is kept for 2 s. Eight saves on 15
 workers left 90 files, and 5 s later exactly the last table's 45. `the_files_of_replaced_tables_are_collected` guards it.

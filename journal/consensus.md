@@ -1,7 +1,7 @@
 # The replicated log: elections, joining, and the disk
 
 Until the last section, times are virtual, from `crates/consensus/tests/log`, with 10 ms for a message and for a write.
-They show what the protocol costs, and nothing of CPUs or sockets. Restarts are in `old-disks.md`.
+They show what the protocol costs, and nothing of CPUs or sockets. Restarts are in [old-disks.md](old-disks.md).
 
 ## Elections
 
@@ -74,3 +74,4 @@ of about 220. "Next read" is `table list`, which needs a new leader to have comm
 | `cluster up` again, after all were stopped | 6.2 |
 
 The first leader peaked at 22 MB. Why founding takes three times as long as a restart was not profiled.
+On a quieter machine, [a later version](a-thousand-workers.md#the-rollup-on-1000-processes-losing-10) was ready in 1.5 s.

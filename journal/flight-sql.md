@@ -36,7 +36,7 @@ Measured with the ADBC driver 1.13 and 4 workers, on a machine with a load of ab
 | 31 clients at once, 171 MiB each, all pausing for 4 s | | 500 MiB |
 | From freezing a client with SIGSTOP to the end of its job | 27 s | |
 
-**Wrong guesses.** I expected Arrow's IPC reader to panic on damaged parameters, which would end the gateway for everybody.
-A test now sets each byte of a sound message to 35 values in turn, and it found none. I also expected a server to need to
+**Wrong guesses.** We expected Arrow's IPC reader to panic on damaged parameters, which would end the gateway for everybody.
+A test now sets each byte of a sound message to 35 values in turn, and it found none. We also expected a server to need to
 state only the features that it has. The JDBC driver threw a `NullPointerException` from `supportsBatchUpdates`, so the
 common ones that it lacks are stated too. Its rarer questions may still throw.

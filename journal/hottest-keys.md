@@ -21,7 +21,7 @@ The rollup of 24 million rows on 4 workers of 64 MiB, on a heavily loaded machin
 | Workers' CPU time, median and range of 9 | 6.1 s (5.4–7.3) | 6.0 s (5.2–7.4) |
 | Program text resident in a worker afterwards, 12 workers | 12.0–12.4 MiB | 12.7–13.1 MiB |
 
-I had expected it to be free. It is in time, as far as this can tell, but the workers map 0.7 MiB more of the program,
+We had expected it to be free. It is in time, as far as this can tell, but the workers map 0.7 MiB more of the program,
 most likely Arrow's code for formatting a value.
 
 On that input the sample named the same five keys in the same order. It put the hub at 7,228,535 rows, of a true 7,205,024,

@@ -16,7 +16,7 @@ Times are of the map stage. Requests include the client's.
 | Scans, 1.3 GiB | 6.8 s | | 10.6 s, 511 |
 
 **A** gave the lanes twelve threads, so that they waited together, and took memory from the run buffer to give them about three
-times their room. I expected that to be enough, and it passed every test.
+times their room. We expected that to be enough, and it passed every test.
 
 The wide file showed the mistake. Lanes wait together only if they advance together. A zstd page or a dictionary is consumed
 whole, one column after another, so just one lane was ever waiting, for about 60 KiB at a time: 2 MiB/s. The client took another
@@ -33,7 +33,7 @@ Tiny files gained from another change: the ends of six are fetched together, and
 Not tried: one long request for each column, left to TCP to pace. A wide table would need a connection for each column, each
 with buffers of its own.
 
-**Memory.** I first set aside 5 MiB for HTTP, TLS, the certificates and the buffers. The rollup's peak was then 45 to 46 MiB from
+**Memory.** We first set aside 5 MiB for HTTP, TLS, the certificates and the buffers. The rollup's peak was then 45 to 46 MiB from
 S3 and 41 from disk, with a task that was 5 MiB smaller, so the true cost was nearly twice that. It is now 8 MiB. On 48 million rows:
 
 | Cap | Peak from disk | Peak from S3, over HTTPS |

@@ -35,7 +35,8 @@ as itself. [run-format.md](run-format.md) has what that is worth.
 - The compiler had vectorised the hash loop, moving each word between scalar and vector registers for a multiplication
   that no vector unit has. Stopping it took `hash_lanes` from 4.6% to 2.9%.
 - Lanes are combined 256 records at a time, so that a group stays in the first-level cache from lane to lane. **This
-  guess did not show:** the adding loop stayed at 5%. It is bound by loads and stores, not by misses.
+  guess did not show:** the adding loop stayed at 5%. It is bound by loads and stores, not by misses. Since `31c54d3`
+  several lanes of a record are combined at once.
 
 ## The combiner
 

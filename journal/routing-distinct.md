@@ -46,4 +46,4 @@ costs about 11 ns of a core there**, so the wire is half the job with one level 
 
 That prices any further packing. Sorting shipments and coding every lane by its frequency might reach 18 bytes, which
 would save 70 ns a row and by estimate cost as much. The two cheap tricks in [run-format.md](run-format.md) would save
-about 45 ns for each level at a cost of about 20, and are the next thing to try.
+about 45 ns for each level at a cost of about 20. They were [tried next](compression.md).

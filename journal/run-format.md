@@ -24,12 +24,13 @@ A row of the rollup packs into 24.2 bytes: 63 bits of shipment, 40 of customer, 
 weight, 13 of charge and 11 of depot. Time is stored once for both its minimum and its maximum, and in milliseconds,
 because the packer notices a common divisor.
 
-**Compression adds nothing.** On 32 KiB pieces of a real run, LZ4 left 98.4% of the bytes and zstd 100%. So it was not
-built in.
+**General compression adds nothing.** On 32 KiB pieces of a real run, LZ4 left 98.4% of the bytes and zstd 100%. So neither
+was built in.
 
 **The aim of 16 bytes is missed,** and nothing cheap reaches it. By arithmetic, not measurement: leaving out the bits of
 the shipment that its bucket implies would save one byte, and dictionaries of the common routes and customers about
-three, for two more lookups a row and rows of varying length. That is 20. The rest is information.
+three, for two more lookups a row and rows of varying length. That is 20. The rest is information. Both were built
+later, for runs that cross a network: see [compression.md](compression.md).
 
 ## Rows, not columns
 

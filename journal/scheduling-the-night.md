@@ -18,8 +18,10 @@ so compare only within a table. Differences under about 0.3 s are noise.
 | 28, which leaves 16 workers over | 39.3 | 43.1 | 44.5 | 46.4 | 48.1 | 58,000 | 1.24% |
 
 The limit of 1.15 clean + 5 s (49.3) is kept. **The aim of 1.05 clean + 3 s (43.5) is missed** at 60%
-and 90%. The busiest worker receives 1.3 times the median on a clean night. After a loss nothing holds
-it back, and at 60% **the worst seed reached 1.64**, over the limit of 1.5.
+and 90%. The busiest worker receives 1.3 times the median on a clean night. After a loss nothing held
+it back, and at 60% **the worst seed reached 1.64**, over the limit of 1.5. The rule that spares a busy
+worker now holds after a loss too (`a2a9937`). In the model as it was by then, that took the worst from
+1.59 to 1.51, for at most 0.4 s.
 
 A late loss is a chain that idle machines cannot shorten: 3 s to notice, about 1.5 s for eight partners
 to redo the maps, 0.5 s of merges, the rest of the damaged columns' reduces, and 2.3 s for the last
@@ -29,7 +31,7 @@ Losses at about 80% were worse than at any of the three points: 47.0 on average,
 ## What was tried
 
 The first version took 39.6 clean, and 43.1, 51.9 and 46.0. Two mistakes in the order of work made most
-of the difference (see `bugs-schedule.md`). After those:
+of the difference (see [bugs-schedule.md](bugs-schedule.md)). After those:
 
 | Variant | Clean | 30% | 60% | 90% | Most pairs | Kept? |
 |---|---|---|---|---|---|---|
@@ -70,6 +72,7 @@ The copy costs 2.6 s every night, and pays only in the last few percent. Before 
 column still needs its runs of the large exchange.
 
 Noticing a death in 1 s gives 40.3, 43.1 and 45.0 with 28 parts, against 43.0, 44.5 and 46.9.
+[Suspicion](suspicion.md) was built for that.
 
 | Workers | Direct | Grid of √N | Direct's pairs | Direct's median transfer |
 |---|---|---|---|---|

@@ -50,8 +50,9 @@ per worker**, on the leader's one link.
 
 ## On real processes
 
-At 682b2cc: 15 workers, 16 million rows, a machine with a load average near 190, one run each, every answer exact.
+At `682b2cc`: 15 workers, 16 million rows, a machine with a load average near 190, one run each, every answer exact.
 A loss costs about the 3 s that it takes to declare, and losing the leader with six others costs little more.
+[Suspicion](suspicion.md) later cut the first of those.
 
 | Lost | Clean | With the loss |
 |---|---|---|

@@ -16,7 +16,7 @@ plan alone. One number a run keeps a cluster of a thousand affordable. Copies ar
 All of its 10,000 seeds passed, with 91,743 jobs. It was too kind in one way: every fault but death was
 undone within 40 s, so the cluster could pass by waiting. *Sieges* were added, whose faults last until
 every job has ended, with stricter checks on refusals and on declared deaths. The bugs in
-`bugs-simulator.md` followed.
+[bugs-simulator.md](bugs-simulator.md) followed.
 
 One new check was itself wrong. It excused a refused upload only after a lost disk, but an upload is
 rightly refused when its holders go silent before it is published. It now excuses one only if some fault

@@ -1,6 +1,6 @@
 # How much of DataFusion to use, and where
 
-**Problem.** A worker has 64 MiB in all, and program text counts. The design's measurement had
+**Problem.** A worker has 64 MiB in all, and program text counts. An early measurement had
 planning one query take a process from 29 MB to 59 MB. So the client plans, and something small has
 to carry the expressions to the workers.
 

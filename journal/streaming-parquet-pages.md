@@ -42,13 +42,12 @@ the codecs. `cargo run --release --example scan -- PATH` measures it.
 - That a dictionary on disk could be read with a system call a value. The one-group file then took
   379–549 ns a row. Large dictionaries are mostly read in order, so keeping the 512 bytes after each
   read gave the figure above. One read at random still costs a call or two a value.
-- That giving stashes a fixed two fifths of the memory left enough for the rest. See `bugs-input.md`.
+- That giving stashes a fixed two fifths of the memory left enough for the rest. See [bugs-input.md](bugs-input.md).
 
 **Left.** An LZ4 page must fit in memory beside its compressed form, and so must a window of zstd's
 highest levels (8 MiB). Each column needs up to 88 KiB, so a worker of 64 MiB reads about a hundred
 at once. Each of these is refused by name. One row group is never shared between tasks.
 
-**Checked once by hand,** since Spark is too large for the tests to install: files from PySpark 4.3
-(Snappy, zstd, LZ4 and version 2 pages, with INT96 timestamps, beside nested columns) gave DuckDB's
-rows, and Spark read the result. INT96 is read as a timestamp with no zone, as DuckDB does, so Spark
-gets such a column back as `timestamp_ntz`.
+**Spark's files** were first checked by hand: those from PySpark 4.3 (Snappy, zstd, LZ4 and version 2 pages,
+with INT96 timestamps, beside nested columns) gave DuckDB's rows. Spark is now in the tests, and its INT96
+is read as an instant: see [pruning.md](pruning.md#sparks-timestamps).

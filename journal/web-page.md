@@ -38,7 +38,7 @@ Recolouring 1,000 workers, with layout, takes 10 ms.
 - Three times spread under the deadline's bar read as its scale, and put the expected end in the middle. They are a legend now.
 - Hot keys were scaled to the hottest, so 30% of the rows filled the bar. They are scaled to all rows.
 - After the leader was killed the page said "0 tasks redone", though its map tasks had run again: a new leader cannot tell work that was lost from work
-  never done. The page now says that it is not counted, and hatches the time before the change. `night.py` checks both.
+  never done. The page now says that it is not counted, and hatches the time before the change. The browser's test checks both.
 - With no majority it advised `cluster remove`, which needs one.
 
 **Still wrong: the time left.** It assumes that the rest goes at the pace so far. With 1,000 workers held to 100 KiB/s each, it said 36 s

@@ -34,9 +34,11 @@ around every fault and never unmaps any, so each stage's code adds to the last's
 This lowers the resident size that the cap is judged by. It saves a cgroup nothing, since the pages
 stay cached until the kernel wants them. Not tried: link-time optimisation, and ordering functions by use.
 
-## No orderly shutdown, and no second life in one process
+## Nothing saved at a stop, and no second life in one process
 
-SIGTERM ends the worker as a crash would, apart from removing its runs, so there is one way to start
-and every restart tests it. A worker that learns that its id was removed could cancel its tasks, drop
+A worker saves nothing when it stops, so there is one way to start and every restart tests it. At first
+SIGTERM was just a crash. It now [spares the running jobs](stopping.md), and still saves nothing.
+
+A worker that learns that its id was removed could cancel its tasks, drop
 its runs and build a new control plane in place, but every late event from its old life would then need
 telling apart. It removes its log and executes itself again instead, and keeps its process id.
