@@ -48,11 +48,11 @@ fn draw(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], rcgen::Err
     let mut authority = named(&format!("Tidewater authority {}", random_hex::<4>()?), Vec::new())?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let public = authority.self_signed(&key)?.pem();
     let issuer = Issuer::new(authority, key);
     let issue = |role: &str, names: Vec<String>, uses: &[ExtendedKeyUsagePurpose]| {
-        let (mut holder, key) = (named(&format!("Tidewater {role}"), names)?, KeyPair::generate()?);
+        let (mut holder, key) = (named(&format!("Tidewater {role}"), names)?, new_key()?);
         holder.extended_key_usages = uses.into();
         holder.use_authority_key_identifier_extension = true;
         Ok::<_, rcgen::Error>(holder.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())
@@ -64,6 +64,11 @@ fn draw(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], rcgen::Err
         (GATEWAY_FILE, SECRET, issue("gateway", hosts.into(), &[ServerAuth])?),
         (TOKEN_FILE, SECRET, random_hex::<32>()? + "\n"),
     ])
+}
+
+/// A new leader shakes hands twice with every worker, and P-384 would take it several times as long.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
