@@ -51,6 +51,8 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Thirty-two tasks in one process](many-slots.md)
 - [One binary, linked at a fixed address](fixed-address-binary.md)
 - [One port, plain frames, and no buffers](network.md)
+- [Encryption in a kilobyte and a half](encryption.md)
+- [Who is trusted with what](trust.md)
 - [Finding the leader when some workers are frozen](finding-the-leader.md)
 - [Knowing which processes are a local cluster's](local-cluster-processes.md)
 - [One definition for flags, variables and the file](settings.md)
@@ -68,6 +70,7 @@ One file for each decision: the problem and how it showed, the options with thei
 - [A benchmark that is fair to the peers](benchmark.md)
 - [A reference answer for tens of billions of rows](reference-answer.md)
 - [The simulator](simulator.md)
+- [Fuzzing](fuzzing.md)
 - [Checking the promises from outside](audit.md)
 
 **Bugs, each with its test**
@@ -78,5 +81,6 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Bugs in reading input](bugs-input.md)
 - [Bugs in the schedule](bugs-schedule.md)
 - [Bugs found by the simulators](bugs-simulator.md)
+- [Bugs at the door](bugs-security.md)
 - [Bugs in the terminal](bugs-terminal.md)
 - [Bugs in the worker process, the network and the store](bugs-worker.md)

@@ -13,7 +13,8 @@ use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
 use tidewater_engine::Engine;
-use tidewater_model::{ByteCount, MemoryPlan, decode_untrusted};
+use tidewater_machine::process;
+use tidewater_model::{ByteCount, Failure, MemoryPlan, decode_untrusted};
 use tidewater_net::{
     Arrival, Connection, NOBODY, NetError, SMALL_FRAME_BYTES, Seats, Seldom, Service, Trouble,
 };
@@ -149,13 +150,23 @@ impl Callers {
             () = connection.hung_up() => return Ok(None),
             () = tokio::time::sleep(tidewater_net::PATIENCE) => return Ok(None),
         };
-        let request =
-            decode_untrusted(&frame, ByteCount(self.cap.0 / 3)).map_err(|error| trouble(error.into()))?;
-        drop(frame);
-        let (reply_to, reply) = oneshot::channel();
-        let _ = self.calls.send(Box::new(Call::Client(request, reply_to))).await;
-        // The control plane answers every request in bounded time.
-        Ok(reply.await.ok().map(|reply| postcard::to_stdvec(&reply).expect("plain data")))
+        let reply = match decode_untrusted(&frame, ByteCount(self.cap.0 / 3)) {
+            Ok(request) => {
+                drop(frame);
+                let (reply_to, reply) = oneshot::channel();
+                let _ = self.calls.send(Box::new(Call::Client(request, reply_to))).await;
+                // The control plane answers every request in bounded time.
+                reply.await.ok()
+            }
+            Err(_) => {
+                let why = format!("the request is malformed, or lists too much for a worker of {}", self.cap);
+                Some(Reply::Refused(Failure::invalid(why)))
+            }
+        };
+        if is_heavy {
+            process::release_free_memory();
+        }
+        Ok(reply.map(|reply| postcard::to_stdvec(&reply).expect("plain data")))
     }
 }
 

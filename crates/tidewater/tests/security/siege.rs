@@ -4,10 +4,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use rand::prelude::*;
+use tidewater_control::protocol::{Reply, Request};
+use tidewater_model::{ByteCount, FileId, JobId, Manifest, StoredFile, WorkerId};
 use tidewater_net::{Connection, Credentials, Dialer, Identity, Service, Trouble};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::common::{Cluster, HANG, peak_mib, tidewater};
 use crate::{Keys, allow_many_files};
@@ -61,8 +64,12 @@ impl Siege {
             let mut connection = connect().await;
             connection.set_patience(HANG);
             connection.send_some(start, HANG).await.unwrap();
-            let refusal = connection.receive(1 << 20).await.unwrap_err().trouble;
-            assert!(matches!(refusal, Trouble::Closed | Trouble::Io(_)), "{refusal}");
+            match connection.receive_message(1 << 20).await.map_err(|error| error.trouble) {
+                Ok(Reply::Refused(why)) if service == Service::Client && start.len() > 4 => {
+                    assert!(why.message.contains("malformed"))
+                }
+                refusal => assert!(matches!(refusal, Err(Trouble::Closed | Trouble::Io(_))), "{refusal:?}"),
+            }
         }
         for size in [3_000u32, 400_000, 1_000_000, 4_000_000].into_iter().cycle().take(40) {
             let mut connection = connect().await;
@@ -75,6 +82,26 @@ impl Siege {
             });
         }
     }
+}
+
+/// Requests that take some sixteen times their size once they are decoded, or would. All are refused.
+async fn ask_too_much(address: &str, client: &Dialer) {
+    let mut asking = JoinSet::new();
+    for files in [20_000, 130_000, 130_000, 130_000, 790_000] {
+        let file = StoredFile { id: FileId(1), size: ByteCount(1), rows: 1, holders: vec![WorkerId(1)] };
+        let manifest = Manifest { schema: Default::default(), files: vec![file; files] };
+        let request = Request::Publish { id: JobId(1), name: "t".into(), manifest };
+        let (address, client) = (address.to_owned(), client.clone());
+        let ask = async move || {
+            let mut connection = client.connect_to(&address, Service::Client).await?;
+            connection.send_message(&request).await?;
+            connection.receive_message(1 << 20).await
+        };
+        asking.spawn(timeout(HANG, async move {
+            while !matches!(ask().await, Ok(Reply::Refused(_) | Reply::NotLeader { .. })) {}
+        }));
+    }
+    asking.join_all().await.into_iter().for_each(Result::unwrap);
 }
 
 #[test]
@@ -96,6 +123,7 @@ fn a_leader_under_siege_finishes_its_jobs_within_its_cap() {
     let client = dialer(Credentials::of_client(Path::new(&keys.folder())).unwrap());
     let laying = runtime.spawn(async move {
         let mut siege = Siege::default();
+        ask_too_much(&leader, &client).await;
         siege.lay_inside(&leader, &worker, Service::Control, 1700).await;
         siege.lay_inside(&leader, &client, Service::Client, 600).await;
         siege.lay_inside(&leader, &client, Service::Store, 600).await;
