@@ -38,4 +38,4 @@ pub use report::{
 pub use table::{Manifest, StoredFile};
 pub use task::{Sealed, Source, Task, TaskStats};
 pub use units::{ByteCount, Ranges};
-pub use untrusted::decode_untrusted;
+pub use untrusted::{TOO_MUCH, decode_untrusted};

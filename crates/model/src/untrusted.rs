@@ -3,7 +3,6 @@
 //! A limit on a message's bytes bounds neither its memory nor its depth: three bytes can stand for a
 //! struct of sixty, and two for a level of recursion. So the decoder counts values, and watches its stack.
 
-use postcard::Error::SerdeDeCustom;
 use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 
@@ -13,6 +12,9 @@ use crate::ByteCount;
 const MOST_STACK_BYTES: usize = 1 << 20;
 /// No number, tag or length is decoded into more than this.
 const BYTES_PER_VALUE: u64 = 32;
+
+/// The error for a message that is too dense or too deep.
+pub const TOO_MUCH: postcard::Error = postcard::Error::SerializeBufferFull;
 
 /// Decodes a message, unless it could take more than about `memory` besides its own strings.
 pub fn decode_untrusted<T: DeserializeOwned>(bytes: &[u8], memory: ByteCount) -> postcard::Result<T> {
@@ -39,8 +41,8 @@ impl<'a> Flavor<'a> for Counted<'a> {
     fn pop(&mut self) -> postcard::Result<u8> {
         let byte = self.bytes.pop()?;
         // Only a number's last byte has its top bit clear.
-        self.values_left = self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(SerdeDeCustom)?;
-        if stack().abs_diff(self.base) > MOST_STACK_BYTES { Err(SerdeDeCustom) } else { Ok(byte) }
+        self.values_left = self.values_left.checked_sub(u64::from(byte < 0x80)).ok_or(TOO_MUCH)?;
+        if stack().abs_diff(self.base) > MOST_STACK_BYTES { Err(TOO_MUCH) } else { Ok(byte) }
     }
 
     fn size_hint(&self) -> Option<usize> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_machine::Pages;
 use tidewater_model::WorkerId;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep_until};
@@ -30,8 +31,9 @@ const PROGRESS_BYTES: usize = 16 << 10;
 /// Enough that a length and a small message after it take one system call.
 const AHEAD_BYTES: usize = 128;
 
-/// A frame's buffer starts no larger than this, and grows only as its bytes really arrive.
-const TRUSTED_BYTES: usize = 256 << 10;
+/// A larger frame gets pages of its own. They count only as its bytes really arrive, and go when it does,
+/// where the allocator would keep them beside the next frame's.
+const HEAP_FRAME_BYTES: usize = 32 << 10;
 
 /// Frames this small never wait for room, so that heartbeats get past large ones.
 pub const SMALL_FRAME_BYTES: usize = 2 << 10;
@@ -47,6 +49,14 @@ pub struct Connection {
     unread: Range<usize>,
     /// Set while a frame is part way through, and left set if its call fails or is dropped.
     torn: bool,
+}
+
+struct Mapped(Pages);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
 }
 
 /// Ends a wait when the peer dies or stops making progress.
@@ -184,16 +194,17 @@ impl Connection {
     }
 
     async fn receive_rest(&mut self, size: usize) -> Result<Bytes, NetError> {
-        let mut frame = Vec::with_capacity(size.min(TRUSTED_BYTES));
-        while frame.len() < size {
-            let left = size - frame.len();
-            if frame.len() == frame.capacity() {
-                frame.reserve_exact(left.min(frame.len()));
-            }
-            self.read(&mut (&mut frame).limit(left)).await?;
-        }
+        let frame = if size <= HEAP_FRAME_BYTES {
+            let mut frame = Vec::with_capacity(size);
+            self.fill(&mut (&mut frame).limit(size)).await?;
+            frame.into()
+        } else {
+            let mut pages = Pages::sparse(size);
+            self.fill(&mut &mut pages[..size]).await?;
+            Bytes::from_owner(Mapped(pages)).slice(..size)
+        };
         self.torn = false;
-        Ok(frame.into())
+        Ok(frame)
     }
 
     /// Receives one frame into the start of the buffer, and gives its size.

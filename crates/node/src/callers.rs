@@ -14,7 +14,7 @@ use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
 use tidewater_engine::Engine;
 use tidewater_machine::process;
-use tidewater_model::{ByteCount, Failure, MemoryPlan, decode_untrusted};
+use tidewater_model::{ByteCount, Failure, MemoryPlan, TOO_MUCH, decode_untrusted};
 use tidewater_net::{
     Arrival, Connection, NOBODY, NetError, SMALL_FRAME_BYTES, Seats, Seldom, Service, Trouble,
 };
@@ -143,14 +143,18 @@ impl Callers {
         let _share = connection.take_room(&self.request_room, grown.min(MOST_MESSAGE_BYTES)).await?;
         let _room = connection.take_room(&self.room, grown.min(MOST_MESSAGE_BYTES)).await?;
         let frame = connection.receive_holding(size, &[&self.request_room, &self.room]).await?;
-        let is_heavy = grown > self.room_bytes;
+        // Most of a sound request is strings and long numbers, so it has at most a value for every two bytes.
+        let in_room = ByteCount((2 * REQUEST_GROWTH * size.max(SMALL_FRAME_BYTES)) as u64);
+        let light = (grown <= MOST_MESSAGE_BYTES).then(|| decode_untrusted(&frame, in_room));
+        let light = light.filter(|decoded| !matches!(decoded, Err(TOO_MUCH)));
+        let is_heavy = light.is_none();
         let _turn = tokio::select! {
             biased;
             turn = self.task_turns.acquire_many(is_heavy.into()) => turn,
             () = connection.hung_up() => return Ok(None),
             () = tokio::time::sleep(tidewater_net::PATIENCE) => return Ok(None),
         };
-        let reply = match decode_untrusted(&frame, ByteCount(self.cap.0 / 3)) {
+        let reply = match light.unwrap_or_else(|| decode_untrusted(&frame, ByteCount(self.cap.0 / 3))) {
             Ok(request) => {
                 drop(frame);
                 let (reply_to, reply) = oneshot::channel();
