@@ -51,7 +51,7 @@ One file for each decision: the problem and how it showed, the options with thei
 - [Thirty-two tasks in one process](many-slots.md)
 - [One binary, linked at a fixed address](fixed-address-binary.md)
 - [One port, plain frames, and no buffers](network.md)
-- [Encryption in a kilobyte and a half](encryption.md)
+- [Encryption in under two kilobytes a connection](encryption.md)
 - [Who is trusted with what](trust.md)
 - [Finding the leader when some workers are frozen](finding-the-leader.md)
 - [Knowing which processes are a local cluster's](local-cluster-processes.md)

@@ -94,7 +94,7 @@ impl Query {
     /// The explanation of the plan for workers that need not exist.
     pub async fn explain_for(self, workers: Vec<Member>, options: Options) -> Result<String> {
         let bound = self.bound.ok_or_else(|| crate::no_table(&self.table))?;
-        Ok(bound.plan(self.sql, self.open, workers, options).await?.explanation)
+        Ok(bound.plan(self.sql, self.open, workers, false, options).await?.explanation)
     }
 }
 
@@ -119,6 +119,7 @@ impl Bound {
         sql: String,
         open: Arc<dyn Open>,
         workers: Vec<Member>,
+        is_encrypted: bool,
         options: Options,
     ) -> Result<Planned> {
         blocking(move || {
@@ -128,6 +129,7 @@ impl Bound {
                 source: &self.source,
                 open: &*open,
                 workers: &workers,
+                is_encrypted,
                 destination: options.destination,
                 overrides: options.overrides,
             })?)
@@ -166,7 +168,8 @@ impl Client {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let explain = bound.statement.explain;
-        let planning = bound.plan(query.sql, open, workers, options);
+        let planning =
+            bound.plan(query.sql, open, workers, self.leader.dialer.credentials().is_some(), options);
         let planned = match &input {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,

@@ -86,8 +86,16 @@ impl MemoryPlan {
         /// `process` has this much room for them. They are charged in steps, so that few changes count.
         const ROOM: u64 = 1 << 20;
         const STEP: u64 = 256 << 10;
-        let taken = (COPIES * plans.0).saturating_sub(ROOM).next_multiple_of(STEP) / u64::from(self.slots);
-        let taken = taken.min(self.task.0 / 3 * 2);
+        self.taking((COPIES * plans.0).saturating_sub(ROOM).next_multiple_of(STEP))
+    }
+
+    /// Takes from the tasks what TLS needs, if it is in use: its code, and each connection's keys.
+    pub fn beside_encryption(self, is_encrypted: bool) -> Self {
+        self.taking(if is_encrypted { 4 << 20 } else { 0 })
+    }
+
+    fn taking(self, bytes: u64) -> Self {
+        let taken = (bytes / u64::from(self.slots)).min(self.task.0 / 3 * 2);
         let process = ByteCount(self.process.0 + taken * u64::from(self.slots));
         Self { process, task: ByteCount(self.task.0 - taken), ..self }
     }

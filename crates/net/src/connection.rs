@@ -229,22 +229,13 @@ impl Connection {
         limit: usize,
         room: &Semaphore,
     ) -> Result<Option<T>, NetError> {
-        let Some((frame, _room)) = self.next_frame(limit, room).await? else { return Ok(None) };
+        let Some(size) = self.next_length(limit).await? else { return Ok(None) };
+        let _taken = self.take_room(room, size).await?;
+        let frame = self.receive_holding(size, &[room]).await?;
         postcard::from_bytes(&frame).map(Some).map_err(|error| Trouble::from(error).with(self.peer()))
     }
 
-    /// As [`Connection::next_request`], for a server that decodes the frame itself, or keeps its room.
-    pub async fn next_frame<'a>(
-        &mut self,
-        limit: usize,
-        room: &'a Semaphore,
-    ) -> Result<Option<(Bytes, SemaphorePermit<'a>)>, NetError> {
-        let Some(size) = self.next_length(limit).await? else { return Ok(None) };
-        let taken = self.take_room(room, size).await?;
-        Ok(Some((self.receive_holding(size, &[room]).await?, taken)))
-    }
-
-    /// The first step of [`Connection::next_frame`], for a server that makes room in its own way.
+    /// The first step of [`Connection::next_request`], for a server that makes room in its own way.
     pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
         self.watchdog.deadline = Instant::now() + IDLE;
         if self.read_ahead().await.is_err() {

@@ -1,4 +1,4 @@
-//! TLS 1.3 on a socket, in about a kilobyte while nothing moves.
+//! TLS 1.3 on a socket, in under two kilobytes while nothing moves.
 //!
 //! A leader has two connections for each of 1,000 workers, and a connection of rustls's takes 5 KB with no
 //! buffers at all. So rustls shakes hands and then gives up its keys, as it would to the kernel, and records

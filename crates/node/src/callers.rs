@@ -107,9 +107,10 @@ impl Callers {
     }
 
     async fn hear_peer(&'static self, mut connection: Connection) -> Result<(), NetError> {
-        while let Some((frame, room)) =
-            connection.next_frame(MAX_MESSAGE.min(self.room_bytes), &self.room).await?
-        {
+        while let Some(size) = connection.next_length(MAX_MESSAGE.min(self.room_bytes)).await? {
+            let room = connection.take_room(&self.room, size).await?;
+            make_way_for(size);
+            let frame = connection.receive_holding(size, &[&self.room]).await?;
             let call = Message::decode(frame).map(|message| Box::new(Call::Peer(message, room)));
             let _ =
                 self.calls.send(call.ok_or(trouble(postcard::Error::DeserializeBadEncoding.into()))?).await;
@@ -142,6 +143,7 @@ impl Callers {
         let grown = if size > SMALL_FRAME_BYTES { size * REQUEST_GROWTH } else { 0 };
         let _share = connection.take_room(&self.request_room, grown.min(MOST_MESSAGE_BYTES)).await?;
         let _room = connection.take_room(&self.room, grown.min(MOST_MESSAGE_BYTES)).await?;
+        make_way_for(size);
         let frame = connection.receive_holding(size, &[&self.request_room, &self.room]).await?;
         // Most of a sound request is strings and long numbers, so it has at most a value for every two bytes.
         let in_room = ByteCount((2 * REQUEST_GROWTH * size.max(SMALL_FRAME_BYTES)) as u64);
@@ -171,6 +173,13 @@ impl Callers {
             process::release_free_memory();
         }
         Ok(reply.map(|reply| postcard::to_stdvec(&reply).expect("plain data")))
+    }
+}
+
+/// A frame this large is rare, and the code that has been run and left behind is some megabytes.
+fn make_way_for(frame_bytes: usize) {
+    if frame_bytes > 256 << 10 {
+        process::release_program_text();
     }
 }
 

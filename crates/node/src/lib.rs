@@ -138,7 +138,7 @@ async fn live(
     listener: Listener,
     data: &Handle,
 ) -> Result<Ending, NodeError> {
-    let memory = MemoryPlan::divide(me.memory, me.cores);
+    let memory = MemoryPlan::divide(me.memory, me.cores).beside_encryption(config.credentials.is_some());
     let dialer = Dialer::secured(Identity::UNKNOWN, config.network_rate, config.credentials.clone());
     let (events, told) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);

@@ -52,6 +52,8 @@ pub struct Request<'a> {
     pub open: &'a dyn Open,
     /// Those that are up.
     pub workers: &'a [Member],
+    /// Whether they use TLS.
+    pub is_encrypted: bool,
     pub destination: Destination,
     pub overrides: Overrides,
 }
@@ -64,14 +66,18 @@ pub struct Planned {
 
 /// Reads a sample of the input, so it blocks.
 pub fn plan(request: Request) -> Result<Planned, Failure> {
-    let Request { sql, query, source, open, workers, destination, overrides } = request;
+    let Request { sql, query, source, open, workers, is_encrypted, destination, overrides } = request;
     overrides.check()?;
     let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
     let reads_far = source.files.iter().any(|file| file.is_far());
     let list = source.files.iter().cloned().collect::<FileList>().packed_size();
-    let task_memory = task_memory(memory_of(smallest).beside_plans(list), &query, reads_far)
-        .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
+    let task_memory = task_memory(
+        memory_of(smallest).beside_encryption(is_encrypted).beside_plans(list),
+        &query,
+        reads_far,
+    )
+    .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
     let cluster = Cluster {
         workers: working.len() as u32,

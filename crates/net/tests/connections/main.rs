@@ -142,7 +142,7 @@ async fn a_slow_sender_loses_its_room_to_one_who_waits() {
     static ROOM: Semaphore = Semaphore::const_new(100_000);
     let (caller, _) = start(dialer(7, 1, None), async |mut connection: Connection| {
         connection.set_patience(Duration::from_secs(3600));
-        if let Ok(Some(_)) = connection.next_frame(100_000, &ROOM).await {
+        if let Ok(Some(_)) = connection.next_request::<Vec<u8>>(100_000, &ROOM).await {
             connection.send(&[]).await.unwrap();
         }
     });

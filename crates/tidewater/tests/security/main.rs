@@ -112,6 +112,7 @@ impl Forger {
             source: &source,
             open,
             workers: &workers,
+            is_encrypted: false,
             destination,
             overrides,
         };
