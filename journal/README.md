@@ -1,86 +1,106 @@
 # The journal
 
-One file for each decision: the problem and how it showed, the options with their numbers, and the wrong guesses.
+One file for each decision: the problem and how it showed, the options with their numbers, and the wrong guesses. A file
+says when an option was only reasoned about or modelled. The commit is where the choice was made or measured.
 
-**Start here**
+*The rollup* is the [nightly query](../crates/scans/src/rollup.sql), and *the floor* is the time that it takes just to read
+and decode its input. A *target* or *must* was set before the work began, and an *aim* is a harder one.
 
-- [The baseline](baseline.md)
-- [Who sends what to whom](routing-distinct.md)
-- [What a run looks like](run-format.md)
-- [Getting the disk's speed in 64 MiB](disk-io.md)
-- [Sorted runs, columns and pushing, built and timed](three-alternatives.md)
-- [Scheduling the night](scheduling-the-night.md)
+## Start here
 
-**Reading, computing and writing**
+| Question | Answer | Commit |
+|---|---|---|
+| [The baseline](baseline.md) | The first commit that ran the rollup, against which later ones are timed | `1f456c8` |
+| [Who sends what to whom](routing-distinct.md) | Each row once, by its distinct value, so the hub is hot nowhere | `5b20dbf` |
+| [What a run looks like](run-format.md) | Rows packed by the bit, in hash buckets | `5b20dbf` |
+| [Sorted runs, columns and pushing](three-alternatives.md) | All three were built and timed, and none won | `f3c86ac` |
+| [Getting the disk's speed in 64 MiB](disk-io.md) | Direct I/O from huge pages, with reads issued together | `cadbefb` |
+| [Scheduling the night](scheduling-the-night.md) | A grid, in which idle workers help the damaged columns | `9da6735` |
 
-- [One form for every record](records-as-lanes.md)
-- [Planning from a sample](planning-from-a-sample.md)
-- [How much of DataFusion to use, and where](sql-planning.md)
-- [Expressions that make more than they read](growing-expressions.md)
-- [ORDER BY and LIMIT](ordering.md)
-- [Streaming Parquet pages](streaming-parquet-pages.md)
-- [Cutting one huge CSV file, and typing its columns](cutting-csv.md)
-- [Reading S3 in 64 MiB](reading-s3.md)
-- [Output that is whole or absent, with no rename](output-to-s3.md)
-- [Pruning without a second set of rules, Hive's folders, and Spark's timestamps](pruning.md)
+## Computing
 
-**Scheduling and recovery**
+| Question | Answer | Commit |
+|---|---|---|
+| [One form for every record](records-as-lanes.md) | Lanes of words, where a lane of zeros is free | `a53e599` |
+| [Compressing what is already packed](compression.md) | Sort each block and code its common keys, between machines only | `3300562` |
+| [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
+| [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
+| [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
+| [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |
+| [Thirty-two tasks in one process](many-slots.md) | Reuse finished tasks' pages | `c671a7a` |
 
-- [The task graph: one shape for every stage, and nothing in the log](task-graph.md)
-- [Whom to blame for a failed attempt](blame.md)
-- [Recovering before a death is certain](suspicion.md)
-- [How the leader and its workers talk](sessions.md)
-- [The leader at a thousand workers](a-thousand-workers.md)
-- [Long lists of files](long-lists.md)
-- [What SIGTERM should do](stopping.md)
-- [Never running a job twice, with a bounded memory](running-once.md)
+## Reading and writing
 
-**Consensus and storage**
+| Question | Answer | Commit |
+|---|---|---|
+| [Streaming Parquet pages](streaming-parquet-pages.md) | A decoder of our own, since one page can outgrow the cap | `7a74232` |
+| [Cutting one huge CSV file](cutting-csv.md) | Follow its quotes from the start, in the client | `7a74232` |
+| [Reading S3 in 64 MiB](reading-s3.md) | Large pieces, through the disk | `5074da3` |
+| [Pruning, Hive's folders and Spark's timestamps](pruning.md) | Run the filter's own code on the bounds | `f85f17f` |
+| [Saving a large result](saving-results.md) | Send its copies while it is written | `f328802` |
+| [Whole output with no rename](output-to-s3.md) | One owner for the folder, and `_SUCCESS` last | `f85f17f` |
 
-- [The replicated log: elections, joining, and the disk](consensus.md)
-- [Restarting from a disk that may be old](old-disks.md)
-- [Copies on disk, and moving them in one mebibyte](store.md)
-- [Saving a large result without waiting for it](saving-results.md)
-- [Copysets](copysets.md)
-- [Deleting files that nothing needs, and never one that something does](collecting-files.md)
-- [Storing a table: copy the files, or write them anew?](table-put.md)
+## Scheduling and recovery
 
-**Processes and the network**
+| Question | Answer | Commit |
+|---|---|---|
+| [The task graph](task-graph.md) | One shape for every stage, and nothing in the log | `004f5c2` |
+| [How the leader and its workers talk](sessions.md) | One numbered channel each way | `8d7be58` |
+| [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
+| [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
+| [The leader at a thousand workers](a-thousand-workers.md) | Small entries, and patience while it is behind | `bc223c1` |
+| [Long lists of files](long-lists.md) | Packed, and sent in paced instalments | `8412629` |
+| [Never running a job twice](running-once.md) | Remember by count, and refuse what may have been forgotten | `8d7be58` |
+| [What SIGTERM should do](stopping.md) | Serve until no job needs the worker, within a grace | `4bf19e2` |
 
-- [The worker's process: its threads, and what it costs](worker-process.md)
-- [Thirty-two tasks in one process](many-slots.md)
-- [One binary, linked at a fixed address](fixed-address-binary.md)
-- [One port, plain frames, and no buffers](network.md)
-- [Encryption in under two kilobytes a connection](encryption.md)
-- [Who is trusted with what](trust.md)
-- [Finding the leader when some workers are frozen](finding-the-leader.md)
-- [Knowing which processes are a local cluster's](local-cluster-processes.md)
-- [One definition for flags, variables and the file](settings.md)
+## Consensus and storage
 
-**Clients**
+| Question | Answer | Commit |
+|---|---|---|
+| [The replicated log](consensus.md) | Every worker votes, with elections that stay quiet at 1,000 | `e358610` |
+| [Restarting from a disk that may be old](old-disks.md) | Survey the others before voting | `e358610` |
+| [Copies on disk, moved in one mebibyte](store.md) | Checksums between the pages, and no buffer held for a stalled peer | `553d6bd` |
+| [Copysets](copysets.md) | Four sets of three for each worker, stable as members change | `56d9d89` |
+| [Deleting files that nothing needs](collecting-files.md) | Only by a catalog that is known to be newer than the file | `8d7be58` |
+| [Storing a table](table-put.md) | Copy whole Parquet files, and write the rest anew | `d72160c` |
 
-- [Flight SQL: when the job runs, and what the gateway keeps](flight-sql.md)
-- [The hottest keys](hottest-keys.md)
-- [Fitting the terminal](terminal.md)
-- [Watching a thousand workers without troubling their leader](watching.md)
-- [The page: what it says first, how it draws a job, and who gets in](web-page.md)
+## Processes, the network and the door
 
-**Measuring and checking**
+| Question | Answer | Commit |
+|---|---|---|
+| [The worker's process](worker-process.md) | A control thread that waits for nothing | `3f5a1e5` |
+| [One binary, at a fixed address](fixed-address-binary.md) | It gives each worker back 5 MiB | `a1a7109` |
+| [One port and plain frames](network.md) | No buffers, and deadlines on progress | `9ce7f7b` |
+| [Encryption in little memory](encryption.md) | rustls shakes hands, and only its ciphers are kept | `19aed7e` |
+| [Who is trusted with what](trust.md) | A key for each role, and nothing from a client on trust | `40a11b4` |
+| [Finding the leader among frozen workers](finding-the-leader.md) | Probe a few at a time, and wait for none | `d72160c` |
+| [Knowing a local cluster's processes](local-cluster-processes.md) | A lock that each holds, in place of a pid file | `8a5ff81` |
+| [Flags, variables and the file](settings.md) | The file adds to the command line | `4ec83d0` |
 
-- [A benchmark that is fair to the peers](benchmark.md)
-- [A reference answer for tens of billions of rows](reference-answer.md)
-- [The simulator](simulator.md)
-- [Fuzzing](fuzzing.md)
-- [Checking the promises from outside](audit.md)
+## Clients
 
-**Bugs, each with its test**
+| Question | Answer | Commit |
+|---|---|---|
+| [Flight SQL](flight-sql.md) | The job runs in the first call, and a ticket is good once | `1c1c2a9` |
+| [The hottest keys](hottest-keys.md) | From the sample, and exact at the end | `6abda3a` |
+| [Fitting the terminal](terminal.md) | Fold wide tables, and cut nothing | `2d4dca8` |
+| [Watching a thousand workers](watching.md) | One task asks the leader, and pages never do | `f838e7a` |
+| [The page](web-page.md) | A sentence first, and a scale model of the job | `f838e7a` |
 
-- [Bugs found by the differential test](bugs-answers.md)
-- [Bugs that the audit found](bugs-audit.md)
-- [Bugs in the control plane](bugs-control.md)
-- [Bugs in reading input](bugs-input.md)
-- [Bugs in the schedule](bugs-schedule.md)
-- [Bugs found by the simulators](bugs-simulator.md)
-- [Bugs at the door](bugs-security.md)
-- [Bugs in the terminal](bugs-terminal.md)
-- [Bugs in the worker process, the network and the store](bugs-worker.md)
+## Measuring and checking
+
+| Question | Answer | Commit |
+|---|---|---|
+| [A benchmark that is fair to the peers](benchmark.md) | Each in its best form, and every answer checked | `f35a2f7` |
+| [A reference for billions of rows](reference-answer.md) | Work it out from the seed, and read no file | `1a1baeb` |
+| [The simulator](simulator.md) | The real control code, on virtual time | `aa590fe` |
+| [Checking the promises from outside](audit.md) | Real faults, and a history in which every write is unique | `dc27a19` |
+| [Fuzzing](fuzzing.md) | One set of targets, for the tests and for libFuzzer | `0abbeeb` |
+
+## Bugs, each with its test
+
+- By what found them: [the differential test](bugs-answers.md), [the simulators](bugs-simulator.md),
+  [the audit](bugs-audit.md).
+- By where they were: [reading input](bugs-input.md), [the schedule](bugs-schedule.md),
+  [the control plane](bugs-control.md), [the worker, the network and the store](bugs-worker.md),
+  [the door](bugs-security.md), [the terminal](bugs-terminal.md).

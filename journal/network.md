@@ -38,3 +38,5 @@ a core when idle. That was not worth a second protocol.
 
 **The rate limit, measured.** Five workers limited to 8 MiB/s ran a rollup in 13.0 s, against 3.4 s with
 no limit. Each received about 68 MB of runs, which alone take 8.1 s at that rate.
+
+[Encryption](encryption.md) came later, below the frames. It adds copies, but still keeps no buffers.

@@ -16,7 +16,7 @@ allowed folder to another. So a worker opens with `O_PATH`, which has no side ef
 is, and reads through the same handle. Outside the allowed paths, a file that exists and one that does not give the same answer.
 
 **Plans are checked, since panics cannot be caught.** A panic ends a worker, and the job's next attempt would end
-another. Unwinding out of a task would leave its locks and its memory in doubt. Planning on the workers takes
+another. Unwinding out of a task would leave its locks and its memory in doubt. Planning on the workers would take
 59 MB. So the leader checks a plan's files and counts its tasks, and each worker checks the program's positions and types.
 Messages are decoded through one wrapper that counts values and watches the stack, in place of a limit on each list
 and each recursive type. 30,000 corrupt plans then ended no worker. That is evidence and not proof: DataFusion's

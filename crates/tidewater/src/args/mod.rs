@@ -67,7 +67,7 @@ pub enum ScansCommand {
     /// Write scans as Parquet files, in a new folder
     #[command(after_help = examples::SCANS_WRITE)]
     Write {
-        /// A new or empty folder
+        /// A new folder
         dir: PathBuf,
         #[command(flatten)]
         night: NightArgs,
