@@ -69,11 +69,11 @@ struct Piece {
     bytes: Range<u64>,
     /// What the lanes have yet to read of it.
     unread: u64,
-    stage: Stage,
+    whereabouts: Whereabouts,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+enum Whereabouts {
     Far,
     Coming,
     /// At this place in the file.
@@ -99,7 +99,8 @@ impl Prefetch {
     fn read_some(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<u64, TaskError> {
         let mut state = self.0.state.lock();
         let index = state.pieces.partition_point(|piece| piece.bytes.end <= bytes.start);
-        let is_held = |piece: &&Piece| piece.bytes.start <= bytes.start && piece.stage != Stage::Read;
+        let is_held =
+            |piece: &&Piece| piece.bytes.start <= bytes.start && piece.whereabouts != Whereabouts::Read;
         let Some(piece) = state.pieces.get(index).filter(is_held).map(|piece| piece.bytes.clone()) else {
             drop(state);
             return ReadAt::read(&self.0.object, bytes.clone(), buffer).map(|_| bytes.end);
@@ -107,9 +108,9 @@ impl Prefetch {
         self.ask_for(index, &mut state)?;
         // A fetch ends within its deadline, and this piece is the next to start.
         let place = loop {
-            match (&state.failure, state.pieces[index].stage) {
+            match (&state.failure, state.pieces[index].whereabouts) {
                 (Some(failure), _) => return Err(failure.clone()),
-                (None, Stage::Here(place)) => break place,
+                (None, Whereabouts::Here(place)) => break place,
                 (None, _) => self.0.arrival.wait(&mut state),
             }
         };
@@ -123,7 +124,7 @@ impl Prefetch {
         let piece = &mut state.pieces[index];
         piece.unread = piece.unread.saturating_sub(end - bytes.start);
         if piece.unread == 0 {
-            piece.stage = Stage::Read;
+            piece.whereabouts = Whereabouts::Read;
             state.free_places.push(place);
         }
         Ok(end)
@@ -132,8 +133,8 @@ impl Prefetch {
     /// Puts a piece first in the queue, and those after it last.
     fn ask_for(&self, index: usize, state: &mut State) -> Result<(), TaskError> {
         for next in index..state.pieces.len().min(index + 1 + self.0.appetite.ahead) {
-            if state.pieces[next].stage == Stage::Far {
-                state.pieces[next].stage = Stage::Coming;
+            if state.pieces[next].whereabouts == Whereabouts::Far {
+                state.pieces[next].whereabouts = Whereabouts::Coming;
                 state.queue.push_back(next);
             }
         }
@@ -178,7 +179,7 @@ impl Shared {
             state.file_size = state.file_size.max(place + self.appetite.piece_bytes);
             let bytes = state.pieces[index].bytes.clone();
             match parking_lot::MutexGuard::unlocked(&mut state, || self.fetch(bytes, place, &mut buffer)) {
-                Ok(()) => state.pieces[index].stage = Stage::Here(place),
+                Ok(()) => state.pieces[index].whereabouts = Whereabouts::Here(place),
                 Err(failure) => _ = state.failure.get_or_insert(failure),
             }
             self.arrival.notify_all();
@@ -218,7 +219,8 @@ fn cut(mut wanted: Vec<Range<u64>>, size: u64, piece_bytes: u64) -> Vec<Piece> {
     let pieces = stretches.into_iter().flat_map(|Range { start, end }| {
         (start..end).step_by(piece_bytes as usize).map(move |start| start..end.min(start + piece_bytes))
     });
-    let mut pieces: Vec<_> = pieces.map(|bytes| Piece { bytes, unread: 0, stage: Stage::Far }).collect();
+    let mut pieces: Vec<_> =
+        pieces.map(|bytes| Piece { bytes, unread: 0, whereabouts: Whereabouts::Far }).collect();
     for range in wanted {
         let first = pieces.partition_point(|piece| piece.bytes.end <= range.start);
         for piece in pieces[first..].iter_mut().take_while(|piece| piece.bytes.start < range.end) {

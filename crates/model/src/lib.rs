@@ -15,6 +15,7 @@ mod hottest;
 mod ids;
 mod input;
 mod member;
+mod memory;
 mod plan;
 mod report;
 mod table;
@@ -29,7 +30,8 @@ pub use function::{Aggregate, Function};
 pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
 pub use input::{Folders, Format, Input, InputFile, LARGEST_FILE, Location, Slice, Split, Splits};
-pub use member::{LEADER_RESTS_FROM, Member, MemoryPlan};
+pub use member::{LEADER_RESTS_FROM, Member};
+pub use memory::MemoryPlan;
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use report::{
     ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, PrunedReport, Receipt,

@@ -97,7 +97,7 @@ impl Layout {
 
 /// What has been seen of a lane of words, when its field was fitted.
 #[derive(Clone, Copy, Debug)]
-pub struct Span {
+pub struct Spread {
     least: i64,
     most: i64,
     /// Divides every difference. Timestamps in microseconds are often whole milliseconds or seconds.
@@ -111,7 +111,7 @@ fn gcd(mut a: u64, mut b: u64) -> u64 {
     a
 }
 
-impl Span {
+impl Spread {
     fn of(words: &[i64]) -> Self {
         let (least, most) =
             words.iter().fold((i64::MAX, i64::MIN), |(least, most), &word| (word.min(least), word.max(most)));
@@ -156,19 +156,19 @@ impl Span {
 
 /// A field that fits one lane of a batch. `seen` is what earlier fields were fitted to, so each
 /// refit is wider than the last, and there are few.
-pub fn fit(batch: &Batch, lane: usize, seen: &mut Option<Span>) -> Field {
-    let span = match &batch.lanes[lane] {
-        Lane::Constant(word) => Span::of(&[*word]),
-        Lane::Words(words) => Span::of(words),
+pub fn fit(batch: &Batch, lane: usize, seen: &mut Option<Spread>) -> Field {
+    let spread = match &batch.lanes[lane] {
+        Lane::Constant(word) => Spread::of(&[*word]),
+        Lane::Words(words) => Spread::of(words),
         Lane::Bytes(strings) => {
             let longest = strings.offsets().lengths().max().unwrap_or(0);
             return Field::Length { width: longest.max(1).ilog2() as u8 + 1 };
         }
     };
-    let before = seen.replace(seen.map_or(span, |seen| seen.join(span)));
+    let before = seen.replace(seen.map_or(spread, |seen| seen.join(spread)));
     match (before, batch.twin_of(lane)) {
         (None, Some(twin)) => Field::Twin(twin),
-        (None, None) => span.field(0, false),
-        (Some(before), _) => before.join(span).field(1, span.least >= before.least),
+        (None, None) => spread.field(0, false),
+        (Some(before), _) => before.join(spread).field(1, spread.least >= before.least),
     }
 }

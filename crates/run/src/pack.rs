@@ -4,13 +4,13 @@ use std::rc::Rc;
 
 use tidewater_aggregate::{Batch, Lane, inverse};
 
-use crate::layout::{Field, Layout, Span, fit};
+use crate::layout::{Field, Layout, Spread, fit};
 
 /// One stream's layout, which changes when a batch does not fit it.
 #[derive(Default)]
 pub struct Packer {
     layout: Option<Rc<Layout>>,
-    seen: Vec<Option<Span>>,
+    seen: Vec<Option<Spread>>,
 }
 
 impl Packer {

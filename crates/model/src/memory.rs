@@ -1,0 +1,105 @@
+//! How a worker divides its memory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteCount, Failure};
+
+/// A worker's one budget, divided up front. The parts add up to no more than the cap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryPlan {
+    /// Program text, stacks, consensus, the catalog, connections, and the allocator's slack.
+    pub process: ByteCount,
+    /// Large control messages, requests and replies, while they arrive or wait to be read. The largest is a
+    /// snapshot: the tables, the open jobs' plans, and under 1 MiB of all else.
+    pub frames: ByteCount,
+    /// Buffers for serving runs to peers.
+    pub serving: ByteCount,
+    /// Buffers for taking, serving and repairing table files.
+    pub store: ByteCount,
+    /// The indexes of runs, and whole runs while they fit.
+    pub runs: ByteCount,
+    /// Pages that one task has finished with, kept for the next.
+    pub spare: ByteCount,
+    pub slots: u32,
+    /// Everything that one task holds.
+    pub task: ByteCount,
+}
+
+impl MemoryPlan {
+    /// Below this, the program itself leaves a task too little.
+    pub const SMALLEST_CAP: ByteCount = ByteCount::mib(48);
+
+    /// The most that large requests from clients take together while they arrive, and so the largest plan.
+    pub const CLIENT_FRAMES: ByteCount = ByteCount::mib(4);
+
+    /// A second task is started only when each can have this much.
+    const ROOMY_TASK: u64 = 48 << 20;
+    /// Past this, a task gains less from more memory than runs do from staying off the disk.
+    const AMPLE_TASK: u64 = 128 << 20;
+
+    pub fn check_cap(cap: ByteCount) -> Result<(), Failure> {
+        if cap < Self::SMALLEST_CAP {
+            return Err(Failure::invalid(format!(
+                "a memory cap of {cap} is too small to work: give each worker at least {}",
+                Self::SMALLEST_CAP
+            )));
+        }
+        Ok(())
+    }
+
+    /// What the catalog's tables may take: about 70,000 files at 64 MiB.
+    pub fn tables(cap: ByteCount) -> ByteCount {
+        ByteCount(cap.0 / 24)
+    }
+
+    /// The largest plan that a job may have: about 80,000 files at 64 MiB.
+    pub fn largest_plan(cap: ByteCount) -> ByteCount {
+        ByteCount(cap.0 / 32).min(Self::CLIENT_FRAMES)
+    }
+
+    /// Takes from the tasks what the open jobs' plans need, which are long when they list many files.
+    pub fn beside_plans(self, plans: ByteCount) -> Self {
+        /// A plan is held in the log, in the catalog and by its tasks, and twice more during a snapshot.
+        const COPIES: u64 = 5;
+        /// `process` has this much room for them. They are charged in steps, so that few changes count.
+        const ROOM: u64 = 1 << 20;
+        const STEP: u64 = 256 << 10;
+        self.taking((COPIES * plans.0).saturating_sub(ROOM).next_multiple_of(STEP))
+    }
+
+    /// Takes from the tasks what TLS needs, if it is in use: its code, and each connection's keys.
+    pub fn beside_encryption(self, is_encrypted: bool) -> Self {
+        self.taking(if is_encrypted { 4 << 20 } else { 0 })
+    }
+
+    fn taking(self, bytes: u64) -> Self {
+        let taken = (bytes / u64::from(self.slots)).min(self.task.0 / 3 * 2);
+        let process = ByteCount(self.process.0 + taken * u64::from(self.slots));
+        Self { process, task: ByteCount(self.task.0 - taken), ..self }
+    }
+
+    pub fn divide(cap: ByteCount, cores: u32) -> Self {
+        let cap = cap.max(Self::SMALLEST_CAP).0;
+        let process = (8 << 20) + cap / 48;
+        let frames = Self::tables(ByteCount(cap)) + Self::CLIENT_FRAMES + ByteCount::mib(1);
+        let serving = (cap / 32).min(128 << 20);
+        let store = (cap / 64).min(64 << 20);
+        let shared = cap - process - frames.0 - serving - store;
+        let for_tasks = shared - shared / 24;
+        let slots = (for_tasks / Self::ROOMY_TASK).clamp(1, u64::from(cores.max(1)));
+        let share = for_tasks / slots;
+        let task = share.min(Self::AMPLE_TASK.max(share / 4));
+        let rest = shared - task * slots;
+        let spare = if slots > 1 { rest / 12 } else { 0 };
+        Self {
+            process: ByteCount(process),
+            frames,
+            serving: ByteCount(serving),
+            store: ByteCount(store),
+            runs: ByteCount(rest - spare),
+            spare: ByteCount(spare),
+            slots: slots as u32,
+            task: ByteCount(task),
+        }
+    }
+}
