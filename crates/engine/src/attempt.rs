@@ -7,13 +7,13 @@ use std::sync::Arc;
 use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, CommonWords, Emit, Grouping, StreamId};
 use tidewater_machine::Cancel;
 use tidewater_model::{
-    ByteCount, Coverage, JobPlan, MemoryPlan, Ranges, Splits, Stage, StoredFile, Task, TaskError, TaskStats,
+    ByteCount, Coverage, JobPlan, MemoryPlan, Ranges, Splits, StoredFile, Task, TaskError, TaskStats,
 };
 use tidewater_plan::{Program, Shares};
 use tidewater_run::{Buckets, Codebook, Partitioner, Run, RunWriter, Seal, Unpacker};
 use tidewater_shuffle::{Reader, Survey};
 
-use crate::{Engine, map, merge, reduce};
+use crate::Engine;
 
 /// A job's plan, made ready once for all of its tasks on this worker.
 pub struct Job {
@@ -91,16 +91,6 @@ impl<'a> Attempt<'a> {
         Self { engine, job, task, cancel, files_made: Cell::new(0), spilled: Cell::default() }
     }
 
-    pub fn run(&self, stage: Stage) -> Result<Made, TaskError> {
-        let mut made = match stage {
-            Stage::Map => map::run(self),
-            Stage::Merge { exchange, level } => merge::run(self, exchange, level),
-            Stage::Reduce { exchange } => reduce::run(self, exchange),
-        }?;
-        made.stats.spilled_bytes = self.spilled.get();
-        Ok(made)
-    }
-
     pub fn check(&self) -> Result<(), TaskError> {
         if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(()) }
     }
@@ -151,6 +141,10 @@ impl<'a> Attempt<'a> {
         writer.spill(buffer)?;
         self.count_spill(writer.file_bytes());
         Ok(writer.finish())
+    }
+
+    pub fn spilled(&self) -> ByteCount {
+        self.spilled.get()
     }
 
     pub fn count_spill(&self, bytes: u64) {

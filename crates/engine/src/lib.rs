@@ -93,7 +93,7 @@ impl Engine {
     ) -> Result<Sealed, TaskError> {
         let stage = plan.stage(task.stage);
         let made = match &*self.prepare(task.job, plan, self.memory.beside_plans(plans), cancel)? {
-            Prepared::Query(job) => Attempt::new(self, job, task, cancel).run(stage),
+            Prepared::Query(job) => run_stage(&Attempt::new(self, job, task, cancel), stage),
             Prepared::Scans(night) => scans::run(night, task, &self.store, cancel),
         };
         // The next task may want in one piece what this one left in the allocator. With room, it can spare that.
@@ -151,4 +151,14 @@ impl Engine {
         self.jobs.lock().remove(&job);
         self.shuffle.drop_job(job);
     }
+}
+
+fn run_stage(attempt: &Attempt, stage: Stage) -> Result<Made, TaskError> {
+    let mut made = match stage {
+        Stage::Map => map::run(attempt),
+        Stage::Merge { exchange, level } => merge::run(attempt, exchange, level),
+        Stage::Reduce { exchange } => reduce::run(attempt, exchange),
+    }?;
+    made.stats.spilled_bytes = attempt.spilled();
+    Ok(made)
 }
