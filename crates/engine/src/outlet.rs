@@ -40,6 +40,18 @@ impl<'a> Spool<'a> {
         self.writer.add(&mut self.buffer, stream, batch, &self.hashes)
     }
 
+    /// For records that do not go by a hash. `buckets` has one for each.
+    pub fn push_to(
+        &mut self,
+        buckets: impl Iterator<Item = u32>,
+        stream: StreamId,
+        batch: &Batch,
+    ) -> Result<(), TaskError> {
+        self.hashes.clear();
+        self.hashes.extend(buckets.map(|bucket| self.buffer.buckets().hash_in(bucket)));
+        self.writer.add(&mut self.buffer, stream, batch, &self.hashes)
+    }
+
     pub fn finish(mut self) -> Result<Run, TaskError> {
         self.attempt.finish_run(self.writer, &mut self.buffer)
     }

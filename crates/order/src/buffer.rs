@@ -6,6 +6,8 @@ use crate::row::Row;
 
 /// The index may be copied as it doubles, so each entry is charged three times over.
 const ENTRY_BYTES: usize = 3 * size_of::<Entry>();
+/// How far into the keys to look for bytes that all share.
+const SEARCHED_BYTES: usize = 64;
 
 pub struct Buffer {
     bytes: Pages,
@@ -18,7 +20,7 @@ pub struct Buffer {
 
 #[derive(Clone, Copy)]
 struct Entry {
-    /// The key's first bytes, which settle most comparisons without a cache miss.
+    /// While it is sorted, the first bytes in which keys differ. They settle most comparisons without a cache miss.
     prefix: u64,
     offset: usize,
 }
@@ -43,10 +45,7 @@ impl Buffer {
 
     /// There must be room.
     pub fn push(&mut self, row: Row) {
-        let mut prefix = [0; 8];
-        let known = row.key.len().min(prefix.len());
-        prefix[..known].copy_from_slice(&row.key[..known]);
-        self.entries.push(Entry { prefix: u64::from_be_bytes(prefix), offset: self.filled });
+        self.entries.push(Entry { prefix: 0, offset: self.filled });
         for part in [&row.header(), row.key, row.payload] {
             self.bytes[self.filled..][..part.len()].copy_from_slice(part);
             self.filled += part.len();
@@ -57,6 +56,7 @@ impl Buffer {
 
     /// Sorts the rows, and keeps the first `limit`.
     pub fn sort(&mut self, limit: usize) {
+        self.set_prefixes();
         let row = |entry: &Entry| Row::at(&self.bytes[entry.offset..]);
         let order = |a: &Entry, b: &Entry| a.prefix.cmp(&b.prefix).then_with(|| row(a).cmp(&row(b)));
         if limit < self.entries.len() {
@@ -64,6 +64,24 @@ impl Buffer {
             self.entries.truncate(limit);
         }
         self.entries.sort_unstable_by(order);
+    }
+
+    /// Most bytes of a sort key are the same in every row: marks for NULL, and the high bytes of numbers.
+    fn set_prefixes(&mut self) {
+        let key = |entry: &Entry| Row::at(&self.bytes[entry.offset..]).key;
+        let Some(first) = self.entries.first().map(key) else { return };
+        let (mut differences, mut shortest) = ([0; SEARCHED_BYTES], usize::MAX);
+        for key in self.entries.iter().map(key) {
+            differences.iter_mut().zip(first.iter().zip(key)).for_each(|(bits, (a, b))| *bits |= a ^ b);
+            shortest = shortest.min(key.len());
+        }
+        let differs = |&at: &usize| at >= shortest || differences.get(at) != Some(&0);
+        let places: Vec<usize> = (0..).filter(differs).take(size_of::<u64>()).collect();
+        for entry in &mut self.entries {
+            let key = Row::at(&self.bytes[entry.offset..]).key;
+            entry.prefix =
+                places.iter().fold(0, |prefix, &at| prefix << 8 | u64::from(*key.get(at).unwrap_or(&0)));
+        }
     }
 
     /// Makes the room of dropped rows usable again. The order is lost.

@@ -55,8 +55,9 @@ impl Program {
             "its exchanges do not fit its query",
         )?;
         for (&(purpose, per_range), shape) in self.exchanges.iter().zip(&plan.exchanges) {
-            let is_direct = (shape.ranges, shape.merges.len()) == (1, 0);
-            require(purpose != Purpose::Order || is_direct, "more than one task sorts its result")?;
+            let is_divided =
+                shape.ranges as usize == self.dividers.len() + 1 && per_range == 1 && shape.merges.is_empty();
+            require(purpose != Purpose::Order || is_divided, "the tasks that sort do not fit its dividers")?;
             let buckets = shape.ranges.checked_mul(per_range).unwrap_or(0);
             let parts = shape.merges.last().map_or(1, |level| level.parts);
             let fits = u64::from(parts.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;

@@ -155,6 +155,7 @@ fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
         .push(format!("\nStage {}: {ranges}, {levels}, fan-in {fan_in}, reads about {bytes}", exchange.name));
     lines.push(format!("  {}", levels_reason(shaped)));
     lines.push(match (flow.purpose, shaped.is_one_pass) {
+        (Purpose::Order, _) if exchange.ranges > 1 => "  The sort keys of the sample's groups divide the rows among the ranges.".into(),
         (Purpose::Order, _) => "  Each task of the stage before sends only the rows that could be among the first.".into(),
         (_, true) => format!("  A range comes as {}, each small enough to finish in memory.", counted(shaped.buckets_per_range, "bucket")),
         (_, false) => "  A range is sorted again on its worker's disk: buckets that fit memory would make reads too small.".into(),

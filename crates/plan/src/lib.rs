@@ -6,6 +6,7 @@
 //! they really get, and spill.
 
 mod check;
+mod dividers;
 mod explain;
 mod memory;
 mod program;
@@ -97,6 +98,9 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let strategy = Strategy::choose(&sample, &mut program, splits);
     let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
     program.exchanges = shaped.iter().map(|shaped| (shaped.flow.purpose, shaped.buckets_per_range)).collect();
+    if let Some(order) = shaped.last().filter(|last| last.flow.purpose == Purpose::Order) {
+        program.dividers = sample.sort_keys.dividers(order.exchange.ranges);
+    }
 
     let shuffled: f64 = shaped.iter().map(Shaped::bytes_written).sum();
     let result = if program.query.limit().is_some() { 0.0 } else { sample.result_bytes() };

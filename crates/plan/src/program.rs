@@ -40,6 +40,8 @@ pub struct Program {
     pub reads_far: bool,
     /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
     pub exchanges: Vec<(Purpose, u32)>,
+    /// The least sort key of each range of an ordered result, but the first.
+    pub dividers: Vec<Vec<u8>>,
     /// Whether sealed runs are compressed.
     pub compresses: bool,
     pub task_memory: ByteCount,
@@ -86,6 +88,7 @@ impl Program {
             input_dictionaries: ByteCount(0),
             reads_far: false,
             exchanges: Vec::new(),
+            dividers: Vec::new(),
             compresses,
             task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),

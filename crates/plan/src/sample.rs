@@ -9,6 +9,7 @@ use tidewater_run::packed_bytes;
 use tidewater_sql::{RowEvaluator, Rows};
 
 use crate::Program;
+use crate::dividers::SortKeys;
 
 const MOST_ROWS: usize = 128 << 10;
 /// Over all streams, so that a query with many grouping sets is still planned at once.
@@ -30,6 +31,7 @@ pub struct Sample {
     /// For each grouping set.
     pub groups: Vec<Spread>,
     pub columns: Vec<DistinctColumn>,
+    pub sort_keys: SortKeys,
     /// With their rows in the whole input.
     pub hottest: Hottest,
 }
@@ -177,6 +179,7 @@ impl Sample {
             rows: sample.estimated_rows as f64
                 * if kept == 0 { GUESSED_SHARE } else { kept as f64 / sampled_rows as f64 },
             groups,
+            sort_keys: SortKeys::of(&program.query, &grouping, &encoded),
             hottest: if is_guess { Hottest::default() } else { hottest },
             columns: (0..grouping.distinct_columns()).map(column).collect(),
         })

@@ -144,7 +144,7 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
     let least_bytes =
         if levels == 1 { bytes } else { flow.bytes(workers / f64::from(fan_in), f64::INFINITY).min(bytes) };
     let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
-    let wanted_ranges = ranges_for(flow, cluster, least_bytes, sources);
+    let wanted_ranges = ranges_for(flow, cluster, least_bytes, sources).min(flow.most_ranges);
 
     let (mut merges, mut level_bytes, mut seconds) = (Vec::new(), Vec::new(), 0.0);
     let (mut parts, mut row, mut runs, mut buffer) = (1, 1.0, f64::from(pieces), flow.producer.buffer as f64);
@@ -201,9 +201,6 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
 }
 
 fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64, sources: f64) -> u32 {
-    if flow.purpose == Purpose::Order {
-        return 1;
-    }
     // Small tasks make small runs, whose blocks are small whatever the memory.
     let smallest = (SMALLEST_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
     let (tasks, slots) = ((bytes / smallest).ceil().max(1.0), f64::from(cluster.slots));
@@ -212,8 +209,10 @@ fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64, sources: f64) -> u32 {
     }
     // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
     let most = match flow.purpose {
-        Purpose::Group => (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT),
-        _ => RANGES_PER_SLOT,
+        Purpose::Group | Purpose::Order => {
+            (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT)
+        }
+        Purpose::Distinct => RANGES_PER_SLOT,
     };
     // One more range for each slot costs a request to every source, and shortens the stage's last task.
     let affordable = (bytes / slots * BYTE_S / (sources * SOURCE_S)).sqrt().max(1.0);

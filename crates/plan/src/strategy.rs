@@ -12,6 +12,8 @@ const PARTIAL_GROWTH: f64 = 1.7;
 const PAIRS_MUST_SAVE: f64 = 2.0;
 /// A large combiner halves the run buffer, so it must leave less than this share of the bytes.
 const COMBINER_MUST_LEAVE: f64 = 0.9;
+/// Each task that sorts reads from every worker, which pays for a connection from each.
+const MOST_SORTERS: u32 = 64;
 
 /// One stream's part in an exchange.
 #[derive(Clone, Debug)]
@@ -28,6 +30,8 @@ pub struct Part {
 pub struct Flow {
     pub purpose: Purpose,
     pub parts: Vec<Part>,
+    /// Hashes can be cut into any number, and sort keys only where the sample shows how.
+    pub most_ranges: u32,
     /// Of the tasks that feed it, that merge it, and that reduce it.
     pub producer: Shares,
     pub merger: Shares,
@@ -139,7 +143,19 @@ fn flows(program: &Program, sample: &Sample, distinct: Vec<Part>, partials: Vec<
     let mut producer = Shares::map(program);
     let flow = |(purpose, parts)| {
         let (merger, reducer) = (Shares::merge(program, purpose), Shares::reduce(program, purpose));
-        Flow { purpose, parts, producer: std::mem::replace(&mut producer, reducer), merger, reducer }
+        let most_ranges = if purpose == Purpose::Order {
+            sample.sort_keys.most_ranges().min(MOST_SORTERS)
+        } else {
+            u32::MAX
+        };
+        Flow {
+            purpose,
+            parts,
+            most_ranges,
+            producer: std::mem::replace(&mut producer, reducer),
+            merger,
+            reducer,
+        }
     };
     let all = [(Purpose::Distinct, distinct), (Purpose::Group, partials), (Purpose::Order, result)];
     all.into_iter().filter(|(_, parts)| !parts.is_empty()).map(flow).collect()

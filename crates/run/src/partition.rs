@@ -38,6 +38,11 @@ impl Buckets {
     pub fn of_hash(&self, hash: u64) -> u32 {
         (((hash >> 32) * u64::from(self.of)) >> 32) as u32
     }
+
+    /// A hash that falls in this bucket.
+    pub fn hash_in(&self, bucket: u32) -> u64 {
+        (u64::from(bucket) << 32).div_ceil(self.of.into()) << 32
+    }
 }
 
 /// Rows that lie together and share a layout.

@@ -1,4 +1,6 @@
-//! ORDER BY and LIMIT. Rows travel as a sort key and a payload, to one task that sorts them.
+//! ORDER BY and LIMIT. Rows travel as a sort key and a payload, to the task that sorts their range.
+//!
+//! The plan's dividers say which that is. With LIMIT or OFFSET there is only one.
 
 use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{Batch, Lane, StreamId};
@@ -63,24 +65,28 @@ impl<'a> Contenders<'a> {
         match &mut self.first {
             Some(sorter) if sorter.takes(keys, &payloads) => sorter.push(keys, &payloads),
             // The task that sorts has far more memory for a giant row than can be spared here.
-            _ => send(&mut self.spool, keys.clone(), payloads),
+            _ => send(self.reduce, &mut self.spool, keys.clone(), payloads),
         }
     }
 
     pub fn finish(mut self) -> Result<Run, TaskError> {
         if let Some(sorter) = self.first {
-            drain(self.reduce, sorter, |keys, payloads| send(&mut self.spool, keys, payloads))?;
+            drain(self.reduce, sorter, |keys, payloads| send(self.reduce, &mut self.spool, keys, payloads))?;
         }
         self.spool.finish()
     }
 }
 
-fn send(spool: &mut Spool, keys: BinaryArray, payloads: BinaryArray) -> Result<(), TaskError> {
-    spool.push_by(
-        &[],
-        StreamId(0),
-        &Batch { rows: keys.len(), lanes: vec![Lane::Bytes(keys), Lane::Bytes(payloads)] },
-    )
+fn send(
+    reduce: Reduce,
+    spool: &mut Spool,
+    keys: BinaryArray,
+    payloads: BinaryArray,
+) -> Result<(), TaskError> {
+    let dividers = &reduce.attempt.job.program.dividers;
+    let range = |row| dividers.partition_point(|divider| &divider[..] <= keys.value(row)) as u32;
+    let rows = Batch { rows: keys.len(), lanes: vec![Lane::Bytes(keys.clone()), Lane::Bytes(payloads)] };
+    spool.push_to((0..rows.rows).map(range), StreamId(0), &rows)
 }
 
 pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {

@@ -32,3 +32,29 @@ fn groups_are_spread_though_the_filter_refuses_all_of_the_sample() {
     let plan = cluster.run(&["run", sql, "--table", &format!("t={path}")]).succeeded().stdout.clone();
     assert!(plan.contains(" ranges") && !plan.contains(" 1 range"), "{plan}");
 }
+
+#[test]
+fn a_large_result_is_sorted_by_many_tasks() {
+    let cluster = Cluster::start(3);
+    let path = cluster.path("t.parquet");
+    let rows =
+        "SELECT nullif(hash(i) % 90000, 7)::INT AS n, 'k' || hash(i, 1) % 3 AS s FROM range(300000) t(i)";
+    duckdb(&format!("COPY ({rows}) TO '{path}'"));
+    let run = |sql: &str| {
+        let words = ["run", sql, "--table", &format!("t={path}"), "--format", "csv", "--task-memory", "2MiB"];
+        cluster.run(&[&words[..], &["--compress", "true"]].concat()).succeeded().stdout.clone()
+    };
+    let select =
+        "SELECT coalesce(n, -1), coalesce(s, '-'), count(*) AS c FROM t GROUP BY ROLLUP (n, s) ORDER BY";
+    for (order, is_divided) in [
+        ("n DESC NULLS FIRST, s NULLS LAST, c", true),
+        ("2, 1 DESC, c", true),
+        ("c DESC, 1, 2", true),
+        ("1, 2, c OFFSET 100000", false),
+    ] {
+        let sql = format!("{select} {order}");
+        assert_eq!(run(&format!("EXPLAIN {sql}")).contains("Stage order: 1 range"), !is_divided, "{sql}");
+        let expected = duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {sql}"));
+        assert!(run(&sql).lines().skip(1).eq(&expected), "{sql}");
+    }
+}
