@@ -13,6 +13,7 @@ pub(crate) const BATCH_ROWS: usize = 4096;
 /// With less, a decompressor's window would not fit.
 const SMALLEST: usize = 6 << 20;
 const ROOMY: usize = 32 << 20;
+const AMPLE_DECODE_AHEAD: usize = 128 << 10;
 const LARGEST_SLAB: usize = 16 << 20;
 /// Clearing huge pages for less than this costs more than they save.
 const SMALLEST_SLICE: u64 = 4 << 20;
@@ -24,6 +25,8 @@ pub(crate) struct Budget {
     pub read_ahead: usize,
     /// What a batch should stay within. It is set aside from the start.
     pub batch: usize,
+    /// What each column may decode beyond its batch, if its dictionary is on disk. It too is set aside.
+    pub decode_ahead: usize,
     total: usize,
     all: Allowance,
     /// The part of `all` that may go to things that could be on disk instead.
@@ -44,6 +47,7 @@ impl Budget {
         Self {
             read_ahead: total / 5,
             batch,
+            decode_ahead: 0,
             total,
             all: Allowance::new(total - batch),
             optional: Allowance::new(total / 2),
@@ -54,8 +58,10 @@ impl Budget {
         }
     }
 
-    /// Adds memory that only dictionaries can use up. Nothing may have been reserved yet.
-    pub fn add_for_dictionaries(&mut self, bytes: usize) {
+    /// Adds memory for the dictionaries of so many columns. Nothing may have been reserved yet.
+    pub fn add_for_dictionaries(&mut self, bytes: usize, columns: usize) {
+        self.decode_ahead = (bytes / 2 / columns.max(1)).min(AMPLE_DECODE_AHEAD);
+        let bytes = bytes - self.decode_ahead * columns;
         self.all = Allowance::new(self.total - self.batch + bytes);
         self.optional = Allowance::new(self.total / 2 + bytes);
     }

@@ -53,7 +53,7 @@ impl Scan {
 
     /// Gives it more memory, for dictionaries. Without that, they are sure of about a fifth of it.
     pub fn with_room_for_dictionaries(mut self, bytes: usize) -> Self {
-        self.slices.budget.add_for_dictionaries(bytes);
+        self.slices.budget.add_for_dictionaries(bytes, self.slices.logical.fields().len());
         self
     }
 

@@ -86,15 +86,17 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         memory: smallest.memory,
     };
 
-    let size = source.files.iter().map(|file| file.size).sum();
-    let split_size = overrides.split_size.unwrap_or_else(|| cluster.split_size(size, task_memory));
-    let input = tidewater_format::cut(source, split_size, open)?;
-    let splits = Splits::of(&input).count();
-
     let compresses = overrides.compress.unwrap_or_else(|| are_apart(workers));
     let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open)?;
+
+    let size = source.files.iter().map(|file| file.size).sum();
+    let split_size =
+        overrides.split_size.unwrap_or_else(|| cluster.split_size(size, sample.input_rows, task_memory));
+    let input = tidewater_format::cut(source, split_size, open)?;
+    let splits = Splits::of(&input).count();
+
     let strategy = Strategy::choose(&sample, &mut program, splits);
     let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
     program.exchanges = shaped.iter().map(|shaped| (shaped.flow.purpose, shaped.buckets_per_range)).collect();

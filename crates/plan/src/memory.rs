@@ -53,8 +53,8 @@ impl Shares {
         let (usable, part) = Self::usable(program);
         let is_narrow = program.query.columns().fields().len() <= NARROW_COLUMNS;
         let input = part(if is_narrow { 27 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
-        // Those that the sample missed may be a little larger.
-        let wanted = program.input_dictionaries.as_usize() / 8 * 9;
+        // Those that the sample missed may be a little larger, and the scan sets some of this aside.
+        let wanted = program.input_dictionaries.as_usize() / 4 * 5;
         let dictionaries = wanted.saturating_sub(input / 5).min(part(40));
         let combiner = if program.map_combines { part(45) - dictionaries / 2 } else { part(4) };
         let combiner = combiner.min(AMPLE_COMBINER);

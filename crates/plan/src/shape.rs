@@ -23,6 +23,8 @@ const RESULT_RANGES_PER_SLOT: f64 = 3.0;
 const FEW_RESULT_RANGES: f64 = 128.0;
 /// Less than this is not worth a task.
 const SMALLEST_TASK_BYTES: u64 = 8 << 20;
+/// Unless it is so well compressed that it holds this many rows.
+const ROWS_WORTH_A_TASK: f64 = 1e6;
 /// A merge task reads about this much.
 const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// A disk that reads less than this at a time is slower than one more pass over the data.
@@ -55,12 +57,13 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn split_size(self, input: ByteCount, task_memory: ByteCount) -> ByteCount {
+    pub fn split_size(self, input: ByteCount, rows: f64, task_memory: ByteCount) -> ByteCount {
         const MOST_SPLITS_PER_SLOT: u64 = 400;
         let per_slot = input.0 / u64::from(self.slots);
         // Short tasks let small jobs in between them.
         let largest = task_memory.0.max(128 << 20).max(per_slot / MOST_SPLITS_PER_SLOT);
-        ByteCount((per_slot / SPLITS_PER_SLOT).clamp(SMALLEST_TASK_BYTES, largest))
+        let smallest = SMALLEST_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * ROWS_WORTH_A_TASK) as u64);
+        ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(Overrides::SMALLEST_SPLIT.0), largest))
     }
 
     /// The least fan-in with which this many levels reach every worker.

@@ -33,7 +33,7 @@ pub(super) struct Column {
     marked: Rows,
     /// The page's rows after those.
     unmarked: usize,
-    /// Values that were decoded for a batch that a wider column then cut short.
+    /// Values that were decoded ahead, or for a batch that a wider column then cut short.
     surplus: Option<ArrayRef>,
     /// The bytes of the largest dictionary so far.
     pub largest_dictionary: usize,
@@ -79,12 +79,16 @@ impl Column {
         Ok(if self.marked.count > 0 { self.marked.count } else { self.unmarked })
     }
 
-    /// At least one row, and no more than `count`, which is no more than is [`Column::ready`].
-    pub fn read(&mut self, count: usize) -> Result<ArrayRef> {
+    /// At least one row, and usually `count`, which is no more than is [`Column::ready`].
+    pub fn read(&mut self, mut count: usize) -> Result<ArrayRef> {
         if let Some(surplus) = self.surplus.take() {
             return Ok(surplus);
         }
         if self.marked.count == 0 {
+            if self.values.reads_in_bulk() {
+                let width = self.logical.primitive_width().unwrap_or(0).max(size_of::<u64>());
+                count = count.max(self.page.budget.decode_ahead / width).min(self.unmarked);
+            }
             let nulls = self.presence.as_mut().map_or(Ok(None), |presence| presence.read(count))?;
             (self.marked, self.unmarked) = (Rows { count, nulls }, self.unmarked - count);
         }

@@ -46,6 +46,11 @@ pub(super) trait Values: Send {
     /// The page is known to be long enough for `count` values, had they no bytes of their own.
     fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()>;
 
+    /// Whether it is much cheaper to read many rows at once, and their size is known.
+    fn reads_in_bulk(&self) -> bool {
+        false
+    }
+
     /// Gives all the rows, or if they are wide, the first few.
     fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef>;
 }
@@ -192,7 +197,7 @@ impl<T: ArrowNativeType> Fixed<T> {
 
     fn read_present(&mut self, page: &mut Page, encoded: &mut Encoded, count: usize) -> Result<Vec<T>> {
         match (encoded, &mut self.dictionary) {
-            (Encoded::Plain, _) => return self.read_plain(page, count),
+            (Encoded::Plain, _) => self.read_plain(page, count),
             (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) => {
                 self.indices.resize(count, 0);
                 indices.read(page, &mut self.indices)?;
@@ -201,12 +206,14 @@ impl<T: ArrowNativeType> Fixed<T> {
                 {
                     return Err(bad_index());
                 }
-                return Ok(self.indices.iter().map(|&index| values[index as usize]).collect());
+                Ok(self.indices.iter().map(|&index| values[index as usize]).collect())
             }
             (Encoded::Indices(indices), Dictionary::Spilled(dictionary)) => {
-                self.indices.resize(count, 0);
-                indices.read(page, &mut self.indices)?;
-                dictionary.gather(&self.indices, &mut self.scratch)?;
+                // These may be for far more than a batch, so they are not kept.
+                let (mut keys, mut plain) = (vec![0; count], Scratch::new(usize::MAX, &page.budget));
+                indices.read(page, &mut keys)?;
+                dictionary.gather(&keys, &mut plain)?;
+                Ok(self.converted(&plain.bytes))
             }
             (encoded, _) => {
                 self.scratch.clear();
@@ -216,15 +223,23 @@ impl<T: ArrowNativeType> Fixed<T> {
                         return Err(corrupt("a value is not of its column's width"));
                     }
                 }
+                Ok(self.converted(&self.scratch.bytes))
             }
         }
-        let mut values = Vec::with_capacity(count);
-        (self.convert)(&self.scratch.bytes, self.width, &mut values);
-        Ok(values)
+    }
+
+    fn converted(&self, plain: &[u8]) -> Vec<T> {
+        let mut values = Vec::with_capacity(plain.len() / self.width);
+        (self.convert)(plain, self.width, &mut values);
+        values
     }
 }
 
 impl<T: ArrowNativeType> Values for Fixed<T> {
+    fn reads_in_bulk(&self) -> bool {
+        matches!(self.dictionary, Dictionary::Spilled(_))
+    }
+
     fn forget_dictionary(&mut self) {
         self.dictionary = Dictionary::None;
     }

@@ -58,3 +58,31 @@ fn a_large_result_is_sorted_by_many_tasks() {
         assert!(run(&sql).lines().skip(1).eq(&expected), "{sql}");
     }
 }
+
+#[test]
+fn many_columns_with_dictionaries_stay_within_the_cap() {
+    let cluster = Cluster::start(1);
+    let path = cluster.path("t.parquet");
+    let list = |item: &dyn Fn(usize) -> String| (0..60).map(item).collect::<Vec<_>>().join(", ");
+    let columns = list(&|j| format!("if(i % 7 = {j}, NULL, hash(i, {j}) % 100000)::BIGINT AS c{j}"));
+    let layout = "ROW_GROUP_SIZE 300000, DICTIONARY_SIZE_LIMIT 300000";
+    duckdb(&format!("COPY (SELECT {columns} FROM range(300000) t(i)) TO '{path}' ({layout})"));
+    let sql = format!(
+        "SELECT c0 % 10, {} FROM t WHERE c0 >= 0 GROUP BY 1 ORDER BY 1",
+        list(&|j| format!("sum(c{j})"))
+    );
+    let ran = cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--format", "csv"]);
+    check_workers(&cluster);
+    let expected = duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {sql}"));
+    assert_eq!(ran.succeeded().stdout.lines().skip(1).collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn a_small_file_of_many_rows_is_split() {
+    let cluster = Cluster::start(2);
+    let path = cluster.path("t.parquet");
+    duckdb(&format!("COPY (SELECT i // 1000 AS n FROM range(10000000) t(i)) TO '{path}'"));
+    let ran = cluster.run(&["run", "EXPLAIN SELECT sum(n) FROM t", "--table", &format!("t={path}")]);
+    let plan = &ran.succeeded().stdout;
+    assert!(plan.contains(" splits of "), "{plan}");
+}
