@@ -71,8 +71,6 @@ impl<'a> Client<'a> {
         let kill_after = self.random.random_bool(0.25).then(|| self.moment() * 2);
         let mut request = Request { door, ..self.request(None, door == Door::S3) };
         if door == Door::S3 {
-            // The planner compresses between machines, so no other job has plain runs.
-            request.flags.push("--compress=false".into());
             self.send(&mut request, kill_after)?;
             self.file(request);
             self.resume()
@@ -150,6 +148,8 @@ impl<'a> Client<'a> {
         let plan = PLANS.choose(&mut self.random).expect("there are plans");
         let mut flags: Vec<String> =
             plan.iter().map(|&flag| flag.into()).chain(input.flags.clone()).collect();
+        // Left to the planner, every job on one cluster would have runs of the same form.
+        flags.push(format!("--compress={}", stamp.request.is_multiple_of(2)));
         if repeatable {
             flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, stamp.request)]);
         }
