@@ -33,6 +33,32 @@ held until every call that it interrupted has ended, and a new job has too.
 A job on a table may rightly fail when three workers are gone. Half of the jobs therefore read shared files, and have no
 excuse while a majority is alive. The first plan was a table with a copy in every majority, but a file can have only four.
 
+## The gateway, S3 and SIGTERM
+
+These came after the audit, which then saw only an open cluster through the command line.
+
+| For | Not chosen | Chosen |
+|---|---|---|
+| Flight SQL | A Rust client in the audit's process, which is outside the clients' network namespace, and cannot be killed half way | ADBC in a process for each query. Its gRPC codes stand for exit codes, so its reads join the same registers as `table get` |
+| A killed export to S3 | A kill at a random time. The export is a small part of the call | A kill as soon as its folder appears. In one soak, 11 of 12 came before `_SUCCESS`. The same request is then sent again, and must finish it |
+| SIGTERM | Recording the fault at the signal, which would excuse the 25 s in which the worker is meant to be working | Recording it when the process has gone. Staying past the grace, or an exit code other than 0, is a violation |
+| Compression | Leaving it to the planner, so that a change of its rule silently changes what is tested | Every other request compresses |
+
+The new clients have random streams of their own, so the older tests make the choices that they made before.
+
+## Two late deaths, 15 ms apart
+
+With a load average of 250 to 340 on 32 cores, both partition tests failed in one run: a leader that had been cut off was
+not shown as down for 7.4 and 7.5 s, against 7 allowed and about 3.3 as a rule.
+
+The two clusters shared nothing but the host, yet their elections ended within 15 ms of each other, both in the first
+round of voting. In each, a `table get` that began before the fault, and that ends with an fsync on the host's disk, took
+7 s, and ended just *before* there was a leader. Timers and `cluster status` kept time meanwhile. So it seems that the host's
+disk stood still for 7 s, and a vote has to be fsynced. Each new leader declared the death 1.0 to 1.1 s after it was elected.
+
+Neither the system nor the test was changed. The stated bound was, since it had left the disk out. A host whose disk
+stalls for about 4 s just then will fail these tests again.
+
 ## Where the audit itself was wrong
 
 - It took the cluster for whole when `cluster status` showed every worker up, though one had been killed 2.8 s before and
