@@ -20,10 +20,13 @@ const MOST_BYTES: usize = 48 << 20;
 const MOST_OPEN_COLUMNS: usize = 320;
 /// Of tiny files, no more than this many are opened at each place.
 const FILES_PER_PLACE: usize = 32;
+/// Each place is this much further into a file than the last, or even files would all be entered at their
+/// starts: every day at midnight. It is the golden section, which keeps step with no number of files.
+const STAGGER: f64 = 0.381_966;
 
 #[derive(Clone, Debug)]
 pub struct Sample {
-    /// In the input's order, and in the forms that a scan gives.
+    /// Stretch by stretch, and in the forms that a scan gives.
     pub batches: Vec<RecordBatch>,
     pub estimated_rows: u64,
     /// About how much of the whole input a scan of these columns reads.
@@ -32,14 +35,18 @@ pub struct Sample {
     pub dictionary_bytes: ByteCount,
 }
 
-/// About `rows` rows, from the starts of up to 16 even stretches of the input: the same ones every time.
+/// About `rows` rows, from up to 16 even stretches of the input: the same ones every time.
 /// A Parquet file can be entered only at a row group, and a CSV file only at its start.
 pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open) -> Result<Sample, Failure> {
     let total: u64 = source.files.iter().map(|file| file.size.0).sum();
     let count = (MOST_OPEN_COLUMNS / columns.fields().len().max(1)).clamp(1, THREADS);
     let bound = |place: usize| (u128::from(total) * place as u128 / count as u128) as u64;
     let place = |place| {
-        let slices = slices_within(source, bound(place)..bound(place + 1));
+        let (start, end) = (bound(place), bound(place + 1));
+        let period = (end - start).min(total / source.files.len().max(1) as u64);
+        let entry = start + (period as f64 * (place as f64 * STAGGER).fract()) as u64;
+        let slices = [slices_within(source, entry..end), slices_within(source, start..entry)];
+        let slices = slices.into_iter().flatten().take(FILES_PER_PLACE).collect();
         let slices =
             Slices::new(source.format, slices, columns.clone(), &source.folders, Budget::for_a_glance());
         Place { slices, batches: Vec::new(), rows: 0, bytes: 0, has_more: true }

@@ -86,3 +86,21 @@ fn a_small_file_of_many_rows_is_split() {
     let plan = &ran.succeeded().stdout;
     assert!(plan.contains(" splits of "), "{plan}");
 }
+
+#[test]
+fn a_value_that_is_hot_late_in_every_file_is_seen() {
+    let cluster = Cluster::start(1);
+    let path = cluster.path("days");
+    std::fs::create_dir(&path).unwrap();
+    let day = |day| {
+        let rows = format!(
+            "SELECT hash(i, {day}, 1) AS other, if(i > 70000, 0, hash(i, {day})) AS n FROM range(100000) t(i)"
+        );
+        format!("COPY ({rows}) TO '{path}/{day}.parquet' (ROW_GROUP_SIZE 10240);")
+    };
+    duckdb(&(0..16).map(day).collect::<String>());
+    let ran =
+        cluster.run(&["run", "EXPLAIN SELECT count(DISTINCT n) FROM t", "--table", &format!("t={path}")]);
+    let plan = &ran.succeeded().stdout;
+    assert!(plan.contains("Its 1 hot value"), "{plan}");
+}
