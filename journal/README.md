@@ -27,6 +27,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
 | [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |
+| [Looking for cliffs](cliffs.md) | Memory for large dictionaries, a sort in many tasks, and a staggered sample | `42c1ff0` |
 | [Thirty-two tasks in one process](many-slots.md) | Reuse finished tasks' pages | `c671a7a` |
 
 ## Reading and writing

@@ -12,6 +12,5 @@ For a limit, the k-th row of any sorted buffer is a bar that drops later rows on
 preferred to a heap of k rows because it is the same code whether or not k rows fit in memory.
 The heap was not built, and neither was timed.
 
-**Left out.** The last sort is one task, so ORDER BY without LIMIT over a very large result runs at
-one worker's speed. Sorting in parallel needs ranges of the sort key, and those are not known until
-the groups are finished, after the plan is fixed.
+**A wrong guess:** that sorting in parallel was out of reach, since ranges of the sort key are not known until
+the groups are finished. Without LIMIT or OFFSET, [the sample now gives them](cliffs.md).

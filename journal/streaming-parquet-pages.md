@@ -41,7 +41,7 @@ the codecs. `cargo run --release --example scan -- PATH` measures it.
 
 - That a dictionary on disk could be read with a system call a value. The one-group file then took
   379–549 ns a row. Large dictionaries are mostly read in order, so keeping the 512 bytes after each
-  read gave the figure above. One read at random still costs a call or two a value.
+  read gave the figure above. That was wrong too: [many are read at random](cliffs.md).
 - That giving stashes a fixed two fifths of the memory left enough for the rest. See [bugs-input.md](bugs-input.md).
 
 **Left.** An LZ4 page must fit in memory beside its compressed form, and so must a window of zstd's
