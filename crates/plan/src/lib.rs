@@ -86,7 +86,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         memory: smallest.memory,
     };
 
-    let compresses = overrides.compress.unwrap_or_else(|| are_apart(workers));
+    let compresses = overrides.compress.unwrap_or_else(|| compression_pays(workers));
     let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open)?;
@@ -130,10 +130,11 @@ pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCo
     ByteCount(memory.task.0 - (text + s3).min(memory.task.0 / 2))
 }
 
-/// Whether there is a network between any of them. On one machine, compressing costs more than it saves.
-fn are_apart(workers: &[Member]) -> bool {
+/// Between machines with several cores. Loopback is too cheap, and a single core gains no more than it spends.
+fn compression_pays(workers: &[Member]) -> bool {
     let hosts = || workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
     hosts().zip(hosts().skip(1)).any(|(one, next)| one != next)
+        && workers.iter().all(|worker| worker.cores > 1)
 }
 
 fn memory_of(worker: &Member) -> MemoryPlan {
