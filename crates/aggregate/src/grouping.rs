@@ -13,7 +13,7 @@ use crate::ordinal::{self, Class};
 use crate::state::States;
 use crate::sum::Sum;
 use crate::table::Shape;
-use crate::{BATCH_BYTES, Batch, Lane};
+use crate::{BATCH_BYTES, Batch, CommonWords, Lane};
 
 /// A kind of record. `column` counts among the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,6 +140,22 @@ impl Grouping {
             Stream::Rows { column } => self.value_lanes(column, records),
             _ => &records.lanes[..self.shapes[id.index()].keys],
         }
+    }
+
+    /// The common words of the key that starts at this lane. Partials are combined, so none is common there.
+    pub fn common(&self, id: StreamId, lane: usize) -> Option<&CommonWords> {
+        let key = match self.stream(id) {
+            Stream::Partials { .. } => None,
+            Stream::Rows { .. } => self.key_starts.binary_search(&lane).ok(),
+            Stream::Pairs { set, .. } => {
+                let mut end = 0;
+                self.sets[set].iter().copied().find(|&key| {
+                    end += self.keys[key].lanes();
+                    end == lane + self.keys[key].lanes()
+                })
+            }
+        };
+        self.keys.get(key?)?.common.as_ref()
     }
 
     // A record of `Stream::Rows` is: every key, the value, what it adds to a sum, and any measures.

@@ -1,17 +1,30 @@
 //! The hash that routes records and places them in tables.
 //!
 //! It is the same on every machine, and depends on a record's values but not on how its lanes happen
-//! to be held. Each lane adds a term, and a zero or an empty string adds nothing.
+//! to be held. Each lane adds a term, and a zero or an empty string adds nothing. The hash of a single
+//! word can be undone, so a compressed run may store it in the word's place.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Lane;
 
+const FINISH: u64 = 0x2d35_8dcc_aa6c_78a5;
+
+/// Folds the high half of a word into the low, and multiplies. With an odd multiplier it can be undone.
 #[inline(always)]
-fn fold(a: u64, b: u64) -> u64 {
-    let product = u128::from(a) * u128::from(b);
-    // No vector unit has this multiplication. Left to try, the compiler doubles the cost of a loop.
-    std::hint::black_box(product as u64 ^ (product >> 64) as u64)
+fn mix(word: u64, by: u64) -> u64 {
+    (word ^ word >> 32).wrapping_mul(by)
+}
+
+#[inline(always)]
+fn unmix(mixed: u64, inverse: u64) -> u64 {
+    let folded = mixed.wrapping_mul(inverse);
+    folded ^ folded >> 32
+}
+
+/// The inverse of an odd number modulo 2^64, by Newton's method.
+pub fn inverse(odd: u64) -> u64 {
+    (0..5).fold(odd, |guess, _| guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess))))
 }
 
 /// An odd multiplier with no pattern in it, from the SplitMix64 generator.
@@ -24,20 +37,19 @@ fn multiplier(seed: u64, position: usize) -> u64 {
 
 /// Hashes each row of `lanes` into `hashes`. Different seeds give unrelated hashes.
 pub fn hash_lanes(lanes: &[Lane], rows: usize, seed: u64, hashes: &mut Vec<u64>) {
-    const FINISH: u64 = 0x2d35_8dcc_aa6c_78a5;
     let terms =
         || lanes.iter().enumerate().map(|(at, lane)| (lane, at + 1)).filter(|(lane, _)| !lane.is_zero());
     let mut start = multiplier(seed, 0);
     for (lane, position) in terms() {
         if let Lane::Constant(word) = lane {
-            start = start.wrapping_add(fold(*word as u64, multiplier(seed, position)));
+            start = start.wrapping_add(mix(*word as u64, multiplier(seed, position)));
         }
     }
     hashes.clear();
     let varying = || terms().filter(|(lane, _)| !matches!(lane, Lane::Constant(_)));
     if let (Some((Lane::Words(words), position)), 1) = (varying().next(), varying().count()) {
         let by = multiplier(seed, position);
-        hashes.extend(words.iter().map(|&word| fold(start.wrapping_add(fold(word as u64, by)), FINISH)));
+        hashes.extend(words.iter().map(|&word| mix(start.wrapping_add(mix(word as u64, by)), FINISH)));
         return;
     }
     hashes.resize(rows, start);
@@ -45,14 +57,22 @@ pub fn hash_lanes(lanes: &[Lane], rows: usize, seed: u64, hashes: &mut Vec<u64>)
         add_terms(lane, multiplier(seed, position), hashes);
     }
     for hash in hashes {
-        *hash = fold(*hash, FINISH);
+        *hash = mix(*hash, FINISH);
+    }
+}
+
+/// Turns the hashes of a single lane back into its words.
+pub fn unhash(hashes: &mut [i64], seed: u64) {
+    let (start, by, finish) = (multiplier(seed, 0), inverse(multiplier(seed, 1)), inverse(FINISH));
+    for hash in hashes {
+        *hash = unmix(unmix(*hash as u64, finish).wrapping_sub(start), by) as i64;
     }
 }
 
 fn add_terms(lane: &Lane, by: u64, hashes: &mut [u64]) {
     if let Lane::Words(words) = lane {
         for (hash, &word) in hashes.iter_mut().zip(words) {
-            *hash = hash.wrapping_add(fold(word as u64, by));
+            *hash = hash.wrapping_add(mix(word as u64, by));
         }
         return;
     }

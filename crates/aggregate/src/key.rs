@@ -16,19 +16,23 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Failure;
 
-use crate::Lane;
 use crate::ordinal::{self, Class};
+use crate::{CommonWords, Lane};
 
 const NULL: i64 = 0;
 const LITERAL: i64 = 1;
 const FIRST_ENTRY: i64 = 2;
 
-/// A column's common strings, chosen from a sample and fixed in the job's plan.
+/// A column's common values, chosen from a sample and fixed in the job's plan.
 ///
 /// A string in it is a small number all through the job: cheap to hash, compare and send. One that
 /// the sample missed travels as itself, so a poor dictionary costs time and never a right answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Dictionary(Vec<Bytes>);
+pub struct Dictionary {
+    strings: Vec<Bytes>,
+    /// For a column of other types. These are numbers only in a compressed run.
+    words: Vec<i64>,
+}
 
 impl Dictionary {
     /// Every worker holds the dictionaries of every running job, so they stay small.
@@ -58,11 +62,27 @@ impl Dictionary {
         if repeats * 2 < rows {
             return Self::default();
         }
-        Self(common.iter().map(|(string, _)| Bytes::copy_from_slice(string)).collect())
+        Self {
+            strings: common.iter().map(|(string, _)| Bytes::copy_from_slice(string)).collect(),
+            words: Vec::new(),
+        }
+    }
+
+    /// Adds the commonest words of a sample, unless they would save too little.
+    pub fn learn_words(&mut self, field: &Field, sample: &[ArrayRef]) {
+        let codec = KeyCodec::new(field.clone(), self);
+        let mut words = Vec::new();
+        for array in sample.iter().filter(|_| codec.class != Class::Bytes) {
+            let mut lanes = Vec::new();
+            if codec.encode(array, &mut Recoding::default(), &mut lanes).is_ok() {
+                words.extend_from_slice(&lanes[0].words(array.len()));
+            }
+        }
+        self.words = CommonWords::learn(&words);
     }
 
     pub fn entries(&self) -> usize {
-        self.0.len()
+        self.strings.len() + self.words.len()
     }
 }
 
@@ -72,6 +92,8 @@ pub struct KeyCodec {
     class: Class,
     entries: Vec<Bytes>,
     codes: HashMap<Bytes, i64>,
+    /// Of its first lane.
+    pub common: Option<CommonWords>,
 }
 
 /// The codes for the entries of the last Arrow dictionary seen, which many batches in a row share.
@@ -80,8 +102,9 @@ pub struct Recoding(Option<(ArrayRef, Vec<i64>)>);
 
 impl KeyCodec {
     pub fn new(field: Field, dictionary: &Dictionary) -> Self {
-        let codes = dictionary.0.iter().cloned().zip(FIRST_ENTRY..).collect();
-        Self { class: ordinal::class(field.data_type()), field, entries: dictionary.0.clone(), codes }
+        let codes = dictionary.strings.iter().cloned().zip(FIRST_ENTRY..).collect();
+        let (entries, common) = (dictionary.strings.clone(), CommonWords::new(&dictionary.words));
+        Self { class: ordinal::class(field.data_type()), field, entries, codes, common }
     }
 
     pub fn lanes(&self) -> usize {

@@ -12,6 +12,7 @@
 //! keys in a fixed amount of memory. [`DistinctCounter`] counts distinct values with no set per group.
 
 mod combiner;
+mod common;
 mod distinct;
 mod grouping;
 mod hash;
@@ -24,8 +25,9 @@ mod sum;
 mod table;
 
 pub use combiner::{Combiner, Emit};
+pub use common::CommonWords;
 pub use distinct::DistinctCounter;
 pub use grouping::{Encoded, Encoder, Grouping, Stream, StreamId};
-pub use hash::hash_lanes;
+pub use hash::{hash_lanes, inverse, unhash};
 pub use key::Dictionary;
 pub use lane::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};

@@ -1,16 +1,17 @@
 //! What every kind of task has at hand.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_aggregate::Grouping;
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, CommonWords, Emit, Grouping, StreamId};
 use tidewater_machine::Cancel;
 use tidewater_model::{
     ByteCount, Coverage, JobPlan, MemoryPlan, Ranges, Splits, Stage, StoredFile, Task, TaskError, TaskStats,
 };
 use tidewater_plan::{Program, Shares};
-use tidewater_run::{Buckets, Partitioner, Run, RunWriter, Seal};
-use tidewater_shuffle::Survey;
+use tidewater_run::{Buckets, Codebook, Partitioner, Run, RunWriter, Seal, Unpacker};
+use tidewater_shuffle::{Reader, Survey};
 
 use crate::{Engine, map, merge, reduce};
 
@@ -18,7 +19,9 @@ use crate::{Engine, map, merge, reduce};
 pub struct Job {
     pub plan: Arc<JobPlan>,
     pub program: Program,
-    pub grouping: Grouping,
+    pub grouping: Arc<Grouping>,
+    /// For each exchange.
+    pub codes: Vec<Codes>,
     pub splits: Splits,
     /// No sound block is longer, whichever worker made it.
     pub longest_block: usize,
@@ -31,7 +34,11 @@ impl Job {
         let longest_block = 4 * Shares::record(&program) + (256 << 10);
         let room = tidewater_plan::task_memory(memory, &program.query, program.reads_far);
         program.task_memory = program.task_memory.min(room);
-        Self { grouping: program.grouping(), splits: Splits::of(&plan.input), plan, program, longest_block }
+        let grouping = Arc::new(program.grouping());
+        let codes = (0..plan.exchanges.len())
+            .map(|exchange| Codes { grouping: grouping.clone(), exchange })
+            .collect();
+        Self { grouping, codes, splits: Splits::of(&plan.input), plan, program, longest_block }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
@@ -43,6 +50,22 @@ impl Job {
             .map_or(shape.ranges * self.program.exchanges[exchange].1, |level| level.parts);
         let bucket = |range: u32| (u64::from(range) * u64::from(of) / u64::from(shape.ranges)) as u32;
         Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
+    }
+}
+
+/// What the plan says about compressing one exchange's runs.
+pub struct Codes {
+    grouping: Arc<Grouping>,
+    exchange: usize,
+}
+
+impl Codebook for Codes {
+    fn seed(&self, stream: StreamId) -> u64 {
+        Program::seed(self.exchange, 0, stream)
+    }
+
+    fn common(&self, stream: StreamId, lane: usize) -> Option<&CommonWords> {
+        self.grouping.common(stream, lane)
     }
 }
 
@@ -88,8 +111,25 @@ impl<'a> Attempt<'a> {
         self.engine.shuffle.survey(self.task, buckets.span, self.cancel)
     }
 
+    /// Gives the records of a reader's next span of an exchange, in batches.
+    pub fn read_batches(
+        &self,
+        exchange: usize,
+        reader: &mut Reader,
+        span: &Range<u32>,
+        stats: &mut TaskStats,
+        emit: Emit,
+    ) -> Result<(), TaskError> {
+        let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
+        reader.read_span(span, stats, |block| match block.is_compressed() {
+            true => emit(block.stream, block.expand(&self.job.codes[exchange])?),
+            false => unpacker.feed(block, emit),
+        })?;
+        unpacker.flush(emit)
+    }
+
     /// Starts a run: the one that the attempt seals, or one for its own use.
-    pub fn start_run(&self, buckets: Buckets) -> RunWriter {
+    pub fn start_run(&self, buckets: Buckets) -> RunWriter<'a> {
         let Task { job, attempt, .. } = *self.task;
         let number = self.files_made.replace(self.files_made.get() + 1);
         let path = self.engine.folder.join(format!("{job}-{attempt}-{number}.run"));

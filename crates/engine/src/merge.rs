@@ -3,10 +3,9 @@
 //! This is the inner node of a tree and the first hop of a grid alike. It combines what it can in its
 //! memory and passes the rest on, so it is never held up by a range that is too large.
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, StreamId};
+use tidewater_aggregate::{Batch, StreamId};
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_plan::Shares;
-use tidewater_run::Unpacker;
 
 use crate::attempt::{Attempt, Made};
 use crate::outlet::Outlet;
@@ -20,8 +19,7 @@ pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<Made, Tas
 
     let mut outlet = Outlet::new(attempt, exchange, level + 1, Some(attempt.task.ranges), shares);
     let mut pass_on = |id: StreamId, batch: Batch| outlet.add(job.grouping.stream(id), &batch);
-    let (mut unpacker, mut stats) = (Unpacker::new(BATCH_ROWS, BATCH_BYTES), TaskStats::default());
-    reader.read_span(&spans[0], &mut stats, |block| unpacker.feed(block, &mut pass_on))?;
-    unpacker.flush(&mut pass_on)?;
+    let mut stats = TaskStats::default();
+    attempt.read_batches(exchange, &mut reader, &spans[0], &mut stats, &mut pass_on)?;
     Ok(Made { covers: survey.covers.clone(), run: Some(outlet.finish()?), files: Vec::new(), stats })
 }

@@ -11,7 +11,7 @@ use crate::attempt::Attempt;
 pub struct Spool<'a> {
     attempt: &'a Attempt<'a>,
     pub buffer: Partitioner,
-    writer: RunWriter,
+    writer: RunWriter<'a>,
     exchange: usize,
     depth: u32,
     hashes: Vec<u64>,
@@ -21,7 +21,11 @@ impl<'a> Spool<'a> {
     /// See [`Program::seed`] for `exchange` and `depth`.
     pub fn new(attempt: &'a Attempt, exchange: usize, depth: u32, buckets: Buckets, memory: usize) -> Self {
         let buffer = Partitioner::new(buckets.clone(), memory);
-        Self { attempt, buffer, writer: attempt.start_run(buckets), exchange, depth, hashes: Vec::new() }
+        let writer = match (attempt.start_run(buckets), depth == 0 && attempt.job.program.compresses) {
+            (writer, true) => writer.compressing(&attempt.job.codes[exchange]),
+            (writer, false) => writer,
+        };
+        Self { attempt, buffer, writer, exchange, depth, hashes: Vec::new() }
     }
 
     pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {

@@ -28,8 +28,17 @@ impl Allowance {
     }
 }
 
+impl Reservation {
+    /// Gives back all but `bytes`.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let spare = self.bytes.saturating_sub(bytes);
+        self.free.fetch_add(spare, Ordering::Relaxed);
+        self.bytes -= spare;
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.free.fetch_add(self.bytes, Ordering::Relaxed);
+        self.shrink_to(0);
     }
 }

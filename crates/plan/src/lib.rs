@@ -41,6 +41,7 @@ pub struct Overrides {
     /// Less than the workers could give a task.
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,
+    pub compress: Option<bool>,
 }
 
 pub struct Request<'a> {
@@ -78,7 +79,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let input = tidewater_format::cut(source, split_size, open)?;
     let splits = Splits::of(&input).count();
 
-    let mut program = Program::new(query, task_memory, cluster.workers);
+    let mut program = Program::new(query, task_memory, cluster.workers, overrides.compress.unwrap_or(true));
     program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open)?;
     let strategy = Strategy::choose(&sample, &mut program, splits);

@@ -44,6 +44,8 @@ pub struct Program {
     pub reads_far: bool,
     /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
     pub exchanges: Vec<(Purpose, u32)>,
+    /// Whether sealed runs are compressed.
+    pub compresses: bool,
     pub task_memory: ByteCount,
     /// A key or value with this share of the rows is too much to send to one worker.
     pub hot_share: f64,
@@ -77,7 +79,7 @@ impl Program {
         hash >> 16 << 16
     }
 
-    pub(crate) fn new(query: Query, task_memory: ByteCount, workers: u32) -> Self {
+    pub(crate) fn new(query: Query, task_memory: ByteCount, workers: u32, compresses: bool) -> Self {
         Self {
             key_dictionaries: vec![Dictionary::default(); query.keys().len()],
             argument_dictionaries: vec![Dictionary::default(); query.arguments().len()],
@@ -87,6 +89,7 @@ impl Program {
             map_combines: true,
             reads_far: false,
             exchanges: Vec::new(),
+            compresses,
             task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),
         }

@@ -173,6 +173,9 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {
     for (at, field) in program.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
         program.key_dictionaries[at] = Dictionary::learn(field, &arrays);
+        if program.compresses && program.query.aggregates().iter().any(|aggregate| aggregate.distinct) {
+            program.key_dictionaries[at].learn_words(field, &arrays);
+        }
     }
     let counted = program.query.aggregates().iter().filter(|aggregate| aggregate.distinct);
     for at in counted.filter_map(|aggregate| aggregate.argument).collect::<HashSet<_>>() {

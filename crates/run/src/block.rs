@@ -56,6 +56,11 @@ pub struct Block<'a> {
 }
 
 impl Block<'_> {
+    /// Every record has a lane, so a layout of none is free to mean this.
+    pub fn is_compressed(&self) -> bool {
+        self.layout.fields.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rows().is_empty()
     }

@@ -2,7 +2,8 @@
 //!
 //! Records are sorted only as finely as their reader needs, into *buckets* by the top of their hash.
 //! That takes one pass and no comparisons. On the way in, each is packed into as few bits as its
-//! lanes need, and it keeps that form in memory, on disk and on the wire.
+//! lanes need, and it keeps that form in memory, on disk and on the wire. Where bytes are dear, a spill
+//! is also compressed.
 //!
 //! ```text
 //! run    = spill, spill, ...               one for each time the buffer filled
@@ -15,6 +16,7 @@
 //! [`Unpacker`] turns them back into batches.
 
 mod block;
+mod compress;
 mod layout;
 mod pack;
 mod partition;
@@ -23,6 +25,7 @@ mod unpack;
 mod write;
 
 pub use block::{Block, BlockReader, Corrupt, Seal};
+pub use compress::Codebook;
 pub use pack::packed_bytes;
 pub use partition::{Buckets, Partitioner};
 pub use run::{Run, Stretch, spans};

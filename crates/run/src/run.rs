@@ -18,6 +18,8 @@ pub struct Run {
     pub seal: Seal,
     pub buckets: Buckets,
     pub rows: u64,
+    /// What its rows take when they are packed and not compressed.
+    pub packed_bytes: u64,
     pub(crate) spills: Vec<Spill>,
 }
 

@@ -74,6 +74,9 @@ impl Unpacker {
 
     /// Moves rows from the front of `block`, until it is empty or the batch is full.
     pub fn gather(&mut self, block: &mut Block) -> Result<(), Corrupt> {
+        if block.is_compressed() {
+            return Err(Corrupt("a block is compressed where none should be"));
+        }
         let (layout, full) = (block.layout, self.full(block.layout));
         let (rows, bytes) = self.measure(block)?;
         if rows == 0 {

@@ -4,16 +4,21 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidewater_aggregate::{BATCH_ROWS, Batch, StreamId};
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, StreamId};
 use tidewater_machine::{Allowance, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_model::{ByteCount, Failure, TaskError};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
+use crate::compress::{self, Codebook};
+use crate::layout::Layout;
 use crate::partition::{Buckets, Partitioner};
 use crate::run::{Data, Index, Run, RunFile, Spill};
+use crate::unpack::Unpacker;
 
 /// A block is closed at this size, so that a reader needs little room for one.
 const BLOCK_BYTES: usize = 32 << 10;
+/// Rows are compressed about this many bytes at a time. More would leave the processor's cache.
+const COMPRESSED_BYTES: usize = 2 * BLOCK_BYTES;
 /// With the block that passes it, a write stays within one huge page.
 const WRITE_BYTES: usize = HUGE_PAGE - 4 * BLOCK_BYTES;
 
@@ -31,8 +36,10 @@ impl RunMemory {
     }
 }
 
-pub struct RunWriter {
+pub struct RunWriter<'a> {
     run: Run,
+    /// With none, blocks are not compressed.
+    codebook: Option<&'a dyn Codebook>,
     path: PathBuf,
     memory: RunMemory,
     /// Made at the first spill that does not fit in memory.
@@ -42,6 +49,7 @@ pub struct RunWriter {
 
 /// The bytes of a spill that have been put together and not yet written.
 struct Staging {
+    seal: Seal,
     bytes: Pages,
     filled: usize,
     /// Bytes of the spill that came before these.
@@ -50,15 +58,20 @@ struct Staging {
     file: Option<(Arc<RunFile>, u64)>,
 }
 
-impl RunWriter {
+impl<'a> RunWriter<'a> {
     pub fn new(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
         Self {
-            run: Run { seal, buckets, rows: 0, spills: Vec::new() },
+            run: Run { seal, buckets, rows: 0, packed_bytes: 0, spills: Vec::new() },
+            codebook: None,
             path,
             memory,
             file: None,
             file_bytes: 0,
         }
+    }
+
+    pub fn compressing(self, codebook: &'a dyn Codebook) -> Self {
+        Self { codebook: Some(codebook), ..self }
     }
 
     /// What has gone to the disk.
@@ -116,20 +129,29 @@ impl RunWriter {
         let room = most_bytes + index_bytes + CHECKSUM_BYTES;
         let fills_a_page = file.is_some() && room > HUGE_PAGE / 2;
         let bytes = Pages::sparse_huge(if fills_a_page { room.max(HUGE_PAGE) } else { room });
-        let mut staging = Staging { bytes, filled: 0, written: 0, file };
+        let mut staging = Staging { seal: self.run.seal, bytes, filled: 0, written: 0, file };
 
         let mut ends = Vec::with_capacity(self.run.buckets.span.len());
         for bucket in self.run.buckets.span.clone() {
-            staging.add_bucket(bucket, buffer.extents(bucket), &layouts, self.run.seal)?;
+            let extents: Vec<_> = buffer.extents(bucket).collect();
+            self.run.packed_bytes += packed_bytes(&extents) as u64;
+            match self.codebook {
+                Some(codebook) => staging.add_compressed(&extents, &layouts, codebook)?,
+                None => staging.add_packed(&extents, &layouts)?,
+            }
             ends.push(staging.position() as u32);
         }
         let size = staging.position();
         let index = match self.memory.indexes.try_reserve(index_bytes + size_of::<Spill>()) {
             Some(reservation) => Index::Held(ends.into(), reservation),
-            None => staging.add_index(&ends, self.run.seal),
+            None => staging.add_index(&ends),
         };
         let data = match kept {
-            Some(reservation) => Data::Memory(Arc::new((staging.bytes, reservation))),
+            Some(mut reservation) => {
+                staging.bytes.resize(staging.filled);
+                reservation.shrink_to(staging.bytes.len());
+                Data::Memory(Arc::new((staging.bytes, reservation)))
+            }
             None => {
                 staging.write(align_up(staging.filled as u64) as usize)?;
                 let data = Data::File(self.file()?, self.file_bytes);
@@ -156,6 +178,49 @@ impl RunWriter {
     }
 }
 
+/// Some rows in the buffer, with the number of their layout.
+type Extent<'a> = (u32, Block<'a>);
+
+fn packed_bytes(extents: &[Extent]) -> usize {
+    extents.iter().map(|(_, block)| block.rows().len()).sum()
+}
+
+/// Takes extents from the front while they are `alike`, until they make `bytes`.
+fn take_alike<'e, 'a>(
+    extents: &mut &'e [Extent<'a>],
+    bytes: usize,
+    alike: impl Fn(&Extent, &Extent) -> bool,
+) -> Option<&'e [Extent<'a>]> {
+    let (first, mut taken) = (extents.first()?, 0);
+    let joins = |next: &&Extent| {
+        let has_room = taken < bytes;
+        taken += next.1.rows().len();
+        has_room && alike(first, next)
+    };
+    let count = extents.iter().take_while(joins).count();
+    extents.split_off(..count)
+}
+
+/// The contents of a block for each batch of these rows, unless compressing them does not pay.
+fn compressed(extents: &[Extent], codebook: &dyn Codebook) -> Option<Vec<Vec<u8>>> {
+    let (bytes, row_bytes) = (packed_bytes(extents), extents[0].1.layout.row_bytes);
+    // Only a giant string makes them this large, and there is no room for more copies of it.
+    if bytes < compress::LEAST_ROWS * row_bytes || bytes > 2 * COMPRESSED_BYTES {
+        return None;
+    }
+    let (mut unpacker, mut blocks) = (Unpacker::new(compress::MOST_ROWS, BATCH_BYTES), Vec::new());
+    let mut add = |stream, batch: Batch| {
+        let mut block = Layout::new(&[]).to_bytes();
+        compress::compress(&batch, stream, codebook, &mut block);
+        blocks.push(block);
+        Ok(())
+    };
+    extents.iter().try_for_each(|(_, block)| unpacker.feed(*block, &mut add)).ok()?;
+    unpacker.flush(&mut add).ok()?;
+    let size: usize = blocks.iter().map(|block| HEADER_BYTES + block.len() + CHECKSUM_BYTES).sum();
+    (size < bytes).then_some(blocks)
+}
+
 impl Staging {
     fn position(&self) -> u64 {
         self.written + self.filled as u64
@@ -166,36 +231,48 @@ impl Staging {
         self.filled += bytes.len();
     }
 
-    /// Joins extents with the same layout into blocks.
-    fn add_bucket<'a>(
+    /// Joins one bucket's extents with the same layout into blocks.
+    fn add_packed(&mut self, mut extents: &[Extent], layouts: &[Vec<u8>]) -> io::Result<()> {
+        while let Some(alike) = take_alike(&mut extents, BLOCK_BYTES, |a, b| a.0 == b.0) {
+            let (layout, first) = alike[0];
+            let rows = alike.iter().map(|(_, block)| block.rows());
+            self.add_block(first, [&layouts[layout as usize][..]].into_iter().chain(rows))?;
+        }
+        Ok(())
+    }
+
+    /// Never takes more room than [`Staging::add_packed`] could.
+    fn add_compressed(
         &mut self,
-        bucket: u32,
-        extents: impl Iterator<Item = (u32, Block<'a>)>,
+        mut extents: &[Extent],
         layouts: &[Vec<u8>],
-        seal: Seal,
+        codebook: &dyn Codebook,
     ) -> io::Result<()> {
-        let mut extents = extents.peekable();
-        while let Some(&(layout, Block { stream, .. })) = extents.peek() {
-            let start = self.filled;
-            self.filled += HEADER_BYTES;
-            self.add(&layouts[layout as usize]);
-            let full = self.filled + BLOCK_BYTES;
-            while let Some((_, rows)) = extents.next_if(|(next, _)| *next == layout && self.filled < full) {
-                self.add(rows.rows());
-            }
-            self.filled += CHECKSUM_BYTES;
-            seal.close(&mut self.bytes[start..self.filled], bucket, stream);
-            if self.filled >= WRITE_BYTES {
-                self.write(align_down(self.filled as u64) as usize)?;
+        while let Some(alike) = take_alike(&mut extents, COMPRESSED_BYTES, |a, b| a.1.stream == b.1.stream) {
+            match compressed(alike, codebook) {
+                Some(blocks) => {
+                    blocks.iter().try_for_each(|block| self.add_block(alike[0].1, [&block[..]]))?
+                }
+                None => self.add_packed(alike, layouts)?,
             }
         }
         Ok(())
     }
 
-    fn add_index(&mut self, ends: &[u32], seal: Seal) -> Index {
+    /// Adds a block of the same bucket and stream as `like`.
+    fn add_block<'b>(&mut self, like: Block, contents: impl IntoIterator<Item = &'b [u8]>) -> io::Result<()> {
+        let start = self.filled;
+        self.filled += HEADER_BYTES;
+        contents.into_iter().for_each(|bytes| self.add(bytes));
+        self.filled += CHECKSUM_BYTES;
+        self.seal.close(&mut self.bytes[start..self.filled], like.bucket, like.stream);
+        if self.filled >= WRITE_BYTES { self.write(align_down(self.filled as u64) as usize) } else { Ok(()) }
+    }
+
+    fn add_index(&mut self, ends: &[u32]) -> Index {
         let start = self.filled;
         ends.iter().for_each(|end| self.add(&end.to_le_bytes()));
-        self.add(&seal.checksum(&self.bytes[start..self.filled]));
+        self.add(&self.seal.checksum(&self.bytes[start..self.filled]));
         Index::Stored
     }
 

@@ -2,14 +2,33 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use proptest::prelude::*;
-use tidewater_aggregate::{Batch, Lane, StreamId, hash_lanes};
+use tidewater_aggregate::{Batch, CommonWords, Lane, StreamId, hash_lanes};
 use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, JobId, TaskError};
-use tidewater_run::{BlockReader, Buckets, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker};
+use tidewater_run::{
+    Block, BlockReader, Buckets, Codebook, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker,
+};
 
 const ATTEMPT: AttemptId = AttemptId { term: 1, serial: 2 };
+
+/// The second lane has a dictionary.
+struct Codes(CommonWords);
+
+static CODES: LazyLock<Codes> = LazyLock::new(|| Codes(CommonWords::new(&COMMON).unwrap()));
+const COMMON: [i64; 5] = [0, -1, i64::MIN, i64::MAX, 0x1234_5678_9abc];
+
+impl Codebook for Codes {
+    fn seed(&self, stream: StreamId) -> u64 {
+        stream.0.into()
+    }
+
+    fn common(&self, _: StreamId, lane: usize) -> Option<&CommonWords> {
+        (lane == 1).then_some(&self.0)
+    }
+}
 
 /// Three lanes of words and one of strings, in a form that can be compared.
 type Record = (u32, [i64; 3], Vec<u8>);
@@ -31,7 +50,13 @@ fn words(rows: usize) -> impl Strategy<Value = Lane> {
             .map(|draw| (base >> shift).wrapping_add(((draw >> narrowing) as i64).wrapping_mul(step)))
             .collect()
     };
-    prop_oneof![Just(Lane::ZERO), any::<i64>().prop_map(Lane::Constant), spread.prop_map(lane)]
+    let mixed = prop::collection::vec(prop_oneof![any::<i64>(), prop::sample::select(&COMMON[..])], rows);
+    prop_oneof![
+        mixed.prop_map(Lane::from_iter),
+        Just(Lane::ZERO),
+        any::<i64>().prop_map(Lane::Constant),
+        spread.prop_map(lane)
+    ]
 }
 
 fn batch() -> impl Strategy<Value = (u32, Batch)> {
@@ -48,12 +73,13 @@ fn batch() -> impl Strategy<Value = (u32, Batch)> {
     })
 }
 
-/// Gives the run, and what each of its buckets should hold.
+/// Gives the run, and what each of its buckets should hold. Stream 0 is routed by its first lane alone.
 fn write(
     folder: &Path,
     batches: &[(u32, Batch)],
     buckets: &Buckets,
     memory: usize,
+    compresses: bool,
 ) -> (Run, BTreeMap<u32, Vec<Record>>) {
     let mut buffer = Partitioner::new(buckets.clone(), 32 << 10);
     let mut writer = RunWriter::new(
@@ -62,9 +88,13 @@ fn write(
         buckets.clone(),
         RunMemory::new(memory),
     );
+    if compresses {
+        writer = writer.compressing(&*CODES);
+    }
     let (mut expected, mut hashes) = (BTreeMap::<u32, Vec<Record>>::new(), Vec::new());
     for (stream, batch) in batches {
-        hash_lanes(&batch.lanes, batch.rows, 1, &mut hashes);
+        let routing = if *stream == 0 { &batch.lanes[..1] } else { &batch.lanes };
+        hash_lanes(routing, batch.rows, CODES.seed(StreamId(*stream)), &mut hashes);
         writer.add(&mut buffer, StreamId(*stream), batch, &hashes).unwrap();
         for (record, &hash) in records(StreamId(*stream), batch).into_iter().zip(&hashes) {
             expected.entry(buckets.of_hash(hash)).or_default().push(record);
@@ -80,7 +110,11 @@ fn read(run: &Run, bucket: u32, most_rows: usize) -> Result<Vec<Record>, TaskErr
         found.extend(records(stream, &batch));
         Ok(())
     };
-    run.read(&(bucket..bucket + 1), |block| unpacker.feed(block, &mut keep))?;
+    let visit = |block: Block| match block.is_compressed() {
+        true => keep(block.stream, block.expand(&*CODES)?),
+        false => unpacker.feed(block, &mut keep),
+    };
+    run.read(&(bucket..bucket + 1), visit)?;
     unpacker.flush(&mut keep)?;
     found.sort();
     Ok(found)
@@ -92,17 +126,18 @@ fn sample() -> Vec<(u32, Batch)> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(96))]
+    #![proptest_config(ProptestConfig::with_cases(400))]
 
     #[test]
     fn records_come_back_from_their_buckets(
         batches in prop::collection::vec(batch(), 1..12),
-        buckets in 1..20u32,
+        buckets in prop_oneof![1..4u32, 1..20u32],
+        compresses: bool,
         memory in prop::sample::select(vec![0, 100_000, 100_000_000]),
         most_rows in 1..500usize,
     ) {
         let folder = tempfile::tempdir().unwrap();
-        let (run, mut expected) = write(folder.path(), &batches, &Buckets::all(buckets), memory);
+        let (run, mut expected) = write(folder.path(), &batches, &Buckets::all(buckets), memory, compresses);
         for bucket in 0..buckets {
             let mut expected = expected.remove(&bucket).unwrap_or_default();
             expected.sort();
@@ -114,9 +149,28 @@ proptest! {
 }
 
 #[test]
+fn compression_drops_the_bits_of_order_and_bucket_and_of_common_words() {
+    let (mut ids, buckets) = (Vec::new(), Buckets { span: 700..701, of: 1024 });
+    hash_lanes(&[(0..1 << 20).collect()], 1 << 20, 99, &mut ids);
+    let (ids, mut hashes): (Lane, _) = (ids.into_iter().map(|id| id as i64).collect(), Vec::new());
+    hash_lanes(std::slice::from_ref(&ids), 1 << 20, 0, &mut hashes);
+    let rows: Vec<_> = (0..1 << 20).filter(|&row| buckets.of_hash(hashes[row as usize]) == 700).collect();
+    let common = rows.iter().map(|&row| COMMON[row as usize % 3 + 2]).collect();
+    let batch = Batch { rows: rows.len(), lanes: vec![ids.take(&rows), common, Lane::ZERO, Lane::ZERO] };
+
+    let folder = tempfile::tempdir().unwrap();
+    let (run, mut expected) = write(folder.path(), &[(0, batch)], &buckets, 0, true);
+    let mut expected = expected.remove(&700).unwrap();
+    expected.sort();
+    assert_eq!(read(&run, 700, 1).unwrap(), expected);
+    assert_eq!(run.packed_bytes, 16 * run.rows);
+    assert!(run.bytes() < 7 * run.rows, "{} bytes for {} rows", run.bytes(), run.rows);
+}
+
+#[test]
 fn any_flipped_bit_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
-    let (run, _) = write(folder.path(), &sample(), &Buckets::all(2), 0);
+    let (run, _) = write(folder.path(), &sample(), &Buckets::all(2), 0, true);
     let path = folder.path().join("run");
     let sound = std::fs::read(&path).unwrap();
     // The index of two buckets, and its checksum, follow the blocks.
@@ -131,7 +185,7 @@ fn any_flipped_bit_is_noticed() {
 #[test]
 fn blocks_may_arrive_in_pieces_of_any_size_but_only_from_their_own_run_and_range() {
     let folder = tempfile::tempdir().unwrap();
-    let (run, _) = write(folder.path(), &sample(), &Buckets::all(4), 0);
+    let (run, _) = write(folder.path(), &sample(), &Buckets::all(4), 0, false);
     let mut buffer = Pages::new(64 << 10);
     let at = run.stretches(&(0..4)).unwrap()[0].read(&mut buffer).unwrap();
     let count = |size: usize, seal, buckets| {

@@ -121,17 +121,18 @@ impl Holdings {
         on_disk_thread(move || {
             let runs = self.select(&selection)?;
             let buckets = if runs.is_empty() { 0 } else { selection.buckets.len() };
-            let (mut sizes, mut covers, mut rows) = (vec![0; buckets], Vec::new(), 0.0);
+            let (mut sizes, mut covers, mut rows, mut packed) = (vec![0; buckets], Vec::new(), 0.0, 0.0);
             for (attempt, held) in runs {
                 let before: u64 = sizes.iter().sum();
                 held.run
                     .add_sizes(&selection.buckets, &mut sizes)
                     .map_err(|error| Lost::new(attempt, error))?;
-                let bytes = sizes.iter().sum::<u64>() - before;
-                rows += bytes as f64 * held.run.rows as f64 / held.run.bytes().max(1) as f64;
+                let share = (sizes.iter().sum::<u64>() - before) as f64 / held.run.bytes().max(1) as f64;
+                rows += share * held.run.rows as f64;
+                packed += share * held.run.packed_bytes as f64;
                 covers.push(held.covers.clone());
             }
-            Ok(Description { covers, sizes, rows: rows.ceil() as u64 })
+            Ok(Description { covers, sizes, rows: rows.ceil() as u64, packed_bytes: packed.ceil() as u64 })
         })
         .await
     }

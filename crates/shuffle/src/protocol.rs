@@ -34,8 +34,9 @@ pub struct Description {
     pub covers: Vec<Coverage>,
     /// Of each bucket, over all the runs.
     pub sizes: Vec<u64>,
-    /// An estimate, from each run's rows to a byte.
+    /// Estimates, from each run's figures for a byte.
     pub rows: u64,
+    pub packed_bytes: u64,
 }
 
 /// Consecutive bytes of a transfer that come from one run.

@@ -38,7 +38,7 @@ pub struct Survey {
     pub buckets: Range<u32>,
     /// By the runs' own word.
     pub covers: Coverage,
-    /// Of each bucket, over all sources.
+    /// About what each bucket's rows take, over all sources, when they are packed and not compressed.
     pub sizes: Vec<u64>,
     /// An estimate.
     pub rows: u64,
@@ -75,7 +75,12 @@ impl Shuffle {
         let (mut sizes, mut sources, mut rows) = (vec![0; buckets.len()], Vec::new(), 0);
         for (holder, mut description, selection) in answers {
             description.sizes.resize(buckets.len(), 0);
-            sizes.iter_mut().zip(&description.sizes).for_each(|(total, size)| *total += size);
+            let growth =
+                description.packed_bytes as f64 / description.sizes.iter().sum::<u64>().max(1) as f64;
+            sizes
+                .iter_mut()
+                .zip(&description.sizes)
+                .for_each(|(total, &size)| *total += (size as f64 * growth).ceil() as u64);
             rows += description.rows;
             sources.push((holder, selection, description.sizes));
         }

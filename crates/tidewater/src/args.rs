@@ -193,6 +193,9 @@ pub struct Tuning {
     /// About how much input one map task reads
     #[arg(long, value_name = "SIZE")]
     pub split_size: Option<ByteCount>,
+    /// Whether to compress shuffle data, which takes processor time and saves network and disk
+    #[arg(long, value_name = "true|false")]
+    pub compress: Option<bool>,
 }
 
 /// The size of a local cluster.

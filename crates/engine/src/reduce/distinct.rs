@@ -12,8 +12,8 @@ use tidewater_aggregate::{BATCH_BYTES, Batch, DistinctCounter, Grouping, Stream,
 use tidewater_model::TaskError;
 use tidewater_run::{Block, Buckets, Partitioner, Run, Unpacker};
 
+use super::Reduce;
 use super::complete::Completer;
-use super::{Reduce, read_batches};
 use crate::attempt::Made;
 use crate::outlet::{Outlet, Spool};
 
@@ -41,11 +41,17 @@ pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
     for span in &spans {
         let sheaves = sheaves_for(survey.bytes_in(span), reduce);
         rows.restart(sheaves.clone());
-        read_batches(&mut reader, span, &mut made.stats, &mut |id, batch| match grouping.stream(id) {
-            Stream::Rows { .. } => rows.push(id, &batch),
-            Stream::Pairs { .. } => counter.pairs.add(id, &batch),
-            partials @ Stream::Partials { .. } => counter.outlet.add(partials, &batch),
-        })?;
+        attempt.read_batches(
+            exchange,
+            &mut reader,
+            span,
+            &mut made.stats,
+            &mut |id, batch| match grouping.stream(id) {
+                Stream::Rows { .. } => rows.push(id, &batch),
+                Stream::Pairs { .. } => counter.pairs.add(id, &batch),
+                partials @ Stream::Partials { .. } => counter.outlet.add(partials, &batch),
+            },
+        )?;
         match rows.take_spilled()? {
             None => counter.count_sheaves(&rows.buffer, sheaves.span)?,
             Some(run) => counter.count_spilled(&run, &mut rows.buffer)?,

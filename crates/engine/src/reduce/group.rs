@@ -5,10 +5,10 @@ use tidewater_machine::process;
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_sql::{Finished, GroupEvaluator};
 
+use super::Reduce;
 use super::complete::Completer;
 use super::order::Contenders;
 use super::result::ResultFiles;
-use super::{Reduce, read_batches};
 use crate::attempt::Made;
 
 /// A group in a table is about this many times the size of a packed partial.
@@ -42,7 +42,9 @@ fn finish_groups(
         process::release_program_text();
     }
     for span in &spans {
-        read_batches(&mut reader, span, stats, &mut |id, partials| groups.add(id, &partials))?;
+        reduce.attempt.read_batches(reduce.exchange, &mut reader, span, stats, &mut |id, partials| {
+            groups.add(id, &partials)
+        })?;
         groups.finish(&mut |id, groups| {
             reduce.attempt.check()?;
             let Stream::Partials { set } = job.grouping.stream(id) else {

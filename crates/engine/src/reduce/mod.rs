@@ -8,10 +8,9 @@ mod result;
 
 use std::ops::Range;
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Emit};
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_plan::{Purpose, Shares};
-use tidewater_run::Unpacker;
+
 use tidewater_shuffle::{Reader, Survey};
 
 use crate::attempt::{Attempt, Made};
@@ -48,16 +47,4 @@ impl Reduce<'_> {
     fn read<'s>(&'s self, spans: &'s [Range<u32>]) -> Reader<'s> {
         self.survey.read(spans, self.shares.input, self.attempt.job.longest_block)
     }
-}
-
-/// Gives the records of a reader's next span, in batches.
-fn read_batches(
-    reader: &mut Reader,
-    span: &Range<u32>,
-    stats: &mut TaskStats,
-    emit: Emit,
-) -> Result<(), TaskError> {
-    let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
-    reader.read_span(span, stats, |block| unpacker.feed(block, emit))?;
-    unpacker.flush(emit)
 }

@@ -7,8 +7,8 @@ use tidewater_order::Sorter;
 use tidewater_run::Run;
 use tidewater_sql::Finished;
 
+use super::Reduce;
 use super::result::ResultFiles;
-use super::{Reduce, read_batches};
 use crate::attempt::Made;
 use crate::outlet::Spool;
 
@@ -87,7 +87,8 @@ pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
     let query = &reduce.attempt.job.program.query;
     let mut sorter = sorter(reduce, reduce.shares.table);
     let spans = [reduce.survey.buckets.clone()];
-    read_batches(
+    reduce.attempt.read_batches(
+        reduce.exchange,
         &mut reduce.read(&spans),
         &spans[0],
         &mut made.stats,
