@@ -61,12 +61,17 @@ pub fn hash_lanes(lanes: &[Lane], rows: usize, seed: u64, hashes: &mut Vec<u64>)
     }
 }
 
-/// Turns the hashes of a single lane back into its words.
-pub fn unhash(hashes: &mut [i64], seed: u64) {
+/// What [`hash_lanes`] gives for a single lane of words.
+pub fn word_hasher(seed: u64) -> impl Fn(i64) -> u64 {
+    let (start, by) = (multiplier(seed, 0), multiplier(seed, 1));
+    move |word| mix(start.wrapping_add(mix(word as u64, by)), FINISH)
+}
+
+/// The single lane that has these hashes.
+#[inline(always)]
+pub fn unhash(hashes: impl Iterator<Item = u64>, seed: u64) -> Lane {
     let (start, by, finish) = (multiplier(seed, 0), inverse(multiplier(seed, 1)), inverse(FINISH));
-    for hash in hashes {
-        *hash = unmix(unmix(*hash as u64, finish).wrapping_sub(start), by) as i64;
-    }
+    hashes.map(|hash| unmix(unmix(hash, finish).wrapping_sub(start), by) as i64).collect()
 }
 
 fn add_terms(lane: &Lane, by: u64, hashes: &mut [u64]) {

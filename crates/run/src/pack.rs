@@ -66,31 +66,13 @@ fn pack_lane(layout: &Layout, batch: &Batch, index: usize, words: &mut [u64]) ->
             place.put(words, lane.words(rows).iter().map(|word| word.wrapping_sub(base) as u64))
         }
         (Field::Bits { base, step, .. }, lane) => {
-            let divider = Divider::new(step);
-            place.put(
-                words,
-                lane.words(rows).iter().map(|word| divider.divide(word.wrapping_sub(base) as u64)),
-            )
+            // Multiplying by the inverse and rotating divides a multiple of `step` exactly, and turns
+            // anything else into a number too wide for the field or one that multiplies back all the same.
+            let (twos, inverse) = (step.trailing_zeros(), inverse(step >> step.trailing_zeros()));
+            let divide =
+                |word: &i64| (word.wrapping_sub(base) as u64).wrapping_mul(inverse).rotate_right(twos);
+            place.put(words, lane.words(rows).iter().map(divide))
         }
-    }
-}
-
-/// Divides a multiple of a step exactly, by multiplying by its inverse and rotating. Anything else becomes
-/// a number too large for the field, or one that multiplies back all the same.
-#[derive(Clone, Copy)]
-pub struct Divider {
-    inverse: u64,
-    twos: u32,
-}
-
-impl Divider {
-    pub fn new(step: u64) -> Self {
-        Self { inverse: inverse(step >> step.trailing_zeros()), twos: step.trailing_zeros() }
-    }
-
-    #[inline(always)]
-    pub fn divide(self, multiple: u64) -> u64 {
-        multiple.wrapping_mul(self.inverse).rotate_right(self.twos)
     }
 }
 

@@ -4,23 +4,21 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, StreamId};
+use tidewater_aggregate::{BATCH_ROWS, Batch, StreamId};
 use tidewater_machine::{Allowance, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_model::{ByteCount, Failure, TaskError};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
-use crate::compress::{self, Codebook};
-use crate::layout::Layout;
+use crate::compress::{Codebook, compress};
+
 use crate::partition::{Buckets, Partitioner};
 use crate::run::{Data, Index, Run, RunFile, Spill};
-use crate::unpack::Unpacker;
 
-/// A block is closed at this size, so that a reader needs little room for one.
-const BLOCK_BYTES: usize = 32 << 10;
-/// Rows are compressed about this many bytes at a time. More would leave the processor's cache.
-const COMPRESSED_BYTES: usize = 2 * BLOCK_BYTES;
+/// A block is closed at this size, so that it stays in the processor's cache and a reader needs little room.
+const BLOCK_BYTES: usize = 64 << 10;
+const BLOCK_ROWS: usize = 4096;
 /// With the block that passes it, a write stays within one huge page.
-const WRITE_BYTES: usize = HUGE_PAGE - 4 * BLOCK_BYTES;
+const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
 
 /// The memory that a worker's runs share. What does not fit goes to the disk.
 #[derive(Clone, Debug)]
@@ -133,12 +131,7 @@ impl<'a> RunWriter<'a> {
 
         let mut ends = Vec::with_capacity(self.run.buckets.span.len());
         for bucket in self.run.buckets.span.clone() {
-            let extents: Vec<_> = buffer.extents(bucket).collect();
-            self.run.packed_bytes += packed_bytes(&extents) as u64;
-            match self.codebook {
-                Some(codebook) => staging.add_compressed(&extents, &layouts, codebook)?,
-                None => staging.add_packed(&extents, &layouts)?,
-            }
+            self.run.packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, self.codebook)?;
             ends.push(staging.position() as u32);
         }
         let size = staging.position();
@@ -178,49 +171,6 @@ impl<'a> RunWriter<'a> {
     }
 }
 
-/// Some rows in the buffer, with the number of their layout.
-type Extent<'a> = (u32, Block<'a>);
-
-fn packed_bytes(extents: &[Extent]) -> usize {
-    extents.iter().map(|(_, block)| block.rows().len()).sum()
-}
-
-/// Takes extents from the front while they are `alike`, until they make `bytes`.
-fn take_alike<'e, 'a>(
-    extents: &mut &'e [Extent<'a>],
-    bytes: usize,
-    alike: impl Fn(&Extent, &Extent) -> bool,
-) -> Option<&'e [Extent<'a>]> {
-    let (first, mut taken) = (extents.first()?, 0);
-    let joins = |next: &&Extent| {
-        let has_room = taken < bytes;
-        taken += next.1.rows().len();
-        has_room && alike(first, next)
-    };
-    let count = extents.iter().take_while(joins).count();
-    extents.split_off(..count)
-}
-
-/// The contents of a block for each batch of these rows, unless compressing them does not pay.
-fn compressed(extents: &[Extent], codebook: &dyn Codebook) -> Option<Vec<Vec<u8>>> {
-    let (bytes, row_bytes) = (packed_bytes(extents), extents[0].1.layout.row_bytes);
-    // Only a giant string makes them this large, and there is no room for more copies of it.
-    if bytes < compress::LEAST_ROWS * row_bytes || bytes > 2 * COMPRESSED_BYTES {
-        return None;
-    }
-    let (mut unpacker, mut blocks) = (Unpacker::new(compress::MOST_ROWS, BATCH_BYTES), Vec::new());
-    let mut add = |stream, batch: Batch| {
-        let mut block = Layout::new(&[]).to_bytes();
-        compress::compress(&batch, stream, codebook, &mut block);
-        blocks.push(block);
-        Ok(())
-    };
-    extents.iter().try_for_each(|(_, block)| unpacker.feed(*block, &mut add)).ok()?;
-    unpacker.flush(&mut add).ok()?;
-    let size: usize = blocks.iter().map(|block| HEADER_BYTES + block.len() + CHECKSUM_BYTES).sum();
-    (size < bytes).then_some(blocks)
-}
-
 impl Staging {
     fn position(&self) -> u64 {
         self.written + self.filled as u64
@@ -231,42 +181,38 @@ impl Staging {
         self.filled += bytes.len();
     }
 
-    /// Joins one bucket's extents with the same layout into blocks.
-    fn add_packed(&mut self, mut extents: &[Extent], layouts: &[Vec<u8>]) -> io::Result<()> {
-        while let Some(alike) = take_alike(&mut extents, BLOCK_BYTES, |a, b| a.0 == b.0) {
-            let (layout, first) = alike[0];
-            let rows = alike.iter().map(|(_, block)| block.rows());
-            self.add_block(first, [&layouts[layout as usize][..]].into_iter().chain(rows))?;
-        }
-        Ok(())
-    }
-
-    /// Never takes more room than [`Staging::add_packed`] could.
-    fn add_compressed(
+    /// Joins one bucket's extents with the same layout into blocks, and gives the size of their rows.
+    fn add_bucket<'a>(
         &mut self,
-        mut extents: &[Extent],
+        extents: impl Iterator<Item = (u32, Block<'a>)>,
         layouts: &[Vec<u8>],
-        codebook: &dyn Codebook,
-    ) -> io::Result<()> {
-        while let Some(alike) = take_alike(&mut extents, COMPRESSED_BYTES, |a, b| a.1.stream == b.1.stream) {
-            match compressed(alike, codebook) {
-                Some(blocks) => {
-                    blocks.iter().try_for_each(|block| self.add_block(alike[0].1, [&block[..]]))?
-                }
-                None => self.add_packed(alike, layouts)?,
+        codebook: Option<&dyn Codebook>,
+    ) -> io::Result<u64> {
+        let (mut extents, mut packed) = (extents.peekable(), 0);
+        while let Some(&(layout, first)) = extents.peek() {
+            let (start, layout_bytes) = (self.filled, &layouts[layout as usize]);
+            self.filled += HEADER_BYTES;
+            self.add(layout_bytes);
+            let rows = self.filled;
+            let full = rows + BLOCK_BYTES.min(BLOCK_ROWS * first.layout.row_bytes);
+            while let Some((_, block)) = extents.next_if(|(next, _)| *next == layout && self.filled < full) {
+                self.add(block.rows());
+            }
+            packed += (self.filled - rows) as u64;
+            let joined = Block { padded: &self.bytes[rows..self.filled + CHECKSUM_BYTES], ..first };
+            if let Some(compressed) = codebook.and_then(|codebook| compress(joined, codebook))
+                && compressed.len() < layout_bytes.len() + joined.rows().len()
+            {
+                self.filled = start + HEADER_BYTES;
+                self.add(&compressed);
+            }
+            self.filled += CHECKSUM_BYTES;
+            self.seal.close(&mut self.bytes[start..self.filled], first.bucket, first.stream);
+            if self.filled >= WRITE_BYTES {
+                self.write(align_down(self.filled as u64) as usize)?;
             }
         }
-        Ok(())
-    }
-
-    /// Adds a block of the same bucket and stream as `like`.
-    fn add_block<'b>(&mut self, like: Block, contents: impl IntoIterator<Item = &'b [u8]>) -> io::Result<()> {
-        let start = self.filled;
-        self.filled += HEADER_BYTES;
-        contents.into_iter().for_each(|bytes| self.add(bytes));
-        self.filled += CHECKSUM_BYTES;
-        self.seal.close(&mut self.bytes[start..self.filled], like.bucket, like.stream);
-        if self.filled >= WRITE_BYTES { self.write(align_down(self.filled as u64) as usize) } else { Ok(()) }
+        Ok(packed)
     }
 
     fn add_index(&mut self, ends: &[u32]) -> Index {

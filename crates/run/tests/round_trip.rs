@@ -155,8 +155,8 @@ fn compression_drops_the_bits_of_order_and_bucket_and_of_common_words() {
     let (ids, mut hashes): (Lane, _) = (ids.into_iter().map(|id| id as i64).collect(), Vec::new());
     hash_lanes(std::slice::from_ref(&ids), 1 << 20, 0, &mut hashes);
     let rows: Vec<_> = (0..1 << 20).filter(|&row| buckets.of_hash(hashes[row as usize]) == 700).collect();
-    let common = rows.iter().map(|&row| COMMON[row as usize % 3 + 2]).collect();
-    let batch = Batch { rows: rows.len(), lanes: vec![ids.take(&rows), common, Lane::ZERO, Lane::ZERO] };
+    let common = (0..1 << 20).map(|row| COMMON[row % 3 + 2]).collect();
+    let batch = Batch { rows: 1 << 20, lanes: vec![ids, common, Lane::ZERO, Lane::ZERO] }.take(&rows);
 
     let folder = tempfile::tempdir().unwrap();
     let (run, mut expected) = write(folder.path(), &[(0, batch)], &buckets, 0, true);

@@ -5,10 +5,31 @@
 use crate::block::{CHECKSUM_BYTES, Corrupt};
 
 /// What fits in a word, whichever bit of its first byte it starts at.
-const WORD_BITS: usize = 56;
+pub const WORD_BITS: usize = 56;
 
 pub fn mask(width: usize) -> u64 {
     u64::MAX.unbounded_shr(64 - width as u32)
+}
+
+#[inline(always)]
+pub fn load(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"))
+}
+
+/// Appends a bit for each flag, which is 0 or 1.
+pub fn put_flags(out: &mut Vec<u8>, mut flags: Vec<u8>) {
+    /// Multiplying by this brings the low bit of each byte to the top byte.
+    const GATHER: u64 = 0x0102_0408_1020_4080;
+    flags.resize(flags.len().next_multiple_of(8), 0);
+    out.extend(
+        flags.as_chunks().0.iter().map(|eight| (u64::from_le_bytes(*eight).wrapping_mul(GATHER) >> 56) as u8),
+    );
+}
+
+/// Takes `count` bits from the front, 64 to a word.
+pub fn take_flags(padded: &mut &[u8], count: usize) -> Result<Vec<u64>, Corrupt> {
+    let bytes = take_bytes(padded, count.div_ceil(8))?;
+    Ok((0..count).step_by(64).map(|first| load(bytes, first / 8) & mask((count - first).min(64))).collect())
 }
 
 /// Appends the low `width` bits of each number.
@@ -44,7 +65,7 @@ fn put_groups<const N: usize>(out: &mut Vec<u8>, numbers: &[u64], width: usize) 
 }
 
 /// Takes `count` bytes from the front, and gives them with some padding after.
-pub fn take_bytes<'a>(padded: &mut &'a [u8], count: usize) -> Result<&'a [u8], Corrupt> {
+fn take_bytes<'a>(padded: &mut &'a [u8], count: usize) -> Result<&'a [u8], Corrupt> {
     let taken = padded.get(..count.saturating_add(CHECKSUM_BYTES)).ok_or(Corrupt("a column is cut short"))?;
     *padded = &padded[count..];
     Ok(taken)
@@ -70,7 +91,7 @@ fn take_groups<const N: usize>(padded: &mut &[u8], count: usize, width: usize) -
     let (bytes, mask) = (take_bytes(padded, (count * width).div_ceil(8))?, mask(width));
     let group = |number: usize| {
         let at = number * N * width;
-        let word = u64::from_le_bytes(bytes[at / 8..at / 8 + 8].try_into().expect("eight bytes")) >> (at % 8);
+        let word = load(bytes, at / 8) >> (at % 8);
         std::array::from_fn::<_, N, _>(|place| word >> (place * width) & mask)
     };
     let mut numbers = (0..count.div_ceil(N)).map(group).collect::<Vec<_>>().into_flattened();

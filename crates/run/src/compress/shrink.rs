@@ -1,177 +1,121 @@
-//! From a batch to its columns.
+//! From packed rows to columns.
 
-use tidewater_aggregate::{Batch, CommonWords, Lane, StreamId, hash_lanes};
+use tidewater_aggregate::{CommonWords, StreamId, word_hasher};
 
-use super::{Codebook, Column, Contents, Frame, bits};
-use crate::layout::gcd;
-use crate::pack::Divider;
+use super::{Codebook, Coded, Contents, MOST_ROWS, Place, Sorted, bits, plain_columns};
+use crate::block::{Block, CHECKSUM_BYTES};
+use crate::layout::Layout;
 
-/// This many words are enough to guess at all of a lane's.
+/// Fewer rows than this save too little to pay for the work that each block takes.
+const LEAST_ROWS: usize = 128;
+/// This many rows are enough to tell whether a lane routed them.
 const GLANCE: usize = 16;
 
-/// A lane's words as steps from the least of them.
-struct Framed {
-    frame: Frame,
-    steps: Vec<u64>,
-    most: u64,
+/// What stands for a block's layout and rows, unless they are not of a kind to be compressed.
+pub fn compress(block: Block, codebook: &dyn Codebook) -> Option<Vec<u8>> {
+    let Block { stream, layout, padded, .. } = block;
+    let rows = block.rows().len() / layout.row_bytes;
+    if !(LEAST_ROWS..=MOST_ROWS).contains(&rows) || layout.lengths().next().is_some() {
+        return None;
+    }
+    let common =
+        |place: &Place| codebook.common(stream, place.lane).filter(|common| common.bits() < place.width);
+    let widest = Place::all(layout).max_by_key(|place| (common(place).is_none(), place.width))?;
+    let mut body = Vec::with_capacity(padded.len() + CHECKSUM_BYTES);
+    let (sorted, order) = put_sorted(Rows::in_order(block, rows), widest, stream, codebook, &mut body);
+    let code = |place: Place| put_coded(&order, place, common(&place)?, &mut body);
+    let coded = Place::all(layout).filter(|place| place.lane != widest.lane).filter_map(code).collect();
+    let contents = Contents { rows, sorted, coded };
+    for column in plain_columns(layout, &contents) {
+        let (at, end) = (column[0].at, column[column.len() - 1].end());
+        bits::put(&mut body, &order.bits(at, end - at).collect::<Vec<_>>(), end - at);
+    }
+    let written = postcard::to_stdvec(&contents).expect("plain data");
+    Some([Layout::new(&[]).to_bytes(), layout.to_bytes(), written, body].concat())
 }
 
-impl Framed {
-    fn of(words: &[i64]) -> Self {
-        let (base, most) =
-            words.iter().fold((i64::MAX, i64::MIN), |(least, most), &word| (word.min(least), word.max(most)));
-        let framed = |step, steps| {
-            let most = most.abs_diff(base) / step;
-            Self { frame: Frame { base, step, width: (u64::BITS - most.leading_zeros()) as u8 }, steps, most }
-        };
-        let offsets = || words.iter().map(|word| word.wrapping_sub(base) as u64);
-        let step =
-            offsets().take(GLANCE).fold(0, |step, offset| if step == 1 { 1 } else { gcd(offset, step) });
-        if step > 1 {
-            let divider = Divider::new(step);
-            let divided = framed(step, offsets().map(|offset| divider.divide(offset)).collect());
-            if divided.steps.iter().fold(true, |fit, &steps| fit & (steps <= divided.most)) {
-                return divided;
-            }
-        }
-        framed(1, offsets().collect())
-    }
-
-    fn put(&self, out: &mut Vec<u8>) -> Frame {
-        bits::put(out, &self.steps, self.frame.width.into());
-        self.frame
-    }
+/// A block's rows in some order.
+struct Rows<'a> {
+    padded: &'a [u8],
+    starts: Vec<u32>,
 }
 
-/// The lane that a block is sorted by.
-struct Sorter {
-    lane: usize,
-    framed: Framed,
-    is_hashed: bool,
-    low_bits: usize,
-    /// The rows, by the bits above those.
-    order: Vec<u32>,
-}
-
-impl Sorter {
-    /// Takes the lane that looks widest, of those that have words and no dictionary.
-    fn choose(batch: &Batch, stream: StreamId, codebook: &dyn Codebook) -> Option<Self> {
-        let seed = codebook.seed(stream);
-        let glance = |words: &[i64]| Framed::of(&words[..words.len().min(GLANCE)]).most;
-        let lanes =
-            batch.lanes.iter().enumerate().filter(|(lane, _)| {
-                batch.twin_of(*lane).is_none() && codebook.common(stream, *lane).is_none()
-            });
-        let (spread, lane, words) =
-            lanes
-                .filter_map(|(at, lane)| {
-                    if let Lane::Words(words) = lane { Some((glance(words), at, words)) } else { None }
-                })
-                .max_by_key(|(spread, ..)| *spread)?;
-        let hashed = |rows| {
-            let mut hashes = Vec::new();
-            hash_lanes(&[Lane::Words(words.slice(0, rows))], rows, seed, &mut hashes);
-            hashes.into_iter().map(|hash| hash as i64).collect::<Vec<_>>()
-        };
-        let is_hashed = glance(&hashed(batch.rows.min(GLANCE))) < spread / 2;
-        let framed = if is_hashed { Framed::of(&hashed(batch.rows)) } else { Framed::of(words) };
-        // A mark for each value of the high bits costs as much as one more low bit when there are about
-        // as many values as rows.
-        let low_bits = (framed.most / (batch.rows as u64 * 2 / 3 + 1)).max(1).ilog2() as usize;
-        let order = order_by(&framed, low_bits);
-        Some(Self { lane, framed, is_hashed, low_bits, order })
-    }
-
-    fn put(&self, out: &mut Vec<u8>) -> Column {
-        let Framed { frame, steps, most } = &self.framed;
-        let steps: Vec<_> = self.order.iter().map(|&row| steps[row as usize]).collect();
-        bits::put(out, &steps, self.low_bits);
-        let marks = steps.len() + (most >> self.low_bits) as usize;
-        let mut marked = vec![0u8; marks.div_ceil(8)];
-        let (mut held, mut last) = (0, 0);
-        for (row, steps) in steps.iter().enumerate() {
-            let at = row + (steps >> self.low_bits) as usize;
-            // Kept in a register, since each store would otherwise wait for the one before.
-            (held, last) = (if at / 8 == last { held } else { 0 } | 1 << (at % 8), at / 8);
-            marked[last] = held;
-        }
-        out.extend(marked);
-        Column::Sorted {
-            low: Frame { width: self.low_bits as u8, ..*frame },
-            marks,
-            is_hashed: self.is_hashed,
+impl<'a> Rows<'a> {
+    fn in_order(block: Block<'a>, rows: usize) -> Self {
+        Self {
+            padded: block.padded,
+            starts: (0..rows as u32).map(|row| row * block.layout.row_bytes as u32).collect(),
         }
     }
-}
 
-/// A counting sort by all but the low bits.
-fn order_by(Framed { steps, most, .. }: &Framed, low_bits: usize) -> Vec<u32> {
-    let mut next = vec![0u32; (most >> low_bits) as usize + 1];
-    steps.iter().for_each(|steps| next[(steps >> low_bits) as usize] += 1);
-    next.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
-    let mut order = vec![0; steps.len()];
-    for (row, steps) in (0..).zip(steps) {
-        let place = &mut next[(steps >> low_bits) as usize];
-        order[*place as usize] = row;
-        *place += 1;
+    /// The `width` bits from bit `at` of each row.
+    #[inline(always)]
+    fn bits(&self, at: usize, width: usize) -> impl ExactSizeIterator<Item = u64> {
+        let (bytes, mask) = (&self.padded[at / 8..], bits::mask(width));
+        self.starts.iter().map(move |&start| bits::load(bytes, start as usize) >> (at % 8) & mask)
     }
-    order
 }
 
-/// Appends a batch of one bucket's records, in an order of its own.
-pub fn compress(batch: &Batch, stream: StreamId, codebook: &dyn Codebook, out: &mut Vec<u8>) {
-    let (sorter, mut body) = (Sorter::choose(batch, stream, codebook), Vec::with_capacity(64 << 10));
-    let column = |at: usize| {
-        let lane = match (batch.twin_of(at), &sorter) {
-            (Some(twin), _) => return Column::Twin(twin),
-            (None, Some(sorter)) if sorter.lane == at => return sorter.put(&mut body),
-            (None, Some(sorter)) => batch.lanes[at].take(&sorter.order),
-            (None, None) => batch.lanes[at].clone(),
-        };
-        match (lane, codebook.common(stream, at)) {
-            (Lane::Constant(word), _) => Column::Constant(word),
-            (Lane::Words(words), Some(common)) => put_coded(&words, common, &mut body),
-            (Lane::Words(words), None) => put_plain(&words, &mut body),
-            (strings, _) if strings.string_bytes() == 0 => Column::Constant(0),
-            (Lane::Bytes(strings), _) => {
-                let (ends, lengths) =
-                    (strings.offsets(), strings.offsets().lengths().map(|length| length as i64));
-                let frame = Framed::of(&lengths.collect::<Vec<_>>()).put(&mut body);
-                body.extend_from_slice(&strings.values()[ends[0] as usize..ends[batch.rows] as usize]);
-                Column::Strings(frame)
-            }
-        }
+/// Also gives the rows in the order in which they were put.
+fn put_sorted<'a>(
+    rows: Rows<'a>,
+    place: Place,
+    stream: StreamId,
+    codebook: &dyn Codebook,
+    out: &mut Vec<u8>,
+) -> (Sorted, Rows<'a>) {
+    let (hash, count) = (word_hasher(codebook.seed(stream)), rows.starts.len());
+    let hashes = || rows.bits(place.at, place.width).map(|field| hash(place.word(field)));
+    let (least, most) = extremes(hashes().take(GLANCE));
+    let (numbers, least_hash, most) = if most - least < bits::mask(place.width) / 2 {
+        let mut hashes: Vec<_> = hashes().collect();
+        let (least, most) = extremes(hashes.iter().copied());
+        hashes.iter_mut().for_each(|hash| *hash -= least);
+        (hashes, Some(least), most - least)
+    } else {
+        (rows.bits(place.at, place.width).collect(), None, bits::mask(place.width))
     };
-    let contents = Contents { rows: batch.rows, columns: (0..batch.lanes.len()).map(column).collect() };
-    out.extend(postcard::to_stdvec(&contents).expect("plain data"));
-    out.extend(body);
-}
+    // One more low bit costs as much as it saves in marks when the high bits have about a value a row.
+    let low_bits = (most / (count as u64 * 2 / 3)).max(1).ilog2() as usize;
+    let marks = count + (most >> low_bits) as usize;
 
-fn put_plain(words: &[i64], out: &mut Vec<u8>) -> Column {
-    match Framed::of(words).put(out) {
-        Frame { base, width: 0, .. } => Column::Constant(base),
-        frame => Column::Plain(frame),
+    // A counting sort by the high bits.
+    let mut next = vec![0u32; marks - count + 1];
+    numbers.iter().for_each(|number| next[(number >> low_bits) as usize] += 1);
+    next.iter_mut().fold(0, |before, rows| before + std::mem::replace(rows, before));
+    let (mut sorted, mut starts, mut marked) = (vec![0; count], vec![0; count], vec![0u8; marks.div_ceil(8)]);
+    for (&number, &start) in numbers.iter().zip(&rows.starts) {
+        let high = (number >> low_bits) as usize;
+        let row = next[high] as usize;
+        next[high] += 1;
+        (sorted[row], starts[row]) = (number, start);
+        marked[(row + high) / 8] |= 1 << ((row + high) % 8);
     }
+    bits::put(out, &sorted, low_bits);
+    out.extend(marked);
+    (Sorted { lane: place.lane, least_hash, low_bits, marks }, Rows { starts, ..rows })
 }
 
-fn put_coded(words: &[i64], common: &CommonWords, out: &mut Vec<u8>) -> Column {
-    let rows = words.len();
-    let (mut flags, mut codes, mut others) = (vec![0; rows], vec![0; rows], vec![0; rows]);
+fn extremes(numbers: impl Iterator<Item = u64>) -> (u64, u64) {
+    numbers.fold((u64::MAX, 0), |(least, most), number| (number.min(least), number.max(most)))
+}
+
+/// Puts nothing if too few rows are common.
+fn put_coded(rows: &Rows, place: Place, common: &CommonWords, out: &mut Vec<u8>) -> Option<Coded> {
+    let count = rows.starts.len();
+    let (mut flags, mut codes, mut others) = (vec![0u8; count], vec![0; count], vec![0; count]);
     let mut common_rows = 0;
     // With no branch, as one would go either way at random.
-    for (row, (&word, flag)) in words.iter().zip(&mut flags).enumerate() {
-        let code = common.code(word);
-        (codes[common_rows], others[row - common_rows]) = (code, word);
-        *flag = u64::from(common.word(code) == word);
-        common_rows += *flag as usize;
+    for ((row, field), flag) in rows.bits(place.at, place.width).enumerate().zip(&mut flags) {
+        let code = common.code(place.word(field));
+        (codes[common_rows], others[row - common_rows]) = (code, field);
+        *flag = u8::from(common.word(code) == place.word(field));
+        common_rows += usize::from(*flag);
     }
-    let others = Framed::of(&others[..rows - common_rows]);
-    if common_rows < rows
-        && common_rows * usize::from(others.frame.width).saturating_sub(common.bits()) < rows
-    {
-        return put_plain(words, out);
-    }
-    bits::put(out, &flags, 1);
-    bits::put(out, &codes[..common_rows], common.bits());
-    Column::Coded { frame: others.put(out), common_rows }
+    (common_rows * (place.width - common.bits()) > count).then(|| {
+        bits::put_flags(out, flags);
+        bits::put(out, &codes[..common_rows], common.bits());
+        bits::put(out, &others[..count - common_rows], place.width);
+        Coded { lane: place.lane, common_rows }
+    })
 }
