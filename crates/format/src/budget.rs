@@ -29,6 +29,8 @@ pub(crate) struct Budget {
     optional: Allowance,
     pub spill_folder: Arc<Path>,
     slab: Option<(Slab, Arc<Reservation>)>,
+    /// Whether a slice that is begun will be read to its end.
+    reads_on: bool,
 }
 
 impl Budget {
@@ -43,18 +45,24 @@ impl Budget {
             optional: Allowance::new(total / 2),
             spill_folder: std::env::temp_dir().into(),
             slab: None,
+            reads_on: true,
         }
     }
 
     /// For the client, which looks at a little of many files.
     pub fn for_a_glance() -> Self {
-        Self { read_ahead: 1 << 20, optional: Allowance::new(3 << 20), ..Self::new(32 << 20) }
+        Self {
+            read_ahead: 1 << 20,
+            reads_on: false,
+            optional: Allowance::new(3 << 20),
+            ..Self::new(32 << 20)
+        }
     }
 
     /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
     /// huge pages. The disk then moves it a third faster.
     pub fn reading_faster(&self, slice_bytes: u64) -> Self {
-        let useful = if slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
+        let useful = if !self.reads_on || slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
         let bytes = (self.total / 20 * 9 / HUGE_PAGE * HUGE_PAGE).min(LARGEST_SLAB).min(useful);
         let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();
