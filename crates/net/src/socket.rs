@@ -56,6 +56,11 @@ impl Stream {
         if service == Service::Control {
             socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_CONTROL))?;
         }
+        if service.is_data() {
+            // BBR paces each burst at the rate of the last, and a transfer is over before it has learnt
+            // better. Any user may choose Reno, and a refusal of both leaves the system's own.
+            let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+        }
         socket.set_tcp_notsent_lowat(if service.is_data() { UNSENT_DATA_BYTES } else { UNSENT_OTHER_BYTES })
     }
 
