@@ -155,7 +155,7 @@ fn compression_drops_the_bits_of_order_and_bucket_and_of_common_words() {
     let (ids, mut hashes): (Lane, _) = (ids.into_iter().map(|id| id as i64).collect(), Vec::new());
     hash_lanes(std::slice::from_ref(&ids), 1 << 20, 0, &mut hashes);
     let rows: Vec<_> = (0..1 << 20).filter(|&row| buckets.of_hash(hashes[row as usize]) == 700).collect();
-    let common = (0..1 << 20).map(|row| COMMON[row % 3 + 2]).collect();
+    let common = (0..1 << 20).map(|row| COMMON[row % 2 * 2]).collect();
     let batch = Batch { rows: 1 << 20, lanes: vec![ids, common, Lane::ZERO, Lane::ZERO] }.take(&rows);
 
     let folder = tempfile::tempdir().unwrap();
