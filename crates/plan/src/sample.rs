@@ -15,6 +15,7 @@ const MOST_ROWS: usize = 128 << 10;
 const MOST_RECORDS: usize = 1 << 20;
 /// Fewer sightings than this may be chance.
 const HOT_SIGHTINGS: usize = 8;
+const MANY_KEYS: usize = 1024;
 
 pub struct Sample {
     pub sampled_rows: usize,
@@ -84,9 +85,14 @@ fn survey(grouping: &Grouping, stream: Stream, batches: impl Iterator<Item = Bat
     // A sighting is a hash with the number of its batch in the low bits, so that one sort orders both.
     const BATCH_MASK: u64 = 0xffff;
     let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
+    let mut seen = HashSet::new();
     for (number, batch) in (0..).zip(batches) {
         let keys = grouping.routing_lanes(grouping.id(stream), &batch);
         hash_lanes(keys, batch.rows, Program::HOT_SEED, &mut hashes);
+        // Many keys in the same order again are a copy of a file, which would make them all look common.
+        if !seen.insert(hashes.clone()) && hashes.iter().collect::<HashSet<_>>().len() > MANY_KEYS {
+            continue;
+        }
         all.extend(hashes.iter().map(|&hash| Program::hot_mark(hash) | number & BATCH_MASK));
         packed += packed_bytes(&batch);
         table += batch.group_bytes() * batch.rows;
