@@ -62,7 +62,8 @@ impl Budget {
     /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
     /// huge pages. The disk then moves it a third faster.
     pub fn reading_faster(&self, slice_bytes: u64) -> Self {
-        let useful = if !self.reads_on || slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
+        let useful =
+            if !self.reads_on || slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
         let bytes = (self.total / 20 * 9 / HUGE_PAGE * HUGE_PAGE).min(LARGEST_SLAB).min(useful);
         let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();

@@ -64,6 +64,12 @@ pub fn explain(
             .chain(strategy.reasons.iter().cloned())
             .map(|line| format!("  {line}")),
     );
+    lines.push(match program.compresses {
+        true => {
+            "  Runs are compressed, which costs processor time and spares the network and the disk.".into()
+        }
+        false => "  Runs are packed, but not compressed: that pays between machines. See --compress.".into(),
+    });
     lines.push(memory(Shares::map(program)));
     for shaped in shaped {
         lines.extend(exchange(shaped, cluster));

@@ -72,14 +72,19 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let task_memory = task_memory(memory_of(smallest).beside_plans(list), &query, reads_far)
         .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
-    let cluster = Cluster { workers: working.len() as u32, slots: working.iter().map(Member::slots).sum() };
+    let cluster = Cluster {
+        workers: working.len() as u32,
+        slots: working.iter().map(Member::slots).sum(),
+        memory: smallest.memory,
+    };
 
     let size = source.files.iter().map(|file| file.size).sum();
     let split_size = overrides.split_size.unwrap_or_else(|| cluster.split_size(size, task_memory));
     let input = tidewater_format::cut(source, split_size, open)?;
     let splits = Splits::of(&input).count();
 
-    let mut program = Program::new(query, task_memory, cluster.workers, overrides.compress.unwrap_or(true));
+    let compresses = overrides.compress.unwrap_or_else(|| are_apart(workers));
+    let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open)?;
     let strategy = Strategy::choose(&sample, &mut program, splits);
@@ -108,6 +113,12 @@ pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCo
     let text = if query.computes() { EXPRESSION_TEXT.0 } else { 0 };
     let s3 = if reads_far { S3_CLIENT.0 } else { 0 };
     ByteCount(memory.task.0 - (text + s3).min(memory.task.0 / 2))
+}
+
+/// Whether there is a network between any of them. On one machine, compressing costs more than it saves.
+fn are_apart(workers: &[Member]) -> bool {
+    let hosts = || workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
+    hosts().zip(hosts().skip(1)).any(|(one, next)| one != next)
 }
 
 fn memory_of(worker: &Member) -> MemoryPlan {

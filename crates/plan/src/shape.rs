@@ -11,8 +11,8 @@ use crate::{Overrides, Purpose};
 pub const MOST_LEVELS: u32 = 16;
 /// The planner itself considers no more than this.
 const PLANNED_LEVELS: u32 = 3;
-/// Each peer costs a worker sockets and their buffers, so a direct exchange stops here.
-const MOST_PEERS: u32 = 256;
+/// Each peer costs a worker sockets and their buffers, so it has at most one for this much of its cap.
+const MEMORY_PER_PEER: u64 = 256 << 10;
 
 /// Work is cut much finer than a piece for each slot, so that fast workers can take more, and so that
 /// what a dead one did is redone by many.
@@ -44,6 +44,8 @@ const LEVEL_S: f64 = 0.03;
 pub struct Cluster {
     pub workers: u32,
     pub slots: u32,
+    /// The smallest worker's cap.
+    pub memory: ByteCount,
 }
 
 impl Cluster {
@@ -113,7 +115,11 @@ fn choose(flow: &Flow, cluster: Cluster, pieces: u32, grid: Option<u32>, overrid
         }
         (None, None) => {
             let peers = |levels| cluster.least_fan_in(levels).min(pieces);
-            let is_allowed = |&levels: &u32| grid.map_or(peers(levels) <= MOST_PEERS, |grid| levels == grid);
+            let is_allowed = |&levels: &u32| {
+                grid.map_or(u64::from(peers(levels)) <= cluster.memory.0 / MEMORY_PER_PEER, |grid| {
+                    levels == grid
+                })
+            };
             let candidates: Vec<_> = (1..=PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1))
                 .filter(is_allowed)
                 .map(|levels| with(levels, None))

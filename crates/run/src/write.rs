@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidewater_aggregate::{BATCH_ROWS, Batch, StreamId};
-use tidewater_machine::{Allowance, HUGE_PAGE, Pages, align_down, align_up};
+use tidewater_machine::{ALIGN, Allowance, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_model::{ByteCount, Failure, TaskError};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
@@ -141,8 +141,8 @@ impl<'a> RunWriter<'a> {
         };
         let data = match kept {
             Some(mut reservation) => {
-                staging.bytes.resize(staging.filled);
-                reservation.shrink_to(staging.bytes.len());
+                let page = if room >= HUGE_PAGE { HUGE_PAGE } else { ALIGN };
+                reservation.shrink_to(staging.filled.next_multiple_of(page));
                 Data::Memory(Arc::new((staging.bytes, reservation)))
             }
             None => {
