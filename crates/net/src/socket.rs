@@ -56,7 +56,7 @@ impl Stream {
         if service == Service::Control {
             socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_CONTROL))?;
         }
-        if service.is_data() {
+        if service.is_data() && std::env::var_os("TIDEWATER_TRY_BBR").is_none() {
             // BBR paces each burst at the rate of the last, and a transfer is over before it has learnt
             // better. Any user may choose Reno, and a refusal of both leaves the system's own.
             let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
