@@ -97,6 +97,9 @@ impl<'a> Attempt<'a> {
             Stage::Merge { exchange, level } => merge::run(self, exchange, level),
             Stage::Reduce { exchange } => reduce::run(self, exchange),
         }?;
+        if let Some(run) = made.run.as_ref().filter(|_| self.job.program.trial == "replicate") {
+            self.engine.shuffle.copy(run, self.engine.folder.join("copy"))?;
+        }
         made.stats.spilled_bytes = self.spilled.get();
         Ok(made)
     }
@@ -108,7 +111,15 @@ impl<'a> Attempt<'a> {
     /// Asks the task's sources what they hold for it, as a task of this level.
     pub fn survey(&self, exchange: usize, level: usize) -> Result<Survey, TaskError> {
         let buckets = self.job.buckets(exchange, level, Some(self.task.ranges));
-        self.engine.shuffle.survey(self.task, buckets.span, self.cancel)
+        let mut task = self.task.clone();
+        if self.job.program.trial == "naive" {
+            let apart = |source: &tidewater_model::Source| {
+                let one = |&run| tidewater_model::Source { holder: source.holder, runs: vec![run] };
+                source.runs.iter().map(one).collect::<Vec<_>>()
+            };
+            task.sources = self.task.sources.iter().flat_map(apart).collect();
+        }
+        self.engine.shuffle.survey(&task, buckets.span, self.cancel)
     }
 
     /// Gives the records of a reader's next span of an exchange, in batches.
