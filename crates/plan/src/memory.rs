@@ -59,7 +59,13 @@ impl Shares {
         let (usable, part) = Self::usable(program);
         let input = part(12).min(AMPLE_READ_AHEAD);
         let combiner = part(if purpose == Purpose::Distinct && program.sends_only_rows() { 6 } else { 45 });
-        Self { input, combiner, buffer: Self::buffer(program, usable - input - combiner), ..Self::default() }
+        // Transfers differ in size, so the allocator leaves as much again between them.
+        Self {
+            input,
+            combiner,
+            buffer: Self::buffer(program, usable - 2 * input - combiner),
+            ..Self::default()
+        }
     }
 
     pub fn reduce(program: &Program, purpose: Purpose) -> Self {
