@@ -32,13 +32,19 @@ const FILL: f64 = 0.85;
 /// One more pass can sort a bucket that is this many times too large.
 const FILLS_PER_PASS: f64 = 16.0;
 
+// What things cost, fitted to one-core VMs. Only their ratios matter: see journal/cost-model.md.
+
 /// To write a byte, read it, send it and take it in.
-const BYTE_S: f64 = 5e-9;
+const BYTE_S: f64 = 13e-9;
+/// To write a byte and read it back, for a reducer that must sort its range again.
+const PASS_BYTE_S: f64 = 1.5e-9;
 const READ_S: f64 = 25e-6;
-/// To survey a source and ask it for a transfer.
-const SOURCE_S: f64 = 300e-6;
+/// To ask a source for a transfer.
+const SOURCE_S: f64 = 2e-3;
+/// For the leader to name one run to one task. It does this alone.
+const LISTING_S: f64 = 200e-9;
 /// To start a level's tasks and wait for the last.
-const LEVEL_S: f64 = 0.03;
+const LEVEL_S: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Cluster {
@@ -137,7 +143,8 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
     let mut bytes = flow.bytes(pieces.into(), flow.producer.combiner as f64);
     let least_bytes =
         if levels == 1 { bytes } else { flow.bytes(workers / f64::from(fan_in), f64::INFINITY).min(bytes) };
-    let wanted_ranges = ranges_for(flow, cluster, least_bytes);
+    let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
+    let wanted_ranges = ranges_for(flow, cluster, least_bytes, sources);
 
     let (mut merges, mut level_bytes, mut seconds) = (Vec::new(), Vec::new(), 0.0);
     let (mut parts, mut row, mut runs, mut buffer) = (1, 1.0, f64::from(pieces), flow.producer.buffer as f64);
@@ -169,13 +176,13 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
     let spill = buffer.min(bytes / runs);
     let is_one_pass = fills <= 1.0 || ways * fills.ceil() <= spill / SMALLEST_BLOCK;
     let buckets_per_range = if is_one_pass { fills } else { fills / FILLS_PER_PASS }.ceil().max(1.0);
-    let sources = (workers / row).min(runs);
     cost(
         bytes,
         ranges.into(),
         sources * buckets_per_range,
         (bytes / buffer).max(runs) * ways * buckets_per_range,
     );
+    seconds += runs * ways * LISTING_S + if is_one_pass { 0.0 } else { bytes * PASS_BYTE_S / slots };
     let name = match flow.purpose {
         Purpose::Distinct => "distinct",
         Purpose::Group => "group",
@@ -193,7 +200,7 @@ fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -
     }
 }
 
-fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64) -> u32 {
+fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64, sources: f64) -> u32 {
     if flow.purpose == Purpose::Order {
         return 1;
     }
@@ -208,6 +215,8 @@ fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64) -> u32 {
         Purpose::Group => (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT),
         _ => RANGES_PER_SLOT,
     };
-    let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).round().min(most);
+    // One more range for each slot costs a request to every source, and shortens the stage's last task.
+    let affordable = (bytes / slots * BYTE_S / (sources * SOURCE_S)).sqrt().max(1.0);
+    let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(most);
     (per_slot * slots) as u32
 }
