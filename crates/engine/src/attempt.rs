@@ -107,8 +107,18 @@ impl<'a> Attempt<'a> {
 
     /// Asks the task's sources what they hold for it, as a task of this level.
     pub fn survey(&self, exchange: usize, level: usize) -> Result<Survey, TaskError> {
-        let buckets = self.job.buckets(exchange, level, Some(self.task.ranges));
-        self.engine.shuffle.survey(self.task, buckets.span, self.cancel)
+        /// About as many ranges as a worker reduces one after another.
+        const RANGES_AHEAD: u32 = 32;
+        let (ranges, shape) = (self.task.ranges, &self.job.plan.exchanges[exchange]);
+        let mut ahead = ranges;
+        if level == shape.merges.len() {
+            // The runs that a reduce reads hold all of one part of the last level.
+            let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
+            ahead.end = ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD);
+        }
+        let [buckets, ahead] =
+            [ranges, ahead].map(|ranges| self.job.buckets(exchange, level, Some(ranges)).span);
+        self.engine.shuffle.survey(self.task, buckets, ahead.end, self.cancel)
     }
 
     /// Gives the records of a reader's next span of an exchange, in batches.

@@ -76,7 +76,7 @@ impl Engine {
             std::fs::remove_dir_all(&folder)?;
         }
         std::fs::create_dir_all(&folder)?;
-        let shuffle = Shuffle { holdings: Holdings::new(memory.serving.as_usize()), dialer, runtime };
+        let shuffle = Shuffle::new(Holdings::new(memory.serving.as_usize()), dialer, runtime);
         let run_memory = RunMemory::new(memory.runs.as_usize());
         let inputs = allowed.except(&folder).guard(store.clone());
         Ok(Arc::new(Self { folder, memory, run_memory, store, inputs, shuffle, jobs: Mutex::default() }))
@@ -149,6 +149,6 @@ impl Engine {
     /// Call off the job's attempts first. It blocks.
     pub fn drop_job(&self, job: JobId) {
         self.jobs.lock().remove(&job);
-        self.shuffle.holdings.remove(job, |_| true);
+        self.shuffle.drop_job(job);
     }
 }

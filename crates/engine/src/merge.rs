@@ -21,5 +21,5 @@ pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<Made, Tas
     let mut pass_on = |id: StreamId, batch: Batch| outlet.add(job.grouping.stream(id), &batch);
     let mut stats = TaskStats::default();
     attempt.read_batches(exchange, &mut reader, &spans[0], &mut stats, &mut pass_on)?;
-    Ok(Made { covers: survey.covers.clone(), run: Some(outlet.finish()?), files: Vec::new(), stats })
+    Ok(Made { covers: survey.covers(), run: Some(outlet.finish()?), files: Vec::new(), stats })
 }

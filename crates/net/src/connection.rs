@@ -141,6 +141,12 @@ impl Connection {
         self.watchdog.activity.clone()
     }
 
+    /// While this is on, only full packets leave, unless one has waited for a fifth of a second.
+    pub fn gather_packets(&self, is_on: bool) {
+        // Only a broken socket refuses, and the next call says so.
+        let _ = socket2::SockRef::from(&self.stream.tcp).set_tcp_cork(is_on);
+    }
+
     /// Sends the parts as one frame.
     pub async fn send(&mut self, parts: &[&[u8]]) -> Result<(), NetError> {
         let size: usize = parts.iter().map(|part| part.len()).sum();

@@ -2,105 +2,18 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::BufMut;
-use futures::{StreamExt, TryStreamExt};
-use tidewater_machine::Cancel;
-use tidewater_model::{ByteCount, Coverage, Failure, StageId, Task, TaskError, TaskStats, WorkerId};
-use tidewater_net::{Dialer, PATIENCE, Service};
+use tidewater_model::{ByteCount, TaskError, TaskStats, WorkerId};
+use tidewater_net::Service;
 use tidewater_run::{Block, BlockReader, Seal};
-use tokio::runtime::Handle;
-use tokio::task::JoinHandle;
-use tokio::time::timeout;
 
-use crate::Holdings;
-use crate::protocol::{Description, Lost, MESSAGE_BYTES, Piece, Request, Selection};
+use crate::protocol::{Lost, MESSAGE_BYTES, Piece, Request, Selection};
+use crate::{MOST_REQUESTS, Shuffle, Spawned, Survey, own_disk};
 
-const MOST_REQUESTS: usize = 16;
 const LARGEST_TRANSFER: usize = 4 << 20;
-/// How often a task that is waiting looks whether it has been called off.
-const CANCEL_CHECK: Duration = Duration::from_millis(20);
-
-/// A worker's way to runs, its own and others'.
-#[derive(Clone)]
-pub struct Shuffle {
-    pub holdings: Arc<Holdings>,
-    pub dialer: Dialer,
-    pub runtime: Handle,
-}
-
-/// What a task's sources hold of its buckets.
-pub struct Survey {
-    shuffle: Shuffle,
-    cancel: Cancel,
-    sources: Vec<(WorkerId, Selection, Vec<u64>)>,
-    pub buckets: Range<u32>,
-    /// By the runs' own word.
-    pub covers: Coverage,
-    /// About what each bucket's rows take, over all sources, when they are packed and not compressed.
-    pub sizes: Vec<u64>,
-    /// An estimate.
-    pub rows: u64,
-}
 
 impl Shuffle {
-    /// Refuses sources that overlap, or that cover anything but what the task says.
-    pub fn survey(&self, task: &Task, buckets: Range<u32>, cancel: &Cancel) -> Result<Survey, TaskError> {
-        let stage = StageId(task.stage.0 - 1);
-        let describe = |source: &tidewater_model::Source| {
-            let selection =
-                Selection { job: task.job, stage, runs: source.runs.clone(), buckets: buckets.clone() };
-            let (shuffle, holder) = (self.clone(), source.holder);
-            async move { Ok::<_, TaskError>((holder, shuffle.describe(holder, &selection).await?, selection)) }
-        };
-        let requests: Vec<_> = task.sources.iter().map(describe).collect();
-        let asking = Spawned(
-            self.runtime
-                .spawn(futures::stream::iter(requests).buffered(MOST_REQUESTS).try_collect::<Vec<_>>()),
-        );
-        let answers = self.wait(asking, cancel)?;
-
-        let covers =
-            Coverage::disjoint_union(answers.iter().flat_map(|(_, description, _)| &description.covers))
-                .map_err(|overlap| {
-                    Failure::internal(format!("the runs for {} overlap: {overlap}", task.ranges))
-                })?;
-        if covers != task.covers {
-            let (ranges, wanted) = (task.ranges, &task.covers);
-            return Err(
-                Failure::internal(format!("the runs for {ranges} cover {covers} and not {wanted}")).into()
-            );
-        }
-        let (mut sizes, mut sources, mut rows) = (vec![0; buckets.len()], Vec::new(), 0);
-        for (holder, mut description, selection) in answers {
-            description.sizes.resize(buckets.len(), 0);
-            let growth =
-                description.packed_bytes as f64 / description.sizes.iter().sum::<u64>().max(1) as f64;
-            sizes
-                .iter_mut()
-                .zip(&description.sizes)
-                .for_each(|(total, &size)| *total += (size as f64 * growth).ceil() as u64);
-            rows += description.rows;
-            sources.push((holder, selection, description.sizes));
-        }
-        Ok(Survey { shuffle: self.clone(), cancel: cancel.clone(), sources, buckets, covers, sizes, rows })
-    }
-
-    async fn describe(&self, holder: WorkerId, selection: &Selection) -> Result<Description, TaskError> {
-        let answer = if holder == self.dialer.me() {
-            own_disk(self.holdings.clone().describe(selection.clone())).await?
-        } else {
-            let mut connection =
-                self.dialer.call(holder, Service::Shuffle, &Request::Describe(selection.clone())).await?;
-            let answer = connection.receive_message(MESSAGE_BYTES).await?;
-            self.dialer.release(connection);
-            answer
-        };
-        answer.map_err(|lost: Lost| lost.on(holder))
-    }
-
     async fn transfer(
         self,
         holder: WorkerId,
@@ -166,32 +79,6 @@ impl Shuffle {
         self.dialer.release(connection);
         Ok(Ok(Transfer { pieces, data }))
     }
-
-    /// Blocks the task's thread. Every request has a deadline of its own.
-    fn wait<T>(&self, mut request: Spawned<T>, cancel: &Cancel) -> Result<T, TaskError> {
-        self.runtime.block_on(async {
-            while !cancel.is_cancelled() {
-                if let Ok(outcome) = timeout(CANCEL_CHECK, &mut request.0).await {
-                    return outcome.unwrap_or(Err(TaskError::Cancelled));
-                }
-            }
-            Err(TaskError::Cancelled)
-        })
-    }
-}
-
-async fn own_disk<T>(reading: impl Future<Output = T>) -> Result<T, TaskError> {
-    let hung = |_| TaskError::Local(format!("this worker's disk gave no run in {PATIENCE:?}"));
-    timeout(PATIENCE, reading).await.map_err(hung)
-}
-
-/// A request under way, which stops when this is dropped.
-struct Spawned<T>(JoinHandle<Result<T, TaskError>>);
-
-impl<T> Drop for Spawned<T> {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
 }
 
 struct Transfer {
@@ -225,25 +112,12 @@ pub struct Reader<'a> {
 }
 
 impl Survey {
-    pub fn bytes(&self) -> u64 {
-        self.sizes.iter().sum()
-    }
-
-    pub fn bytes_in(&self, span: &Range<u32>) -> u64 {
-        self.sizes[self.positions(span)].iter().sum()
-    }
-
-    fn positions(&self, span: &Range<u32>) -> Range<usize> {
-        (span.start - self.buckets.start) as usize..(span.end - self.buckets.start) as usize
-    }
-
     /// Starts reading `spans`, which must then be taken in that order.
     pub fn read<'a>(&'a self, spans: &'a [Range<u32>], memory: usize, longest_block: usize) -> Reader<'a> {
         // One transfer is in use while two more are under way.
         let largest = (memory / 3).clamp(1, LARGEST_TRANSFER) as u64;
         let orders = spans.iter().flat_map(move |span| {
-            self.sources.iter().enumerate().flat_map(move |(source, (_, _, sizes))| {
-                let size: u64 = sizes[self.positions(span)].iter().sum();
+            self.sent_in(span).enumerate().flat_map(move |(source, size)| {
                 let parts = size.div_ceil(largest);
                 let bytes = move |part: u64| size * part / parts..size * (part + 1) / parts;
                 (0..parts).map(move |part| Order {
@@ -274,11 +148,11 @@ impl Reader<'_> {
             && let Some(order) = self.orders.next_if(|order| order.size() <= self.free)
         {
             self.free -= order.size();
-            let (holder, selection, _) = &self.survey.sources[order.source];
-            let selection = Selection { buckets: order.span.clone(), ..selection.clone() };
+            let (_, holder) = self.survey.source(order.source);
+            let selection = self.survey.selection(order.source, order.span.clone());
             let shuffle = &self.survey.shuffle;
             let request =
-                shuffle.runtime.spawn(shuffle.clone().transfer(*holder, selection, order.bytes.clone()));
+                shuffle.runtime.spawn(shuffle.clone().transfer(holder, selection, order.bytes.clone()));
             self.under_way.push_back((order, Spawned(request)));
         }
     }
@@ -290,9 +164,9 @@ impl Reader<'_> {
         stats: &mut TaskStats,
         mut visit: impl FnMut(Block) -> Result<(), TaskError>,
     ) -> Result<(), TaskError> {
-        let Survey { shuffle, cancel, sources, .. } = self.survey;
+        let Survey { shuffle, cancel, .. } = self.survey;
         while let Some((order, request)) = self.under_way.pop_front_if(|(order, _)| order.span == *span) {
-            let (holder, Selection { job, .. }, _) = sources[order.source];
+            let (job, holder) = self.survey.source(order.source);
             let transfer = shuffle.wait(request, cancel)?;
             if holder != shuffle.dialer.me() {
                 stats.count_transfer(ByteCount(order.size() as u64));

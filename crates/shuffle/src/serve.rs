@@ -24,7 +24,11 @@ impl Holdings {
                     }
                 }
                 Request::Transfer(selection, bytes) => {
-                    self.send_transfer(&mut connection, selection, bytes).await
+                    // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
+                    connection.gather_packets(true);
+                    let sent = self.send_transfer(&mut connection, selection, bytes).await;
+                    connection.gather_packets(false);
+                    sent
                 }
             };
             if !answered

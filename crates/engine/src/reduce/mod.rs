@@ -21,7 +21,7 @@ pub fn run(attempt: &Attempt, exchange: usize) -> Result<Made, TaskError> {
     let survey = attempt.survey(exchange, job.plan.exchanges[exchange].merges.len())?;
     let reduce = Reduce { attempt, exchange, shares: Shares::reduce(&job.program, purpose), survey: &survey };
     let mut made =
-        Made { covers: survey.covers.clone(), run: None, files: Vec::new(), stats: TaskStats::default() };
+        Made { covers: survey.covers(), run: None, files: Vec::new(), stats: TaskStats::default() };
     match purpose {
         Purpose::Distinct => distinct::run(reduce, &mut made),
         Purpose::Group => group::run(reduce, &mut made),
