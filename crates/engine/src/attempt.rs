@@ -97,6 +97,9 @@ impl<'a> Attempt<'a> {
             Stage::Merge { exchange, level } => merge::run(self, exchange, level),
             Stage::Reduce { exchange } => reduce::run(self, exchange),
         }?;
+        if let Some(run) = made.run.as_ref().filter(|_| self.job.program.trial == "replicate") {
+            self.engine.shuffle.copy(run, self.engine.folder.join("copy"))?;
+        }
         made.stats.spilled_bytes = self.spilled.get();
         Ok(made)
     }
@@ -118,7 +121,15 @@ impl<'a> Attempt<'a> {
         }
         let [buckets, ahead] =
             [ranges, ahead].map(|ranges| self.job.buckets(exchange, level, Some(ranges)).span);
-        self.engine.shuffle.survey(self.task, buckets, ahead.end, self.cancel)
+        let mut task = self.task.clone();
+        if self.job.program.trial == "naive" {
+            let apart = |source: &tidewater_model::Source| {
+                let one = |&run| tidewater_model::Source { holder: source.holder, runs: vec![run] };
+                source.runs.iter().map(one).collect::<Vec<_>>()
+            };
+            task.sources = self.task.sources.iter().flat_map(apart).collect();
+        }
+        self.engine.shuffle.survey(&task, buckets, ahead.end, self.cancel)
     }
 
     /// Gives the records of a reader's next span of an exchange, in batches.

@@ -29,7 +29,14 @@ impl<'a> Spool<'a> {
     }
 
     pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
-        self.push_by(self.attempt.job.grouping.routing_lanes(stream, batch), stream, batch)
+        let job = self.attempt.job;
+        let mut routing = job.grouping.routing_lanes(stream, batch);
+        if let (Stream::Pairs { set, .. }, 0, "by-key") =
+            (job.grouping.stream(stream), self.depth, &job.program.trial[..])
+        {
+            routing = job.grouping.routing_lanes(job.grouping.id(Stream::Partials { set }), batch);
+        }
+        self.push_by(routing, stream, batch)
     }
 
     pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {

@@ -40,6 +40,8 @@ pub struct Program {
     pub exchanges: Vec<(Purpose, u32)>,
     /// Whether sealed runs are compressed.
     pub compresses: bool,
+    /// A design that is being measured against the usual one: `naive`, `by-key` or `replicate`.
+    pub trial: String,
     pub task_memory: ByteCount,
     /// A key or value with this share of the rows is too much to send to one worker.
     pub hot_share: f64,
@@ -83,6 +85,7 @@ impl Program {
             map_combines: true,
             reads_far: false,
             exchanges: Vec::new(),
+            trial: std::env::var("TIDEWATER_TRY").unwrap_or_default(),
             compresses,
             task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),

@@ -93,7 +93,11 @@ impl Strategy {
             let mut rows =
                 Part { records: sample.rows, record_bytes: column.values.packed_bytes + 0.5, spread: None };
             let (as_rows, as_pairs) = (rows.bytes(1.0, 0.0), after_map(&pairs));
-            if as_pairs * PAIRS_MUST_SAVE < as_rows || column.hot_share > 0.5 {
+            if as_pairs * PAIRS_MUST_SAVE < as_rows
+                || column.hot_share > 0.5
+                || program.trial == "by-key"
+                || program.trial == "pairs"
+            {
                 reasons.push(by_pair_reason(name, column, as_pairs, as_rows));
                 program.routes.push(Route::ByPair);
                 first.extend(pairs);

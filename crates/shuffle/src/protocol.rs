@@ -17,6 +17,8 @@ pub enum Request {
     /// Answered by a `Result<Vec<Piece>, Lost>`, and then the bytes, in frames. An empty frame says
     /// that the rest could not be read, and is followed by a [`Lost`].
     Transfer(Selection, Range<u64>),
+    /// Frames follow, to be written to a file, until an empty one.
+    Keep(std::path::PathBuf),
 }
 
 /// Some buckets of some runs, which `stage` sealed.

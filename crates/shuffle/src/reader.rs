@@ -14,6 +14,31 @@ use crate::{MOST_REQUESTS, Shuffle, Spawned, Survey, own_disk};
 const LARGEST_TRANSFER: usize = 4 << 20;
 
 impl Shuffle {
+    /// Sends a second copy of a run to the next worker.
+    pub fn copy(&self, run: &tidewater_run::Run, path: std::path::PathBuf) -> Result<(), TaskError> {
+        let me = self.dialer.me();
+        let peer = (me.0 + 1..me.0 + 50)
+            .chain(0..me.0)
+            .map(WorkerId)
+            .find(|&it| self.dialer.address(it).is_some() && !self.dialer.is_dead(it))
+            .expect("a peer");
+        self.runtime.block_on(async {
+            let mut connection = self.dialer.call(peer, Service::Shuffle, &Request::Keep(path)).await?;
+            connection.receive_message::<()>(MESSAGE_BYTES).await?;
+            let mut buffer = tidewater_machine::Pages::new(512 << 10);
+            for mut stretch in run.stretches(&run.buckets.span).expect("an index") {
+                while stretch.bytes() > 0 {
+                    let at = stretch.split_front(buffer.len()).read(&mut buffer).expect("a run");
+                    connection.send(&[&buffer[at]]).await?;
+                }
+            }
+            connection.send(&[]).await?;
+            connection.receive_message::<()>(MESSAGE_BYTES).await?;
+            self.dialer.release(connection);
+            Ok(())
+        })
+    }
+
     async fn transfer(
         self,
         holder: WorkerId,

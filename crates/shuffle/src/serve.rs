@@ -13,8 +13,10 @@ impl Holdings {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
         while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES, &self.request_room).await {
-            let (Request::Describe(Selection { job, .. }) | Request::Transfer(Selection { job, .. }, _)) =
-                request;
+            let job = match request {
+                Request::Describe(Selection { job, .. }) | Request::Transfer(Selection { job, .. }, _) => job,
+                Request::Keep(_) => tidewater_model::JobId(0),
+            };
             // When a wait for the disk runs out, the reader has given up too, so we just hang up.
             let answered = match request {
                 Request::Describe(selection) => {
@@ -23,6 +25,7 @@ impl Holdings {
                         Err(_) => Ok(false),
                     }
                 }
+                Request::Keep(path) => keep(&mut connection, path).await,
                 Request::Transfer(selection, bytes) => {
                     // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
                     connection.gather_packets(true);
@@ -64,5 +67,24 @@ impl Holdings {
             }
         }
         Ok(true)
+    }
+}
+
+/// The copy is written and then forgotten: this measures only what making it costs.
+async fn keep(connection: &mut Connection, path: std::path::PathBuf) -> Result<bool, NetError> {
+    let path = path.with_extension(format!("{}", connection.peer()));
+    let file = Arc::new(tidewater_machine::DirectFile::create(&path).expect("a copy"));
+    let _ = std::fs::remove_file(&path);
+    let (mut buffer, mut at) = (tidewater_machine::Pages::new(512 << 10), 0);
+    connection.send_message(&()).await?;
+    loop {
+        let bytes = tidewater_machine::align_up(connection.receive_into(&mut buffer[..]).await? as u64);
+        if bytes == 0 {
+            return connection.send_message(&()).await.map(|()| true);
+        }
+        let file = file.clone();
+        let write = move || file.write(at, &buffer[..bytes as usize]).map(|()| buffer);
+        buffer = tokio::task::spawn_blocking(write).await.expect("a copy").expect("a copy");
+        at += bytes;
     }
 }
