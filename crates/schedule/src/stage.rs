@@ -213,12 +213,12 @@ impl Stage {
         }
     }
 
-    pub fn home_of(&self, split: u32) -> usize {
+    fn home_of(&self, split: u32) -> usize {
         self.homes.partition_point(|&(first, _)| first <= split) - 1
     }
 
     /// Which of this stage's slices of the hash space a task reads.
-    pub fn part_of(&self, task: u32) -> u32 {
+    fn part_of(&self, task: u32) -> u32 {
         self.batch_of(task).map_or(0, |batch| batch.part * self.width + task % self.width)
     }
 

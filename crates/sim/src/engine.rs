@@ -69,7 +69,7 @@ impl World {
     }
 
     /// Reading a damaged copy is how its holder finds out.
-    pub fn read_copy(&mut self, at: usize, file: FileId) -> bool {
+    fn read_copy(&mut self, at: usize, file: FileId) -> bool {
         let is_sound = self.has_sound_copy(at, file);
         if !is_sound && self.machines[at].disk.files.contains_key(&file) {
             self.tell(at, Event::FileDamaged(file));

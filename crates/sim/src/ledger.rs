@@ -99,7 +99,7 @@ impl World {
     }
 
     /// The failure domains in which a file has a sound copy.
-    pub fn domains_of(&self, file: FileId) -> usize {
+    fn domains_of(&self, file: FileId) -> usize {
         let holders = (0..self.machines.len()).filter(|&at| self.has_sound_copy(at, file));
         holders.map(|at| &self.machines[at].member.label).collect::<BTreeSet<_>>().len()
     }
