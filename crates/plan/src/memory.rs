@@ -81,11 +81,12 @@ impl Shares {
             (part(10).min(AMPLE_READ_AHEAD), |percent| Self::buffer(program, part(percent)));
         let none = Self { input, ..Self::default() };
         match purpose {
+            // Short of the whole, since sorting a range again stages a second spill, beside the run's.
             Purpose::Distinct if program.routes_by_value() => Self {
                 rows: buffer(39),
                 table: part(5),
                 overflow: buffer(5),
-                combiner: part(32),
+                combiner: part(24),
                 buffer: buffer(9),
                 ..none
             },
