@@ -3,11 +3,14 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, StreamId, hash_lanes};
+use tidewater_aggregate::{
+    BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Lane, StreamId, hash_lanes, word_hasher,
+};
 use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, JobId, TaskError};
-use tidewater_run::{BlockReader, Buckets, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker};
+use tidewater_run::{BlockReader, Buckets, Codebook, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// With these, checksums have a seed of zero.
@@ -15,6 +18,22 @@ pub const JOB: JobId = JobId(0);
 pub const ATTEMPT: AttemptId = AttemptId { term: 0, serial: 0 };
 pub const BUCKETS: u32 = 4;
 const CHECKSUM_BYTES: usize = 8;
+const COMPRESSED_ROWS: usize = 130;
+
+/// The second lane has a dictionary.
+struct Codes(CommonWords);
+
+static CODES: LazyLock<Codes> = LazyLock::new(|| Codes(CommonWords::new(&[0, -1]).expect("some words")));
+
+impl Codebook for Codes {
+    fn seed(&self, _: StreamId) -> u64 {
+        1
+    }
+
+    fn common(&self, _: StreamId, lane: usize) -> Option<&CommonWords> {
+        (lane == 1).then_some(&self.0)
+    }
+}
 
 /// A run of a few batches, each of which needs another layout.
 pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
@@ -33,6 +52,25 @@ pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     }
     writer.spill(&mut buffer).expect("room on the disk");
     writer.finish()
+}
+
+/// A run of one compressed block, with a column of each kind. With `is_hashed`, its first lane routed it.
+fn write_compressed(is_hashed: bool) -> Run {
+    let (buckets, hash) = (Buckets { span: 0..1, of: BUCKETS }, word_hasher(1));
+    let is_kept = |word: &i64| !is_hashed || buckets.of_hash(hash(*word)) == 0;
+    let words: Lane =
+        (0..).map(|row| row * (i64::MAX / 9999)).filter(is_kept).take(COMPRESSED_ROWS).collect();
+    let lane = |word: fn(i64) -> i64| (0..COMPRESSED_ROWS as i64).map(word).collect::<Lane>();
+    let (coded, plain) = (lane(|row| if row % 5 == 0 { row << 9 | 1 } else { 0 }), lane(|row| row % 3));
+    let lanes = vec![words, coded, plain.clone(), lane(|row| row % 7 * 1000), plain, Lane::Constant(5)];
+    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10);
+    let writer = RunWriter::new("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
+    let (mut writer, batch) = (writer.compressing(&*CODES), Batch { rows: COMPRESSED_ROWS, lanes });
+    writer.add(&mut buffer, StreamId(0), &batch, &[0; COMPRESSED_ROWS]).expect("in memory");
+    writer.spill(&mut buffer).expect("in memory");
+    let run = writer.finish();
+    assert!(run.bytes() < run.packed_bytes, "this must be compressed");
+    run
 }
 
 fn put_checksum_right(bytes: &mut [u8]) {
@@ -60,7 +98,10 @@ fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
     };
     for mut piece in bytes.chunks(1 + input.len() / 3) {
         while let Some(block) = reader.next(&mut piece, Seal::of(JOB, ATTEMPT), &(0..BUCKETS))? {
-            unpacker.feed(block, &mut count)?;
+            match block.is_compressed() {
+                true => count(block.stream, block.expand(&*CODES)?)?,
+                false => unpacker.feed(block, &mut count)?,
+            }
         }
     }
     reader.end()?;
@@ -72,13 +113,15 @@ pub fn unpack(input: &[u8]) {
 }
 
 pub fn blocks() -> Vec<Vec<u8>> {
-    let blocks_of = |rows: i64| {
-        let (run, mut buffer) = (write(Path::new(""), 1 << 20, rows), Pages::new(1 << 20));
-        let at = run.stretches(&(0..BUCKETS)).expect("in memory")[0].read(&mut buffer).expect("in memory");
-        assert_eq!(count_rows(&buffer[at.clone()]), Ok(3 * rows as usize), "this must follow the format");
+    let blocks_of = |run: Run| {
+        let mut buffer = Pages::new(1 << 20);
+        let at =
+            run.stretches(&run.buckets.span).expect("in memory")[0].read(&mut buffer).expect("in memory");
+        assert_eq!(count_rows(&buffer[at.clone()]), Ok(run.rows as usize), "this must follow the format");
         buffer[at].to_vec()
     };
-    [1, 6, 40].map(blocks_of).into()
+    let packed = [1, 6, 40].map(|rows| write(Path::new(""), 1 << 20, rows));
+    packed.into_iter().chain([false, true].map(write_compressed)).map(blocks_of).collect()
 }
 
 /// Reads a run whose stored index starts with these bytes.

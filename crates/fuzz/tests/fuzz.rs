@@ -30,7 +30,7 @@ targets! {
     port: 2_000,
     messages: 200_000,
     requests: 2_000,
-    blocks: 200_000,
+    blocks: 340_000,
     index: 2_000,
     manifest: 200_000,
     input: 4_000,

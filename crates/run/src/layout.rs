@@ -60,6 +60,11 @@ impl Layout {
         Self { fields: placed, row_bytes: bits.div_ceil(8).max(1) }
     }
 
+    /// How many lanes are not zero.
+    pub fn used_lanes(&self) -> usize {
+        self.fields.iter().filter(|(field, _)| *field != Field::Constant(0)).count()
+    }
+
     /// The width and first bit of each string's length.
     pub fn lengths(&self) -> impl Iterator<Item = (usize, usize)> {
         self.fields

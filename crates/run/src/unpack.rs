@@ -68,8 +68,7 @@ impl Unpacker {
 
     /// How many rows like these make a full batch.
     fn full(&self, layout: &Layout) -> usize {
-        let lanes = layout.fields.iter().filter(|(field, _)| *field != Field::Constant(0)).count();
-        (self.most_bytes / (8 * lanes.max(1))).clamp(1, self.most_rows)
+        (self.most_bytes / (8 * layout.used_lanes().max(1))).clamp(1, self.most_rows)
     }
 
     /// Moves rows from the front of `block`, until it is empty or the batch is full.

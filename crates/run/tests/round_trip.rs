@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use proptest::prelude::*;
-use tidewater_aggregate::{Batch, CommonWords, Lane, StreamId, hash_lanes};
+use tidewater_aggregate::{BATCH_BYTES, Batch, CommonWords, Lane, StreamId, hash_lanes};
 use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, JobId, TaskError};
 use tidewater_run::{
@@ -165,6 +165,23 @@ fn compression_drops_the_bits_of_order_and_bucket_and_of_common_words() {
     assert_eq!(read(&run, 700, 1).unwrap(), expected);
     assert_eq!(run.packed_bytes, 16 * run.rows);
     assert!(run.bytes() < 7 * run.rows, "{} bytes for {} rows", run.bytes(), run.rows);
+}
+
+#[test]
+fn wide_records_that_pack_small_do_not_come_back_in_huge_batches() {
+    let lanes = [(0..4000).collect()].into_iter().chain((1..1000).map(Lane::Constant)).collect();
+    let (folder, batch) = (tempfile::tempdir().unwrap(), Batch { rows: 4000, lanes });
+    let mut buffer = Partitioner::new(Buckets::all(1), 1 << 20);
+    let (path, seal) = (folder.path().join("run"), Seal::of(JobId(1), ATTEMPT));
+    let mut writer = RunWriter::new(path, seal, Buckets::all(1), RunMemory::new(0)).compressing(&*CODES);
+    writer.add(&mut buffer, StreamId(0), &batch, &[0; 4000]).unwrap();
+    writer.spill(&mut buffer).unwrap();
+    let visit = |block: Block| {
+        let rows = if block.is_compressed() { block.expand(&*CODES)?.rows } else { 0 };
+        assert!(rows * batch.group_bytes() <= 4 * BATCH_BYTES, "{rows} rows at once");
+        Ok(())
+    };
+    writer.finish().read(&(0..1), visit).unwrap();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tidewater_aggregate::{Batch, CommonWords, Lane, unhash};
 
-use super::{Codebook, Coded, Contents, MOST_ROWS, Place, Sorted, bits, plain_columns};
+use super::{Codebook, Coded, Contents, Place, Sorted, bits, most_rows, plain_columns};
 use crate::block::{Block, Corrupt};
 use crate::layout::{Field, Layout};
 
@@ -14,7 +14,7 @@ impl Block<'_> {
         let (layout, rest) = Layout::from_bytes(self.padded).ok_or(SENSELESS)?;
         let (contents, mut body): (Contents, _) = postcard::take_from_bytes(rest).or(Err(SENSELESS))?;
         let Contents { rows, sorted, .. } = contents;
-        if !(1..=MOST_ROWS).contains(&rows) || contents.coded.len() > layout.fields.len() {
+        if !(1..=most_rows(&layout)).contains(&rows) || contents.coded.len() > layout.fields.len() {
             return Err(SENSELESS);
         }
         let place = |lane| Place::all(&layout).find(|place| place.lane == lane).ok_or(SENSELESS);

@@ -16,12 +16,15 @@ mod expand;
 mod shrink;
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{CommonWords, StreamId};
+use tidewater_aggregate::{BATCH_BYTES, CommonWords, StreamId};
 
 use crate::layout::{Field, Layout};
 pub(crate) use shrink::compress;
 
-const MOST_ROWS: usize = 8192;
+/// A block is expanded all at once, and a lane that packs into one bit or none then takes a word a row.
+fn most_rows(layout: &Layout) -> usize {
+    (4 * BATCH_BYTES / (8 * layout.used_lanes().max(1))).min(8192)
+}
 
 /// What the writer and the reader of an exchange's runs both know from the plan.
 pub trait Codebook {

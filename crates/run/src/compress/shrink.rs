@@ -2,7 +2,7 @@
 
 use tidewater_aggregate::{CommonWords, StreamId, word_hasher};
 
-use super::{Codebook, Coded, Contents, MOST_ROWS, Place, Sorted, bits, plain_columns};
+use super::{Codebook, Coded, Contents, Place, Sorted, bits, most_rows, plain_columns};
 use crate::block::{Block, CHECKSUM_BYTES};
 use crate::layout::Layout;
 
@@ -15,7 +15,7 @@ const GLANCE: usize = 16;
 pub fn compress(block: Block, codebook: &dyn Codebook) -> Option<Vec<u8>> {
     let Block { stream, layout, padded, .. } = block;
     let rows = block.rows().len() / layout.row_bytes;
-    if !(LEAST_ROWS..=MOST_ROWS).contains(&rows) || layout.lengths().next().is_some() {
+    if !(LEAST_ROWS..=most_rows(layout)).contains(&rows) || layout.lengths().next().is_some() {
         return None;
     }
     let common =
