@@ -31,3 +31,4 @@ pub use grouping::{Encoded, Encoder, Grouping, Stream, StreamId};
 pub use hash::{hash_lanes, inverse, unhash, word_hasher};
 pub use key::Dictionary;
 pub use lane::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};
+pub use state::state_lanes;

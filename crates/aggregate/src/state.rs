@@ -87,6 +87,11 @@ impl Part {
     }
 }
 
+/// How many lanes a group's state has, those that stay zero among them.
+pub fn state_lanes(arguments: &[Field], aggregates: &[Aggregate]) -> usize {
+    States::new(arguments, aggregates).ops.len()
+}
+
 #[derive(Debug)]
 pub struct States {
     arguments: Vec<Field>,

@@ -73,12 +73,10 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
     let reads_far = source.files.iter().any(|file| file.is_far());
     let list = source.files.iter().cloned().collect::<FileList>().packed_size();
-    let task_memory = task_memory(
-        memory_of(smallest).beside_encryption(is_encrypted).beside_plans(list),
-        &query,
-        reads_far,
-    )
-    .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
+    let memory = memory_of(smallest).beside_encryption(is_encrypted).beside_plans(list);
+    memory::check_width(&query, memory.task)?;
+    let task_memory =
+        task_memory(memory, &query, reads_far).min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
     let cluster = Cluster {
         workers: working.len() as u32,
@@ -123,11 +121,12 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     Ok(Planned { plan, explanation })
 }
 
-/// What is left for a task, once the job's own code is in the process.
+/// What is left for a task, once the job's own code is in the process and its lanes are named.
 pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCount {
     let text = if query.computes() { EXPRESSION_TEXT.0 } else { 0 };
     let s3 = if reads_far { S3_CLIENT.0 } else { 0 };
-    ByteCount(memory.task.0 - (text + s3).min(memory.task.0 / 2))
+    let rest = memory.task.0 - (text + s3).min(memory.task.0 / 2);
+    ByteCount(rest - memory::width_bytes(query).min(rest / 4 * 3))
 }
 
 /// Between machines with several cores. Loopback is too cheap, and a single core gains no more than it spends.

@@ -1,5 +1,9 @@
 //! How each kind of task divides its memory.
 
+use tidewater_aggregate::state_lanes;
+use tidewater_model::{ByteCount, Failure};
+use tidewater_sql::Query;
+
 use crate::{Program, Purpose};
 
 /// Batches in flight, and the staging of a spill.
@@ -10,6 +14,38 @@ const AMPLE_READ_AHEAD: usize = 24 << 20;
 const NARROW_COLUMNS: usize = 8;
 /// A combiner that is not paying shows it only when it fills, so at the map it fills soon.
 const AMPLE_COMBINER: usize = 64 << 20;
+
+/// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 48.
+const LANE_BYTES: usize = 600;
+/// And in each grouping set's table and packer.
+const LANE_BYTES_PER_SET: usize = 100;
+/// [`WORKING_BYTES`] has room for this many.
+const FREE_LANES: usize = 1024;
+/// A block may name 65,536, keys among them.
+const MOST_LANES: usize = 60_000;
+
+fn lanes(query: &Query) -> usize {
+    state_lanes(&query.arguments(), query.aggregates())
+}
+
+/// What a task needs merely to name the lanes of a very wide query.
+pub(crate) fn width_bytes(query: &Query) -> u64 {
+    (lanes(query).saturating_sub(FREE_LANES) * (LANE_BYTES + LANE_BYTES_PER_SET * query.sets().len())) as u64
+}
+
+/// Refuses a query whose lanes alone would take over half of a worker's memory for a `task`.
+pub(crate) fn check_width(query: &Query, task: ByteCount) -> Result<(), Failure> {
+    if lanes(query) > MOST_LANES {
+        return Err(Failure::invalid("the query has too many aggregates: divide them among several queries"));
+    }
+    if width_bytes(query) > task.0 / 2 {
+        return Err(Failure::invalid(
+            "the query has too many aggregates for the memory cap: give the workers more memory, or sum \
+             DECIMALs, which take far less than DOUBLEs",
+        ));
+    }
+    Ok(())
+}
 
 /// Bytes for each of a task's parts. Those that it does not have are zero.
 #[derive(Clone, Copy, Debug, Default)]

@@ -19,6 +19,8 @@ const EXTENT_BYTES: Range<usize> = 128..32 << 10;
 /// Positions in the arena are kept in 32 bits.
 const LARGEST_ARENA: usize = 1 << 30;
 const EXTENTS_PER_CHAIN: usize = 12;
+/// Layouts after each stream's first may take an eighth as much as the arena, or this.
+const LEAST_LAYOUT_BYTES: usize = 256 << 10;
 const NONE: u32 = u32::MAX;
 
 /// Some consecutive buckets of a hash space that is cut into `of` equal ones.
@@ -78,6 +80,8 @@ pub struct Partitioner {
     chains_used: usize,
     extents: Vec<Extent>,
     layouts: Vec<Rc<Layout>>,
+    /// Of those that are not their stream's first. Wide, sparse records need a new one for most batches.
+    further_layout_bytes: usize,
     streams: Vec<Chains>,
     rows: u64,
     words: Vec<u64>,
@@ -92,6 +96,7 @@ impl Partitioner {
             chains_used: 0,
             extents: Vec::new(),
             layouts: Vec::new(),
+            further_layout_bytes: 0,
             streams: Vec::new(),
             rows: 0,
             words: Vec::new(),
@@ -109,7 +114,7 @@ impl Partitioner {
     }
 
     pub fn clear(&mut self) {
-        (self.used, self.chains_used, self.rows) = (0, 0, 0);
+        (self.used, self.chains_used, self.rows, self.further_layout_bytes) = (0, 0, 0, 0);
         self.extents.clear();
         self.layouts.clear();
         for chains in &mut self.streams {
@@ -130,10 +135,11 @@ impl Partitioner {
         let mut chains = self.take_chains(stream);
         let mut words = std::mem::take(&mut self.words);
         let layout = chains.packer.pack(batch, &mut words);
-        self.adopt(&mut chains, &layout);
+        let has_room = self.adopt(&mut chains, &layout);
         let strings: Vec<_> = batch.lanes.iter().filter(|lane| matches!(lane, Lane::Bytes(_))).collect();
         let (hashes, row_bytes) = (&hashes[..batch.rows], layout.row_bytes);
         let taken = match row_bytes.div_ceil(8) {
+            _ if !has_room => 0,
             _ if !strings.is_empty() => self.scatter_any(&mut chains, &words, row_bytes, hashes, &strings),
             1 => self.scatter::<1>(&mut chains, &words, row_bytes, hashes),
             2 => self.scatter::<2>(&mut chains, &words, row_bytes, hashes),
@@ -151,12 +157,13 @@ impl Partitioner {
     /// it then takes only more of these.
     pub fn restore(&mut self, block: &Block) -> bool {
         let (start, end) = (self.used, self.used + block.rows().len());
-        if end + PADDING > self.arena.len() {
+        let known = self.layouts.iter().rposition(|layout| **layout == *block.layout);
+        let is_another = known.is_none() && !self.layouts.is_empty();
+        if end + PADDING > self.arena.len() || is_another && !self.admit(block.layout) {
             return false;
         }
         self.arena[start..end].copy_from_slice(block.rows());
         self.used = end;
-        let known = self.layouts.iter().rposition(|layout| **layout == *block.layout);
         let layout = known.unwrap_or_else(|| {
             self.layouts.push(Rc::new(block.layout.clone()));
             self.layouts.len() - 1
@@ -182,10 +189,19 @@ impl Partitioner {
         chains
     }
 
-    /// Makes `layout` that of the stream's next rows. They start new extents, in the old ones' room.
-    fn adopt(&mut self, chains: &mut Chains, layout: &Rc<Layout>) {
-        if chains.layout.is_some_and(|held| Rc::ptr_eq(&self.layouts[held as usize], layout)) {
-            return;
+    /// Counts a further layout of some stream, and says whether there is room for it.
+    fn admit(&mut self, layout: &Layout) -> bool {
+        self.further_layout_bytes += size_of_val(&layout.fields[..]);
+        self.further_layout_bytes <= (self.arena.len() / 8).max(LEAST_LAYOUT_BYTES)
+    }
+
+    /// Makes `layout` that of the stream's next rows, unless there is no room for it. They start new
+    /// extents, in the old ones' room.
+    fn adopt(&mut self, chains: &mut Chains, layout: &Rc<Layout>) -> bool {
+        match chains.layout {
+            Some(held) if Rc::ptr_eq(&self.layouts[held as usize], layout) => return true,
+            Some(_) if self.rows > 0 && !self.admit(layout) => return false,
+            _ => {}
         }
         chains.layout = Some(self.layouts.len() as u32);
         self.layouts.push(layout.clone());
@@ -195,6 +211,7 @@ impl Partitioner {
                 self.link(chains, bucket, cursor);
             }
         }
+        true
     }
 
     /// Ends a chain's last extent, and starts its next.

@@ -61,6 +61,26 @@ fn groups_that_widen_late_stay_within_the_cap() {
     check_sums(600_000, "i // 2", "if(i < 300000, 0, pow(10, (hash(i * 31 + j) % 40)::INT))");
 }
 
+/// Each batch brings values for sums that had none, so each needs a new layout, of 17,000 lanes.
+#[test]
+fn a_pivot_of_a_year_stays_within_the_cap_and_a_far_wider_one_is_refused() {
+    let cluster = Cluster::start(1);
+    let (path, output) = (cluster.path("t.parquet"), cluster.path("output"));
+    let rows =
+        "SELECT i AS k, (hash(i) % 365)::INT AS day, hash(i, 1) % 9999 / 100 AS v FROM range(4000) t(i)";
+    duckdb(&format!("COPY ({rows}) TO '{path}'"));
+    let pivot = |days: u32| {
+        let sums: Vec<_> = (0..days).map(|day| format!("sum(v) FILTER (WHERE day = {day})")).collect();
+        format!("SELECT k, {} FROM t GROUP BY k", sums.join(", "))
+    };
+    let run = |sql: &str| cluster.run(&["run", sql, "--table", &format!("t={path}"), "--output", &output]);
+    run(&pivot(1000)).ended_with(2, "too many aggregates for the memory cap");
+    run(&pivot(365)).succeeded();
+    check_workers(&cluster);
+    let missing = format!("SELECT count(*) FROM (({}) EXCEPT FROM '{output}/*.parquet')", pivot(365));
+    assert_eq!(duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {missing}")), ["0"]);
+}
+
 /// Runs the largest CUBE that is allowed, and compares how many groups have each value of `counts`.
 fn check_cube(workers: usize, rows: u32, counts: &str) {
     let cluster = Cluster::start(workers);
