@@ -8,7 +8,8 @@
 | `down_stops_even_the_frozen_and_keeps_the_data`, in 4 of 90 runs | `cluster down` counted a worker that the test had killed | The test's fault: it took a process for dead when its first thread was a zombie, and now waits for all of them. `cluster down` had the like fault, in waiting only for the lock, and now waits for the process | The same |
 | Review | `cluster up` brought a drained or removed worker back | Nothing told its slot from that of one that had crashed. Its folder now has a mark, and only a larger `--workers` fills the slot again | `workers_are_drained_and_removed` |
 | Review | Frames from peers could take a quarter of the cap | The limit was a guess. It is now the size of the largest snapshot, 7.7 MiB at a cap of 64 MiB, and `MemoryPlan` states it beside the clients' 4 MiB | None of its own |
-| A pivot: 365 sums of doubles, each with a FILTER | A worker capped at 64 MiB reached 93 MiB, and 359 MiB with 1,000 sums, ROLLUP and DISTINCT | A sum of doubles has 48 lanes, and each takes room in every batch and layout even while it is zero. Most batches needed a new layout, and the run buffer kept them all uncounted. It now spills for them too, the plan takes the lanes' room from the task, and a query too wide for that is refused. The same pivot peaks at 43 MiB. The price is a smaller scan: it held 183 columns of doubles in one such query, and now 130 | `a_pivot_of_a_year_stays_within_the_cap_and_a_far_wider_one_is_refused` |
+| A pivot: 365 sums of doubles, each with a FILTER | A worker capped at 64 MiB reached 93 MiB, and 359 MiB with 1,000 sums, ROLLUP and DISTINCT | A sum of doubles has 48 lanes, and each takes room in every batch and layout even while it is zero. Most batches needed a new layout, and the run buffer kept them all uncounted. It now spills for them too, the plan takes the lanes' room from the task, and a query too wide for that is refused. The same pivot peaks at 43 MiB. The price is a smaller scan: in one query of 250 such sums it had room for 183 columns, and now for about 130 | `a_pivot_of_a_year_stays_within_the_cap_and_a_far_wider_one_is_refused` |
+| Looking for more of the same | The largest CUBE with 4 sums of doubles reached 81 MiB, and with 20, 299 MiB | Each grouping set has a packer and a layout of its own, at about 75 bytes a lane. That is counted now too, so at 64 MiB such a CUBE may have one sum of doubles. Naming only the lanes in use would lift the limit | `a_large_cube_of_many_sums_of_doubles_is_refused` |
 | Review | A compressed block of 1,000 constant lanes came back as one batch of 2,048 rows, 16 MB as groups | Only its rows were limited. Now its words are, by writer and reader alike. No fuzz target had reached that reader, and `blocks` now does | `wide_records_that_pack_small_do_not_come_back_in_huge_batches` |
 
 **A large plan.** Those frames were limited, but nothing was set aside for them or for what they become. A job over

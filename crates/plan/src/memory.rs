@@ -18,9 +18,9 @@ const AMPLE_COMBINER: usize = 64 << 20;
 /// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 48.
 const LANE_BYTES: usize = 600;
 /// And in each grouping set's table and packer.
-const LANE_BYTES_PER_SET: usize = 100;
-/// [`WORKING_BYTES`] has room for this many.
-const FREE_LANES: usize = 1024;
+const LANE_BYTES_PER_SET: usize = 75;
+/// [`WORKING_BYTES`] has room for this much of both.
+const FREE_LANE_BYTES: usize = 1 << 20;
 /// A block may name 65,536, keys among them.
 const MOST_LANES: usize = 60_000;
 
@@ -30,7 +30,8 @@ fn lanes(query: &Query) -> usize {
 
 /// What a task needs merely to name the lanes of a very wide query.
 pub(crate) fn width_bytes(query: &Query) -> u64 {
-    (lanes(query).saturating_sub(FREE_LANES) * (LANE_BYTES + LANE_BYTES_PER_SET * query.sets().len())) as u64
+    let each = LANE_BYTES + LANE_BYTES_PER_SET * query.sets().len();
+    (lanes(query) * each).saturating_sub(FREE_LANE_BYTES) as u64
 }
 
 /// Refuses a query whose lanes alone would take over half of a worker's memory for a `task`.
@@ -40,8 +41,8 @@ pub(crate) fn check_width(query: &Query, task: ByteCount) -> Result<(), Failure>
     }
     if width_bytes(query) > task.0 / 2 {
         return Err(Failure::invalid(
-            "the query has too many aggregates for the memory cap: give the workers more memory, or sum \
-             DECIMALs, which take far less than DOUBLEs",
+            "the query has too many aggregates for the memory cap: give the workers more memory, use fewer \
+             grouping sets, or sum DECIMALs, which take far less than DOUBLEs",
         ));
     }
     Ok(())

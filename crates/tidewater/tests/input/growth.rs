@@ -101,6 +101,17 @@ fn check_cube(workers: usize, rows: u32, counts: &str) {
     assert_eq!(sizes(&format!("'{output}/*.parquet'")), sizes(&expected));
 }
 
+#[test]
+fn a_large_cube_of_many_sums_of_doubles_is_refused() {
+    let cluster = Cluster::start(1);
+    let path = cluster.path("t.parquet");
+    duckdb(&format!("COPY (SELECT i AS n, i / 10 AS v FROM range(100) t(i)) TO '{path}'"));
+    let keys: Vec<_> = (2..14).map(|divisor| format!("n % {divisor}")).collect();
+    let sums: Vec<_> = (1..=20).map(|more| format!("sum(v + {more})")).collect();
+    let sql = format!("SELECT {} FROM t GROUP BY CUBE ({})", sums.join(", "), keys.join(", "));
+    cluster.run(&["run", &sql, "--table", &format!("t={path}")]).ended_with(2, "fewer grouping sets");
+}
+
 /// The tables of its 4,096 grouping sets do not fit a task together, even with one group each.
 #[test]
 fn the_largest_cube_ends_within_the_cap() {
