@@ -83,8 +83,9 @@ impl Dictionary {
         self.words = CommonWords::learn(&words);
     }
 
+    /// How many strings it has.
     pub fn entries(&self) -> usize {
-        self.strings.len() + self.words.len()
+        self.strings.len()
     }
 }
 

@@ -21,10 +21,12 @@ impl<'a> Spool<'a> {
     /// See [`Program::seed`] for `exchange` and `depth`.
     pub fn new(attempt: &'a Attempt, exchange: usize, depth: u32, buckets: Buckets, memory: usize) -> Self {
         let buffer = Partitioner::new(buckets.clone(), memory);
-        let writer = match (attempt.start_run(buckets), depth == 0 && attempt.job.program.compresses) {
-            (writer, true) => writer.compressing(&attempt.job.codes[exchange]),
-            (writer, false) => writer,
-        };
+        let writer =
+            match (attempt.start_run(buckets), (exchange, depth) == (0, 0) && attempt.job.program.compresses)
+            {
+                (writer, true) => writer.compressing(&attempt.job.codes[exchange]),
+                (writer, false) => writer,
+            };
         Self { attempt, buffer, writer, exchange, depth, hashes: Vec::new() }
     }
 

@@ -68,7 +68,7 @@ pub fn explain(
         true => {
             "  Runs are compressed, which costs processor time and spares the network and the disk.".into()
         }
-        false => "  Runs are packed, but not compressed: that pays between machines with several cores. See --compress.".into(),
+        false => "  Runs are packed, but not compressed: that pays only for whole rows that go to a disk or a network. See --compress.".into(),
     });
     lines.push(memory(Shares::map(program)));
     for shaped in shaped {

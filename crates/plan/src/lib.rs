@@ -84,18 +84,21 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         memory: smallest.memory,
     };
 
-    let compresses = overrides.compress.unwrap_or_else(|| compression_pays(workers));
+    let size: ByteCount = source.files.iter().map(|file| file.size).sum();
+    let spills = size.0 > memory.runs.0 * u64::from(cluster.workers);
+    let compresses = overrides.compress.unwrap_or_else(|| spills || are_apart(workers));
     let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open)?;
 
-    let size = source.files.iter().map(|file| file.size).sum();
     let split_size =
         overrides.split_size.unwrap_or_else(|| cluster.split_size(size, sample.input_rows, task_memory));
     let input = tidewater_format::cut(source, split_size, open)?;
     let splits = Splits::of(&input).count();
 
     let strategy = Strategy::choose(&sample, &mut program, splits);
+    // Records that have been combined shrink too little to pay for it.
+    program.compresses &= program.routes_by_value() || overrides.compress.is_some();
     let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
     program.exchanges = shaped.iter().map(|shaped| (shaped.flow.purpose, shaped.buckets_per_range)).collect();
     if let Some(order) = shaped.last().filter(|last| last.flow.purpose == Purpose::Order) {
@@ -129,11 +132,10 @@ pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCo
     ByteCount(rest - memory::width_bytes(query).min(rest / 4 * 3))
 }
 
-/// Between machines with several cores. Loopback is too cheap, and a single core gains no more than it spends.
-fn compression_pays(workers: &[Member]) -> bool {
+/// Whether there is a network between any of them.
+fn are_apart(workers: &[Member]) -> bool {
     let hosts = || workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
     hosts().zip(hosts().skip(1)).any(|(one, next)| one != next)
-        && workers.iter().all(|worker| worker.cores > 1)
 }
 
 fn memory_of(worker: &Member) -> MemoryPlan {

@@ -42,7 +42,7 @@ pub struct Program {
     pub exchanges: Vec<(Purpose, u32)>,
     /// The least sort key of each range of an ordered result, but the first.
     pub dividers: Vec<Vec<u8>>,
-    /// Whether sealed runs are compressed.
+    /// Whether the runs of the first exchange are compressed.
     pub compresses: bool,
     pub task_memory: ByteCount,
     /// A key or value with this share of the rows is too much to send to one worker.
