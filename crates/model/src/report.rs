@@ -44,6 +44,8 @@ pub struct JobReport {
     pub sql: String,
     /// When it left the queue, or when its present leader took it over, in seconds from its acceptance.
     pub timed_from_s: f64,
+    /// It ended so many jobs ago that only its state, its output and the kind of its error are known.
+    pub forgotten: bool,
 }
 
 impl JobReport {

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// An empty file, whose name says how the log is encoded. Raise the number with any change to what consensus
 /// or the catalog writes there, plans and reports included.
-const FORMAT_MARK: &str = "format-2";
+const FORMAT_MARK: &str = "format-3";
 /// A record's length and checksum.
 const HEADER_BYTES: u64 = 16;
 /// Space that is given up when the disk fills, so that the log can record the clean-up that frees more.

@@ -4,8 +4,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobLabel, JobPlan, Location, RedoneReport,
-    WorkerId,
+    ByteCount, Destination, FailureKind, FileId, InputFile, JobId, JobLabel, JobPlan, Location, OutputReport,
+    RedoneReport, WorkerId,
 };
 
 use super::{File, Move, Table};
@@ -96,6 +96,7 @@ pub(crate) struct Ending {
     pub result: Result<(Bytes, Instalment), FailureKind>,
     pub progress: f64,
     pub seconds: f64,
+    pub output: OutputReport,
     /// Encoded: its SQL and about 300 bytes, and in a small cluster 10 to 20 for each worker.
     pub report: Bytes,
 }

@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{ByteCount, Failure, FailureKind, JobId, JobLabel, JobPlan, RedoneReport};
+use tidewater_model::{
+    ByteCount, Failure, FailureKind, JobId, JobLabel, JobPlan, OutputReport, RedoneReport,
+};
 
 use super::{Ending, Instalment, NewJob, refusal};
 use crate::protocol::{LEASE, MOST_MESSAGE_BYTES, Version};
@@ -70,6 +72,8 @@ struct Remembered {
     id: JobId,
     accepted: Version,
     outcome: Outcome,
+    /// A retry asks what its job made, however late it comes.
+    output: OutputReport,
 }
 
 impl OpenJob {
@@ -127,8 +131,15 @@ impl Jobs {
     }
 
     pub fn outcome(&self, id: JobId) -> Option<Outcome> {
-        let mut remembered = self.others.iter().rev().chain(self.named.iter().rev());
-        remembered.find(|entry| entry.id == id).map(|entry| entry.outcome)
+        self.recall(id).map(|entry| entry.outcome)
+    }
+
+    pub fn output(&self, id: JobId) -> Option<OutputReport> {
+        self.recall(id).map(|entry| entry.output.clone())
+    }
+
+    fn recall(&self, id: JobId) -> Option<&Remembered> {
+        self.others.iter().rev().chain(self.named.iter().rev()).find(|entry| entry.id == id)
     }
 
     /// What became of an upload that is not open.
@@ -191,7 +202,7 @@ impl Jobs {
     pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
         let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
-        self.remember(id, job.named, accepted, outcome);
+        self.remember(job.named, Remembered { id, accepted, outcome, output: ending.output.clone() });
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
         let (sql, table, label) = (job.sql.clone(), job.destination.table.clone(), job.label.clone());
         self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, label, report });
@@ -228,12 +239,17 @@ impl Jobs {
             self.ahead.remove(&id);
         }
         if let Some(upload) = self.uploads.remove(&id) {
-            self.remember(id, false, upload.accepted, outcome);
+            self.remember_change(id, upload.accepted, outcome);
         }
     }
 
-    pub(super) fn remember(&mut self, id: JobId, named: bool, accepted: Version, outcome: Outcome) {
-        self.ahead.remove(&id);
+    /// An upload or a drop.
+    pub(super) fn remember_change(&mut self, id: JobId, accepted: Version, outcome: Outcome) {
+        self.remember(false, Remembered { id, accepted, outcome, output: OutputReport::default() });
+    }
+
+    fn remember(&mut self, named: bool, entry: Remembered) {
+        self.ahead.remove(&entry.id);
         let (entries, limit) =
             if named { (&mut self.named, NAMED_REMEMBERED) } else { (&mut self.others, OTHERS_REMEMBERED) };
         if entries.len() == limit
@@ -241,7 +257,7 @@ impl Jobs {
         {
             self.forgotten = self.forgotten.max(oldest.accepted);
         }
-        entries.push_back(Remembered { id, accepted, outcome });
+        entries.push_back(entry);
     }
 }
 

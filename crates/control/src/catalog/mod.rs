@@ -204,7 +204,7 @@ impl Catalog {
                 return Reply::Refused(failure);
             }
             let outcome = if self.tables.drop_name(name) { Ok(()) } else { Err(FailureKind::Invalid) };
-            self.jobs.remember(id, false, self.version, outcome);
+            self.jobs.remember_change(id, self.version, outcome);
         }
         if self.jobs.outcome(id) == Some(Ok(())) { Reply::Done } else { Reply::NotFound }
     }

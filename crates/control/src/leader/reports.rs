@@ -67,10 +67,11 @@ pub(super) fn ending(
             Err(kind)
         }
     };
-    Ending { result, progress: report.progress, seconds: report.seconds, report: crate::encode(&report) }
+    let (progress, seconds, output) = (report.progress, report.seconds, report.output.clone());
+    Ending { result, progress, seconds, output, report: crate::encode(&report) }
 }
 
-/// The report of a job that has ended, or just its outcome once the report is forgotten.
+/// The report of a job that has ended, or just its outcome and output once the report is forgotten.
 pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
     if catalog.jobs.is_open(id) {
         return None;
@@ -86,6 +87,8 @@ pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
         error: outcome
             .err()
             .map(|kind| Failure::new(kind, "it failed too long ago for the cause to be kept")),
+        output: catalog.jobs.output(id)?,
+        forgotten: true,
         ..JobReport::default()
     })
 }

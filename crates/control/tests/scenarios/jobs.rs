@@ -316,3 +316,17 @@ fn a_job_is_not_refused_for_disk_that_has_just_been_freed() {
     let job = world.submit(plan(1, 1, None));
     world.finish(job);
 }
+
+#[test]
+fn a_job_whose_report_is_forgotten_still_says_what_it_saved() {
+    let mut world = World::new(3);
+    let job = world.submit(plan(1, 1, Some("totals")));
+    let first = world.finish(job);
+    for _ in 0..256 {
+        let later = world.submit(plan(1, 1, Some("other")));
+        world.finish(later);
+    }
+    let late = world.report(Request::Job(job));
+    assert!(late.forgotten && !first.forgotten && first.output.copies == 3);
+    assert_eq!((late.state, late.output), (first.state, first.output));
+}

@@ -20,6 +20,13 @@ pub fn state_name(state: JobState) -> &'static str {
 
 /// One line on a job that succeeded.
 pub fn summary(report: &JobReport) -> String {
+    if report.forgotten {
+        let rows = count(report.output.rows, "row");
+        return format!(
+            "Job {} made {rows}, too many jobs ago for the rest of its report to be kept.",
+            report.id
+        );
+    }
     format!(
         "Job {} turned {} ({}) into {} in {}.",
         report.id,
@@ -37,6 +44,10 @@ pub fn describe(report: &JobReport) -> String {
 
 pub fn describe_within(report: &JobReport, width: usize) -> String {
     let state = match (&report.error, report.state) {
+        (Some(error), _) if report.forgotten => {
+            return wrap(&format!("Job {}: {error}", report.id), width, 2);
+        }
+        (None, _) if report.forgotten => return wrap(&summary(report), width, 2),
         (Some(error), _) => format!("failed after {}: {error}", duration(report.seconds)),
         (None, JobState::Succeeded) => format!("succeeded in {}", duration(report.seconds)),
         (None, state) => format!("{}, {:.0}% done", state_name(state), report.progress * 100.0),
