@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ const DRAFT: &str = "draft";
 
 pub(crate) struct Shelf {
     pub folder: PathBuf,
+    /// Damage has been found since the scrub last began a pass.
+    pub is_suspect: AtomicBool,
     /// Never held across a call to the disk, and always while a change is told, to keep their order.
     held: Mutex<BTreeMap<FileId, Held>>,
     on_change: Box<dyn Fn(Change) + Send + Sync>,
@@ -79,7 +82,7 @@ impl Shelf {
         if !held.is_empty() {
             File::open(&folder)?.sync_all()?;
         }
-        Ok(Arc::new(Self { folder, held: Mutex::new(held), on_change }))
+        Ok(Arc::new(Self { folder, is_suspect: AtomicBool::new(false), held: Mutex::new(held), on_change }))
     }
 
     pub fn inventory(&self) -> Vec<Held> {
@@ -127,6 +130,7 @@ impl Shelf {
         let mut held = self.held.lock();
         if let Some(copy) = held.get_mut(&id).filter(|copy| !copy.damaged) {
             copy.damaged = true;
+            self.is_suspect.store(true, Ordering::Relaxed);
             tracing::warn!(file = %id, %error, "a copy is damaged");
             (self.on_change)(Change::Damaged(id));
         }

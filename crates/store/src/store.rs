@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ const TRANSFER_BYTES: usize = 2 * ALIGN;
 const SUMS_CACHED_FOR_SCANS: usize = 4;
 
 const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
+/// Damage seldom comes alone, so a disk that has shown some is read this fast until a whole pass finds none.
+const SUSPECT_SCRUB_BYTES_PER_S: f64 = (16 << 20) as f64;
 /// The scrub rests this long before each pass, or for as long as the last one took if that is more.
 const SCRUB_REST: Duration = Duration::from_secs(20);
 
@@ -214,7 +217,10 @@ impl Store {
     pub async fn scrub(&self) {
         let mut last_pass = Duration::ZERO;
         loop {
-            sleep(SCRUB_REST.max(last_pass)).await;
+            let rested = Instant::now() + SCRUB_REST.max(last_pass);
+            while Instant::now() < rested && !self.shelf.is_suspect.load(Ordering::Relaxed) {
+                sleep(Duration::from_secs(1)).await;
+            }
             let started = Instant::now();
             self.scrub_once().await;
             last_pass = started.elapsed();
@@ -223,13 +229,14 @@ impl Store {
 
     /// One slow pass over the copies that are not known to be damaged.
     pub async fn scrub_once(&self) {
+        let was_suspect = self.shelf.is_suspect.swap(false, Ordering::Relaxed);
         for held in self.inventory().into_iter().filter(|held| !held.damaged) {
             // Reading reports the damage that it finds.
-            let _ = self.read_slowly(held.tag).await;
+            let _ = self.read_slowly(held.tag, was_suspect).await;
         }
     }
 
-    async fn read_slowly(&self, tag: Tag) -> io::Result<()> {
+    async fn read_slowly(&self, tag: Tag, was_suspect: bool) -> io::Result<()> {
         let shelf = self.shelf.clone();
         let mut copy = on_disk(move || shelf.read(tag, 1)).await?;
         let mut offset = 0;
@@ -238,7 +245,9 @@ impl Store {
             let count = (tag.size.0 - offset).min(buffer.len() as u64);
             copy = on_disk(move || copy.read(offset..offset + count, &mut buffer).map(|_| copy)).await?;
             offset += count;
-            sleep(Duration::from_secs_f64(count as f64 / SCRUB_BYTES_PER_S)).await;
+            let is_suspect = was_suspect || self.shelf.is_suspect.load(Ordering::Relaxed);
+            let rate = if is_suspect { SUSPECT_SCRUB_BYTES_PER_S } else { SCRUB_BYTES_PER_S };
+            sleep(Duration::from_secs_f64(count as f64 / rate)).await;
         }
         Ok(())
     }

@@ -194,6 +194,21 @@ fn the_scrub_finds_corrupt_short_and_missing_copies() {
 }
 
 #[test]
+fn damage_that_a_reader_meets_ends_the_scrubs_rest() {
+    let cluster = Cluster::new(1);
+    let store = cluster.stores[0].clone();
+    let [read, unread] = [(); 2].map(|()| save(&store, &content(100_000), &[]).unwrap());
+    for path in cluster.on_disk(1) {
+        File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
+    }
+    cluster.runtime.spawn(async move { store.scrub().await });
+    cluster.download(&read, &[1]).unwrap_err();
+    let before_the_rest_is_over = Duration::from_secs(15);
+    let found = [(); 2].map(|()| cluster.damage.recv_timeout(before_the_rest_is_over).unwrap().1);
+    assert_eq!(found, [read.id, unread.id]);
+}
+
+#[test]
 fn a_frozen_holder_is_not_waited_for() {
     let cluster = Cluster::new(1);
     let bytes = content(2 * SEGMENT);
