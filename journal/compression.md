@@ -10,12 +10,13 @@ without the bits that all share. And common keys can be stored as their place in
 
 | Option | Bytes a row | |
 |---|---|---|
-| Packed only | 24.2 | Kept for workers on one machine |
+| Packed only | 24.2 | Kept for partials, and for runs that stay in one machine's memory |
 | Unpack a block, and compress it a lane at a time (`a51397e`) | 19.3 | Took more processor time |
 | **Compress the packed rows as they lie, and move the other fields several at a time** (`3300562`) | 19.6 | Chosen. `4a4fb29` gave it vector instructions |
 
-On one machine compressing costs more than it saves. So the planner compresses only if the workers' addresses name more
-than one host (`7125dfa`), and `--compress` overrules it. Rows with strings outside the dictionary are not compressed.
+The guess was that on one machine compressing costs more than it saves (`7125dfa`). With a cold cache it won four rounds
+of four there, by 8%, while partials shrank by only 7%. So since `14ed66b` whole rows are compressed whenever they will meet
+a disk or a network, and partials never. `--compress` overrules that. Rows with strings outside the dictionary are not compressed.
 
 ## A wrong guess: congestion control
 

@@ -30,7 +30,7 @@ was built in.
 **The aim of 16 bytes is missed,** and nothing cheap reaches it. By arithmetic, not measurement: leaving out the bits of
 the shipment that its bucket implies would save one byte, and dictionaries of the common routes and customers about
 three, for two more lookups a row and rows of varying length. That is 20. The rest is information. Both were built
-later, for runs that cross a network: see [compression.md](compression.md).
+later, for runs that meet a disk or a network: see [compression.md](compression.md).
 
 ## Rows, not columns
 
