@@ -112,10 +112,12 @@ fn groups(program: &Program, sample: &Sample) -> Vec<String> {
     let (keys, sets) = (program.query.keys(), program.query.sets());
     let describe = |(set, spread): (&Vec<usize>, &crate::sample::Spread)| {
         let names: Vec<_> = set.iter().map(|&key| keys[key].name().as_str()).collect();
+        let groups = spread.distinct_in(sample.rows);
         format!(
-            "Grouping set ({}): up to about {} groups.",
+            "Grouping set ({}): up to about {} group{}.",
             names.join(", "),
-            amount(spread.distinct_in(sample.rows))
+            amount(groups),
+            if groups < 1.5 { "" } else { "s" }
         )
     };
     let mut lines: Vec<_> = sets.iter().zip(&sample.groups).take(MOST_SHOWN).map(describe).collect();
