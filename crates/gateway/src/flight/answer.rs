@@ -154,23 +154,22 @@ impl Job {
         }
     }
 
-    /// Cancels the job if it goes on, and lets go of its result if it has one.
-    pub async fn end(mut self, client: &Client) {
-        if self.state.is_some_and(|state| !state.has_ended()) {
-            match client.cancel(self.name.id).await {
-                Ok(report) => self.state = Some(report.state),
-                Err(Error::NoMajority { .. }) => {
-                    tracing::warn!(job = %self.name.id, "the job could not be cancelled")
-                }
-                // It was never accepted.
-                Err(Error::Failed(_)) => {}
+    /// Cancels the job if it goes on, and lets go of its result if it has one. Says whether that is
+    /// settled, which without a majority it is not.
+    pub async fn end(&mut self, client: &Client) -> bool {
+        let ending = async {
+            if self.state.is_some_and(|state| !state.has_ended()) {
+                self.state = Some(client.cancel(self.name.id).await?.state);
             }
-        }
-        if self.state == Some(JobState::Succeeded)
-            && let Err(error) = client.release_patiently(self.name.id).await
-        {
-            tracing::warn!(job = %self.name.id, %error, "the result is left to expire");
-        }
+            if self.state == Some(JobState::Succeeded) {
+                client.release_patiently(self.name.id).await?;
+            }
+            Ok(())
+        };
+        // Any other error means that the cluster has no such job.
+        let Err(error @ Error::NoMajority { .. }) = ending.await else { return true };
+        tracing::warn!(job = %self.name.id, %error, "the job could not be cancelled or released yet");
+        false
     }
 }
 

@@ -20,7 +20,7 @@ use tidewater_model::{Failure, FailureKind};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::error::SendTimeoutError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use super::answer::{Answer, Checked, Job, gone};
@@ -37,11 +37,16 @@ const TICKET_LIFE: Duration = Duration::from_secs(60);
 const READER_PATIENCE: Duration = Duration::from_secs(600);
 /// How long a gateway that is stopping waits for its jobs to be cancelled.
 const TIDYING_PATIENCE: Duration = Duration::from_secs(10);
+/// So many jobs may wait, without a place, for a majority to be ended by. Any more are left to expire.
+const MOST_UNSETTLED: usize = 64;
+const SETTLING_PATIENCE: Duration = Duration::from_secs(600);
+const BETWEEN_SETTLINGS: Duration = Duration::from_secs(1);
 
 pub struct Queries {
     gateway: Arc<Gateway>,
     places: Arc<Semaphore>,
     planners: Semaphore,
+    unsettled: Semaphore,
     /// By ticket. Each holds a place.
     unfetched: Mutex<HashMap<Bytes, (SchemaRef, oneshot::Sender<Download>)>>,
 }
@@ -65,6 +70,7 @@ impl Queries {
         Arc::new(Self {
             places: Arc::new(Semaphore::new(gateway.most_queries.into())),
             planners: Semaphore::new(MOST_PLANNERS),
+            unsettled: Semaphore::new(MOST_UNSETTLED),
             unfetched: Mutex::default(),
             gateway,
         })
@@ -90,8 +96,12 @@ impl Queries {
         let (place, queries) = (self.place().await?, self.clone());
         let (caller, offered) = oneshot::channel();
         tokio::spawn(async move {
-            queries.see_through(sql, caller).await;
+            let mut job = queries.see_through(sql, caller).await;
+            let is_settled = job.end(&queries.gateway.client).await;
             drop(place);
+            if !is_settled {
+                queries.settle(job).await;
+            }
         });
         offered.await.map_err(internal)?.map_err(status)
     }
@@ -124,7 +134,7 @@ impl Queries {
         let _ = timeout(TIDYING_PATIENCE, self.places.acquire_many(self.gateway.most_queries.into())).await;
     }
 
-    async fn see_through(&self, sql: String, mut caller: oneshot::Sender<Result<Offer>>) {
+    async fn see_through(&self, sql: String, mut caller: oneshot::Sender<Result<Offer>>) -> Job {
         let mut job = Job::new();
         let answering = async {
             let checked = Checked::new(&self.gateway, sql).await?;
@@ -140,7 +150,17 @@ impl Queries {
         if let Err(error) = outcome {
             tracing::info!(job = job.id().map(tracing::field::display), %error, "a Flight SQL query ended early");
         }
-        job.end(&self.gateway.client).await;
+        job
+    }
+
+    async fn settle(&self, mut job: Job) {
+        let Ok(_turn) = self.unsettled.try_acquire() else { return };
+        let trying = async {
+            while !job.end(&self.gateway.client).await {
+                sleep(BETWEEN_SETTLINGS).await;
+            }
+        };
+        let _ = timeout(SETTLING_PATIENCE, trying).await;
     }
 
     async fn offer(&self, answer: Answer, caller: oneshot::Sender<Result<Offer>>) -> Result<()> {

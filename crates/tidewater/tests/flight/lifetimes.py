@@ -27,11 +27,15 @@ def is_cancelled(job):
     same(eventually("the job to end", lambda: ask("job", "show", job)["error"])["kind"], "cancelled")
 
 
-def cancelling():
-    """The gateway has one place, so each step also shows that the one before gave it back."""
+def write_endless():
     write_outside("SELECT i % 1000 AS n FROM range(10000000) AS t(i)")
     for name in range(1, 2000):
         os.link("outside/0.parquet", f"outside/{name}.parquet")
+
+
+def cancelling():
+    """The gateway has one place, so each step also shows that the one before gave it back."""
+    write_endless()
 
     with connect() as connection, connect() as other, connection.cursor() as cursor, ThreadPoolExecutor() as thread:
         query = thread.submit(cursor.execute, ENDLESS)
@@ -131,3 +135,17 @@ def faults():
             kill(leader=True)
 
         same(digest(with_a_pause(cursor.fetch_record_batch(), kill_two_more))[:2], wanted())
+
+
+def outage():
+    """The client leaves while there is no majority, for longer than the gateway's patience."""
+    write_endless()
+    workers = [worker["pid"] for worker in ask("cluster", "status")["workers"]]
+    with subprocess.Popen([sys.executable, "-B", "-c", f"import rig; rig.rows(rig.connect(), {ENDLESS!r})"]) as client:
+        job = running_job()
+        for worker in workers:
+            os.kill(worker, signal.SIGKILL)
+        client.kill()
+    eventually("the gateway to try in vain", lambda: "could not be cancelled" in Path("gateway.log").read_text())
+    tidewater("cluster", "up")
+    is_cancelled(job)

@@ -53,3 +53,8 @@ fn a_large_result_streams_in_bounded_memory_and_is_released() {
 fn the_answer_is_exact_when_workers_die_during_the_job_and_the_download() {
     check(5, &[], "lifetimes", "faults");
 }
+
+#[test]
+fn a_job_that_is_abandoned_without_a_majority_is_cancelled_once_there_is_one() {
+    check(3, &["--patience", "10s"], "lifetimes", "outage");
+}
