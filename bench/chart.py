@@ -1,13 +1,12 @@
 """One SVG of two bar charts: the rollup's seconds for each engine, and the other workloads against DuckDB."""
 
 from dataclasses import dataclass
-from html import escape
 
 import cases
 from figures import Scores, binaries
+from shapes import FAINT, INK, MARGIN, OLDER, OURS, PEER, document, text, title
 
-WIDTH, LEFT, PLOT, ROW, MARGIN = 850, 270, 420, 24, 20
-INK, FAINT, OURS, OLDER, PEER = "#1f2933", "#616e7c", "#0b6fb8", "#9cc7e6", "#b4bcc4"
+LEFT, PLOT, ROW = 270, 420, 24
 PEER_LABELS = {
     cases.FLOOR: "The floor: read every column",
     cases.DUCKDB: "DuckDB, all memory",
@@ -32,14 +31,12 @@ def svg(results):
         ("Other workloads: time against DuckDB with all memory", workload_bars(scores), {1: "aim", 1.5: "must"}),
     ]
     shapes, top = [], MARGIN
-    for title, bars, marks in panels:
+    for heading, bars, marks in panels:
         if any(bar.length for bar in bars):
-            shapes += panel(top, title, bars, marks)
+            shapes += panel(top, heading, bars, marks)
             top += (len(bars) + 2) * ROW + MARGIN
     shapes.append(text(MARGIN, top, "Shorter is better. Tidewater's worst run, and each peer's median.", FAINT))
-    style = f'viewBox="0 0 {WIDTH} {top + MARGIN}" width="{WIDTH}" font-family="system-ui, sans-serif" font-size="13"'
-    body = "\n".join(['<rect width="100%" height="100%" fill="white"/>', *shapes])
-    return f'<svg xmlns="http://www.w3.org/2000/svg" {style}>\n{body}\n</svg>\n'
+    return document(shapes, top + MARGIN)
 
 
 def rollup_bars(scores, names):
@@ -74,10 +71,10 @@ def workload_bars(scores):
     return sorted(bars, key=lambda bar: bar.length or float("inf"))
 
 
-def panel(top, title, bars, marks):
+def panel(top, heading, bars, marks):
     scale = PLOT / max([bar.length or 0 for bar in bars] + list(marks))
     first, bottom = top + ROW, top + (len(bars) + 1) * ROW
-    yield text(MARGIN, top + 10, title, INK, 'font-size="15" font-weight="600"')
+    yield title(MARGIN, top, heading)
     for value, name in marks.items():
         x = LEFT + value * scale
         yield f'<path d="M{x:.0f} {first}V{bottom}" stroke="{PEER}" stroke-dasharray="3 3"/>'
@@ -87,7 +84,3 @@ def panel(top, title, bars, marks):
         yield text(LEFT - 10, y + 16, bar.label, INK, 'text-anchor="end"')
         yield f'<rect x="{LEFT}" y="{y + 4}" width="{length:.1f}" height="16" fill="{bar.colour}"/>'
         yield text(LEFT + length + 6, y + 16, bar.caption, INK, 'stroke="white" stroke-width="4" paint-order="stroke"')
-
-
-def text(x, y, words, colour, more=""):
-    return f'<text x="{x:.0f}" y="{y}" fill="{colour}" {more}>{escape(words)}</text>'

@@ -15,6 +15,8 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [What a run looks like](run-format.md) | Rows packed by the bit, in hash buckets | `5b20dbf` |
 | [Sorted runs, columns and pushing](three-alternatives.md) | All three were built and timed, and none won | `f3c86ac` |
 | [Getting the disk's speed in 64 MiB](disk-io.md) | Direct I/O from huge pages, with reads issued together | `cadbefb` |
+| [What a hundred machines taught](many-machines.md) | Requests cost as much as bytes; recompute, and go direct while you can | `40d117b` |
+| [Two models of what a job costs](cost-model.md) | The planner's, fitted to VMs, and the projection to 40 TB | `c7915b2` |
 | [Scheduling the night](scheduling-the-night.md) | A grid, in which idle workers help the damaged columns | `9da6735` |
 
 ## Computing
@@ -22,7 +24,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [One form for every record](records-as-lanes.md) | Lanes of words, where a lane of zeros is free | `a53e599` |
-| [Compressing what is already packed](compression.md) | Sort each block and code its common keys, if its rows will meet a disk or a network | `3300562` |
+| [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |

@@ -18,7 +18,7 @@ the whole result has 403,273 rows. The cost is more ranges than needed, and a di
 **A wrong guess: that a key seen twice is evidence of few keys.** A test input made of the same files many times over
 was planned as two ranges, because no key was seen only once. Sorted input would do the same, since there a key's rows
 come together: millions of groups would go to one task. "Once" now means in one place, however often (`a5d4a66`).
-Identical copies of files can still fool it.
+Identical copies of files still fooled it, until the sample learnt to skip them.
 
 **What a sample cannot see.** A *group* that turns hot late does no harm, since rows are routed by value and partials
 are combined. A distinct *value* that turns hot late, outside the sample, goes to one reduce task. That task stays in
@@ -26,8 +26,8 @@ its memory and gives the right answer, but it is slow, and it is the known gap i
 
 ## Levels
 
-`shape.rs` costs one, two and three levels by bytes, reads, requests and a fixed time for each level. A direct exchange
-stops at 256 peers. Its constants are estimates for ordinary hardware and **have not been fitted to separate machines.**
+`shape.rs` costs one, two and three levels by bytes, reads, requests and a fixed time for each level. Its constants were
+later [fitted to separate machines](cost-model.md).
 The fan-in, the ranges for each slot and the rule that later exchanges keep to the first one's grid come from the timing
 model in [scheduling-the-night.md](scheduling-the-night.md).
 

@@ -1,0 +1,49 @@
+# Two models of what a job costs
+
+## The planner's
+
+**The problem.** It chooses ranges, levels and fan-in from a few constants, and they were guesses.
+
+| Constant | Guessed | Now (`c7915b2`) | From [61 one-core VMs](many-machines.md) |
+|---|---|---|---|
+| A byte, through one level | 5 ns | 13 ns | Three levels against two: 3.7 s for 290 MB a worker |
+| A source, for one task | 0.3 ms | 2 ms | About 5 ms in the naive exchange, before half of the requests were spared |
+| Starting a level | 0.03 s | 0.1 s | Roughly the gaps between stages |
+| A reducer's second pass | Left out | 1.5 ns a byte | An estimate |
+| The leader naming a run to a task | Left out | 200 ns | An estimate. It keeps a huge job off a direct exchange |
+
+Only the ratios decide, and these chose well on loopback too. So there is one set of constants, and not one for each
+kind of network.
+
+Ranges were 20 for each slot whatever they cost. Now a slot has no more than balances a request to every source against
+the length of the stage's last task: 19 on 8 workers, and about 9 on 100. A direct exchange stops at one peer for each
+256 KiB of the cap.
+
+Its choice was the best of those tried at 8, 61 and 100 machines, and level with the best at 800 workers on one. Its
+*seconds* are too low, and are not a forecast. **It knows nothing of the disk:** at 1,000 operations a second it is 1.6
+times slower than `--levels 2`. Measuring the disks as jobs run would cure that, and was not built.
+
+## The projection's
+
+**The problem.** 40 TB is three times Larkspur's memory, and not twenty. The VMs have 32 GB of disk, so the nearest that
+could be run was a model to scale: nine one-core workers of 1,700 MiB, each with 5.2 GB of input.
+
+`bench/projection.py` takes each phase to last as long as the slowest of cores, disk and network. Its costs for a row come
+from two runs there, with fast disks: 78.1 s with one level, and 116.7 s with two and compression. The wire's 7.7 ns a byte
+is from [compression](compression.md), and is kept although 10 Gbit/s should cost far less.
+
+It was then tried on four runs with the disks limited to 80 MiB/s. [The benchmarks](../docs/benchmarks.md#40-tb-projected)
+have its errors.
+
+**The first forecast of those runs was wrong, by 16 to 46%.** That limit is on reading and again on writing, so the
+forecast let the two overlap. But a worker of one slot reads little while it writes a large spill. The published errors are for reading and writing
+added up, which is what the projection to 40 TB had assumed from the start. Writing a spill while the next is filled would help such a worker.
+
+Three other runs were refused for want of disk: the plan's estimate, 109 GiB, was nearly twice what the job writes.
+
+**A wrong guess: that memory would make rows cheaper.** A row took 430 ns with 1,700 MiB, and 480 with 64. What memory buys is fewer bytes
+on a slow disk.
+
+At 40 TB the disk sets two thirds of the time, because each row is written twice and read three times. Runs stay in memory
+first come, first served. Keeping the *newest* map runs there instead, until they are merged, would spare most of one read,
+or by the model about 45 s.
