@@ -54,7 +54,7 @@ pub enum Fault {
     CorruptLog,
     /// Killed and removed from the cluster, to come back all the same.
     Remove,
-    /// Cut off from the workers that were not struck, but not from clients.
+    /// Cut off from the workers that were not cut off too, but not from clients.
     Partition,
     /// Cut off from everyone.
     Blackout,

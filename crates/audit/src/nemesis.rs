@@ -189,8 +189,10 @@ impl<'a> Nemesis<'a> {
     }
 
     fn cut(&mut self, fault: Fault, machine: usize) -> io::Result<()> {
-        let is_struck = |host: &usize| self.struck.iter().any(|(_, struck)| struck == host);
-        let mut others: Vec<usize> = (0..self.rig.founders()).filter(|host| !is_struck(host)).collect();
+        // A worker with some other fault may still lead, and so must be on the far side.
+        let near = self.machines_with(&[Fault::Partition, Fault::Blackout, Fault::Mute, Fault::Deaf]);
+        let is_far = |host: &usize| *host != machine && !near.contains(host);
+        let mut others: Vec<usize> = (0..self.rig.founders()).filter(is_far).collect();
         match fault {
             Fault::Blackout => others = (0..=self.rig.client_host()).collect(),
             Fault::BrokenLink => others = others.choose(&mut self.random).into_iter().copied().collect(),
