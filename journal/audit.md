@@ -44,7 +44,15 @@ These came after the audit, which then saw only an open cluster through the comm
 | SIGTERM | Recording the fault at the signal, which would excuse the 25 s in which the worker is meant to be working | Recording it when the process has gone. Staying past the grace, or an exit code other than 0, is a violation |
 | Compression | Leaving it to the planner, so that a change of its rule silently changes what is tested | Every other request compresses |
 
-The new clients have random streams of their own, so the older tests make the choices that they made before.
+The new clients have random streams of their own, so compression is the only change to the older tests' workload.
+
+All three bugs of this round came from soaks of seven or eight minutes, and none from the shorter ones, or from the separate
+machines. Two needed something to pile up first: 256 reports, or ten minutes of exports on a disk. All came from one seed,
+run again after each fix, which says how little a seed repeats. See [bugs-audit.md](bugs-audit.md).
+
+On separate machines, the first try had 6 million rows a job. The clients' one core, which also served S3, was the limit:
+26 jobs in two minutes. So the audit's jobs were made small, and a client on another machine
+supplied the load.
 
 ## Two late deaths, 15 ms apart
 
@@ -70,6 +78,9 @@ stalls for about 4 s just then will fail these tests again.
 - Paused workers died of SIGHUP when the shell that had started the tests ended. Each now has its own process group.
 - With a drain and a join in one episode, it spent 120 s waiting for the drained worker to be up. That hid nothing, but
   wasted half of a soak. It now starts that machine afresh first.
+- It left the links between any two struck workers whole. When the leader had flipped bits and another worker was
+  "partitioned", the two still spoke, and the audit blamed the leader for showing that worker as up for 63 s. Only workers
+  that are cut off now share a side. The tests in CI mix no such faults, so their cuts are as they were.
 
 **Reviewed**, the first three:
 
