@@ -195,7 +195,11 @@ impl<'a> Nemesis<'a> {
         let mut others: Vec<usize> = (0..self.rig.founders()).filter(is_far).collect();
         match fault {
             Fault::Blackout => others = (0..=self.rig.client_host()).collect(),
-            Fault::BrokenLink => others = others.choose(&mut self.random).into_iter().copied().collect(),
+            Fault::BrokenLink => {
+                // A link to a worker that is dead or frozen carries nothing to break.
+                others.retain(|host| self.struck.iter().all(|(_, struck)| struck != host));
+                others = others.choose(&mut self.random).into_iter().copied().collect();
+            }
             _ => {}
         }
         let outward = others.iter().filter(|_| fault != Fault::Deaf).map(|&other| (machine, other));
