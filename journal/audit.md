@@ -93,7 +93,8 @@ stalls for about 4 s just then will fail these tests again.
   full until every call has ended, within 150 s, so making room rescues nothing.
 
 **Reviewed**, the partition: the rig was wrong, and now cuts more. But the change let a broken link fall between a worker
-and a dead peer, which tests nothing, so that choice was put back as it was. The review left four gaps open:
+and a dead peer, which tests nothing, so that choice was put back as it was (`13e7886`, reviewed in turn).
+The review left four gaps open:
 
 - A partitioned worker keeps its links to a leader that is mute or deaf, so a soak may raise the same false alarm.
 - Nothing asserts that both compressed and plain runs met a flipped bit.

@@ -24,6 +24,9 @@ Identical copies of files still fooled it, until the sample learnt to skip them.
 are combined. A distinct *value* that turns hot late, outside the sample, goes to one reduce task. That task stays in
 its memory and gives the right answer, but it is slow, and it is the known gap in this design.
 
+**The sample read far too much.** On one-core VMs the client's clock ran a second past the job's, because the scan's faster
+reading applied to the sample too, and 100 MB crossed the network. With a megabyte from each place (`416e38f`) the gap is 0.4 s.
+
 ## Levels
 
 `shape.rs` costs one, two and three levels by bytes, reads, requests and a fixed time for each level. Its constants were

@@ -38,6 +38,9 @@ as itself. [run-format.md](run-format.md) has what that is worth.
   guess did not show:** the adding loop stayed at 5%. It is bound by loads and stores, not by misses. Since `31c54d3`
   several lanes of a record are combined at once.
 
+Combining several lanes at once (`31c54d3`) was expected to halve the updates' share. In one profile each, on a busy
+machine, it fell only from 8.5% to 7.0%. Not zeroing a transfer's buffer (`f10efce`) took `memset` from 1.7% to 1.0%.
+
 ## The combiner
 
 A full table is emptied whole. One that removed under a fifth of its records shrinks to 16,384 groups, and if even that
