@@ -41,7 +41,7 @@ fn main() -> ExitCode {
 
 fn test(arguments: &[&str]) -> Outcome {
     setup()?;
-    run("cargo", &[&["test", "--release", "--workspace", "--no-fail-fast"], arguments].concat())
+    run("cargo", &[&["test", "--profile=checked", "--workspace", "--no-fail-fast"], arguments].concat())
 }
 
 /// Paths among the arguments are relative to where the command was typed.
@@ -66,9 +66,9 @@ fn fuzz(target: &str, arguments: &[&str]) -> Outcome {
     let real_stack = "ASAN_OPTIONS=detect_stack_use_after_return=0:detect_leaks=0";
     let settings =
         ["RUSTC_BOOTSTRAP=1", real_stack, &format!("TARGET={target}"), &format!("CORPUS={corpus}")];
-    let command = ["cargo", "fuzz", "run", "--release", "--codegen-units=16", "targets", &corpus, "--"];
+    let build = ["cargo", "fuzz", "run", "--release", "--debug-assertions", "--codegen-units=16"];
     let limits = ["-max_total_time=300", "-timeout=20", "-malloc_limit_mb=64", "-max_len=4096"];
-    run("env", &[&settings[..], &command, &limits, arguments].concat())
+    run("env", &[&settings[..], &build, &["targets", &corpus, "--"], &limits, arguments].concat())
 }
 
 fn lint() -> Outcome {
