@@ -6,6 +6,9 @@
 //! The founder, whose address is the least of its peers', creates a cluster only once every one of
 //! them has answered *this process* that it is blank too. A majority would not do: a founder that
 //! lost its disk, with peers that had yet to start, would found a second cluster beside the first.
+//!
+//! A worker that has lost only its log still knows its cluster. It neither founds one nor counts as
+//! blank for a founder, and no other cluster admits it, since that cluster would delete its files.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,7 +46,8 @@ impl Blank {
             config.peers.push(me.clone());
         }
         let door = config.peers.iter().min().cloned();
-        let founders = (door.as_ref() == Some(&me)).then(|| {
+        let is_founder = door.as_ref() == Some(&me) && config.former_cluster.is_none();
+        let founders = is_founder.then(|| {
             let mut founders: BTreeMap<_, _> = config.peers.iter().map(|peer| (peer.clone(), None)).collect();
             founders.insert(me, Some(Seat { member: config.me.clone(), boot: Boot(config.seed) }));
             founders
@@ -70,7 +74,9 @@ impl Blank {
 
     pub fn handle_message(&mut self, Message { reply_to, body }: Message, output: &mut Output) {
         match body {
-            Body::Knock(knock) if knock.identity.is_none() => self.hear_founder(*knock, output),
+            Body::Knock(knock) if knock.identity.is_none() && knock.former_cluster.is_none() => {
+                self.hear_founder(*knock, output)
+            }
             Body::Challenge { at, token } => {
                 // Without a token it is hearsay, and following it at once could go round in circles.
                 if token.is_some() || self.door.as_ref() != Some(&at) {
@@ -132,7 +138,14 @@ impl Blank {
     }
 
     fn knock(&self, door: &str, token: Option<Token>, output: &mut Output) {
-        let knock = Knock { member: self.config.me.clone(), boot: self.boot(), identity: None, token };
+        let former_cluster = self.config.former_cluster.map(ClusterId);
+        let knock = Knock {
+            member: self.config.me.clone(),
+            boot: self.boot(),
+            identity: None,
+            former_cluster,
+            token,
+        };
         self.send(door, Body::Knock(Box::new(knock)), output);
     }
 

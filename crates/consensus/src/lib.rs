@@ -17,6 +17,7 @@
 mod blank;
 mod log;
 mod message;
+mod replay;
 mod replica;
 mod roster;
 mod saved;
@@ -44,6 +45,9 @@ pub struct Config {
     /// Addresses to ask for admission. Workers that are listed in their own `peers` found a cluster
     /// together if every one of them has an empty disk. With none, this worker founds one alone.
     pub peers: Vec<String>,
+    /// The cluster that a worker with no log belonged to, if its disk still says so. Such a worker
+    /// joins only that cluster, and never takes part in founding one.
+    pub former_cluster: Option<u64>,
     /// Must differ at every start, since it also tells this process from earlier ones.
     pub seed: u64,
     /// The operator's word that the disk is not an old copy, so that it may vote without a survey.
@@ -54,7 +58,7 @@ pub struct Config {
 
 impl Config {
     pub fn new(me: Member, peers: Vec<String>, seed: u64) -> Self {
-        Self { me, peers, seed, trust_disk: false, compact_after: ByteCount::kib(512) }
+        Self { me, peers, former_cluster: None, seed, trust_disk: false, compact_after: ByteCount::kib(512) }
     }
 }
 

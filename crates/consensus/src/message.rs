@@ -61,6 +61,8 @@ pub(crate) struct Knock {
     pub member: Member,
     pub boot: Boot,
     pub identity: Option<Identity>,
+    /// The only cluster that a worker without an identity may join, if it has belonged to one.
+    pub former_cluster: Option<ClusterId>,
     pub token: Option<Token>,
 }
 

@@ -92,6 +92,10 @@ impl Write {
     pub fn replaces_all(&self) -> bool {
         self.snapshot.is_some()
     }
+
+    pub fn cluster(&self) -> u64 {
+        self.identity.cluster.0
+    }
 }
 
 /// The sum of a disk's writes. Any prefix of them will do: it is then an old disk.
@@ -120,5 +124,9 @@ impl Saved {
 
     pub fn id(&self) -> WorkerId {
         self.identity.id
+    }
+
+    pub fn cluster(&self) -> u64 {
+        self.identity.cluster.0
     }
 }

@@ -24,6 +24,7 @@ mod hands;
 mod log_file;
 mod outbox;
 mod probes;
+mod startup;
 mod stderr;
 
 use std::io::{self, Write};
@@ -46,9 +47,9 @@ use crate::callers::Callers;
 pub use crate::config::{Config, NodeError};
 use crate::driver::{Driver, Ending};
 use crate::folder::DataFolder;
-pub use crate::folder::departure_mark;
+pub use crate::folder::{Layout, departure_mark, mark_departure};
 use crate::hands::{Events, Hands, tell};
-use crate::log_file::LogFile;
+pub use crate::log_file::LogContents;
 pub use crate::stderr::QueuedStderr;
 
 /// One data thread moves about as much as this many tasks make and read.
@@ -149,7 +150,9 @@ async fn live(
     let engine =
         EngineConfig { folder: runs, memory, store: store.clone(), allowed, dialer: dialer.clone(), runtime };
     let engine = Engine::new(engine).map_err(unusable)?;
-    let (log, saved) = LogFile::open(&folder.log()).map_err(unusable)?;
+    let mut seat = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
+    seat.trust_disk = config.trust_disk;
+    let (log, saved) = startup::open_log(&folder.layout, &mut seat).map_err(unusable)?;
 
     let hands = Hands::start(memory.slots, engine.clone(), store.clone(), log, data.clone(), events.clone())?;
     let (callers, calls) = Callers::new(me.memory, engine, store.clone(), data.clone(), hands.task_turns());
@@ -160,8 +163,6 @@ async fn live(
     }
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
-    let mut seat = tidewater_consensus::Config::new(me, config.peers.clone(), rand::random());
-    seat.trust_disk = config.trust_disk;
     let driver = Driver::new(Control::new(seat, saved, Duration::ZERO), dialer.clone(), store, hands);
 
     let listening = tokio::spawn(listener.serve(dialer, move |arrival| callers.admit(arrival)));

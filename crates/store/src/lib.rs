@@ -12,6 +12,7 @@
 
 mod buffers;
 mod copy;
+mod offline;
 mod put;
 mod remote;
 mod shelf;
@@ -19,6 +20,7 @@ mod store;
 mod transfer;
 mod writer;
 
+pub use offline::{CopyName, OfflineCopy, list_copies};
 pub use remote::Remote;
 pub use shelf::{Change, Held, Tag};
 pub use store::{Store, StoreConfig};

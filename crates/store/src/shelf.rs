@@ -1,7 +1,7 @@
 //! The folder of copies, and the list of what is in it.
 //!
 //! A copy's name is all that is known about it, so the folder is the only record and a rename is
-//! the only commit. Whatever else is found there at the start was left by a crash, and is removed.
+//! the only commit. Drafts that are found there at the start were left by a crash, and are removed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,8 +15,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_machine::DirectFile;
 use tidewater_model::{ByteCount, FileId, JobId};
+use tidewater_net::{ClusterId, Dialer};
 
 use crate::copy::{CopyReader, CopyWriter};
+use crate::offline::CopyName;
 
 /// What every copy of a file carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,22 +45,14 @@ pub enum Change {
     Deleted(FileId),
 }
 
-impl Tag {
-    fn file_name(&self) -> String {
-        format!("{}-{}-{}", self.id, self.owner, self.size.0)
-    }
-
-    fn from_file_name(name: &str) -> Option<Self> {
-        let (id, rest) = name.split_once('-')?;
-        let (owner, size) = rest.split_once('-')?;
-        Some(Self { id: id.parse().ok()?, owner: owner.parse().ok()?, size: ByteCount(size.parse().ok()?) })
-    }
-}
-
 const DRAFT: &str = "draft";
 
 pub(crate) struct Shelf {
     pub folder: PathBuf,
+    /// The cluster of the copies that were there at the start. The worker can join no other.
+    found_cluster: Option<ClusterId>,
+    /// Knows the worker's cluster once it has joined one, which is before any copy is written.
+    dialer: Dialer,
     /// Damage has been found since the scrub last began a pass.
     pub is_suspect: AtomicBool,
     /// Never held across a call to the disk, and always while a change is told, to keep their order.
@@ -67,14 +61,24 @@ pub(crate) struct Shelf {
 }
 
 impl Shelf {
-    pub fn open(folder: PathBuf, on_change: Box<dyn Fn(Change) + Send + Sync>) -> io::Result<Arc<Self>> {
+    pub fn open(
+        folder: PathBuf,
+        dialer: Dialer,
+        on_change: Box<dyn Fn(Change) + Send + Sync>,
+    ) -> io::Result<Arc<Self>> {
         fs::create_dir_all(&folder)?;
         let mut held = BTreeMap::new();
+        let mut found_cluster = None;
         for entry in fs::read_dir(&folder)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == DRAFT) {
                 fs::remove_file(&path)?;
-            } else if let Some(tag) = path.file_name().and_then(|name| Tag::from_file_name(name.to_str()?)) {
+            } else if let Some(CopyName { cluster, tag }) = CopyName::of(&path) {
+                let first = *found_cluster.get_or_insert(cluster);
+                if first != cluster {
+                    let message = format!("it holds table files of two clusters, {first} and {cluster}");
+                    return Err(io::Error::other(message));
+                }
                 held.insert(tag.id, Held { tag, damaged: false });
             }
         }
@@ -82,7 +86,19 @@ impl Shelf {
         if !held.is_empty() {
             File::open(&folder)?.sync_all()?;
         }
-        Ok(Arc::new(Self { folder, is_suspect: AtomicBool::new(false), held: Mutex::new(held), on_change }))
+        Ok(Arc::new(Self {
+            folder,
+            found_cluster,
+            dialer,
+            is_suspect: AtomicBool::new(false),
+            held: Mutex::new(held),
+            on_change,
+        }))
+    }
+
+    fn path_of(&self, tag: Tag) -> PathBuf {
+        let cluster = self.found_cluster.unwrap_or_else(|| self.dialer.identity().cluster);
+        self.folder.join(CopyName { cluster, tag }.to_string())
     }
 
     pub fn inventory(&self) -> Vec<Held> {
@@ -100,7 +116,7 @@ impl Shelf {
             held.remove(&id)
         };
         let Some(held) = unlisted else { return Ok(()) };
-        match fs::remove_file(self.folder.join(held.tag.file_name())) {
+        match fs::remove_file(self.path_of(held.tag)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
@@ -115,7 +131,7 @@ impl Shelf {
 
     /// See [`CopyReader::new`] for `cached`.
     pub fn read(self: &Arc<Self>, tag: Tag, cached: usize) -> io::Result<Shelved> {
-        let file = DirectFile::open(&self.folder.join(tag.file_name()));
+        let file = DirectFile::open(&self.path_of(tag));
         let file = file.inspect_err(|error| self.suspect(tag.id, error))?;
         Ok(Shelved { shelf: self.clone(), tag, reader: CopyReader::new(Arc::new(file), tag.id, cached) })
     }
@@ -148,7 +164,7 @@ impl Draft {
     /// Makes the finished copy durable and lists it, in place of any earlier copy of the same file.
     pub fn commit(self, tag: Tag) -> io::Result<()> {
         self.file.file().sync_all()?;
-        let path = self.shelf.folder.join(tag.file_name());
+        let path = self.shelf.path_of(tag);
         fs::rename(&self.path, &path)?;
         File::open(&self.shelf.folder)?.sync_all()?;
         let mut held = self.shelf.held.lock();

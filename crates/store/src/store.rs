@@ -65,7 +65,7 @@ impl Store {
     pub fn new(config: StoreConfig) -> io::Result<Arc<Self>> {
         let eighth = config.memory.as_usize() / 8;
         Ok(Arc::new(Self {
-            shelf: Shelf::open(config.folder, config.on_change)?,
+            shelf: Shelf::open(config.folder, config.dialer.clone(), config.on_change)?,
             remote: Remote::new(config.dialer, config.runtime),
             outgoing: Buffers::within(3 * eighth),
             incoming: Buffers::within(3 * eighth),

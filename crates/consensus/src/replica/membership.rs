@@ -35,6 +35,9 @@ impl Replica {
 
     pub(super) fn hear_knock(&mut self, knock: Knock) {
         let address = knock.member.address.clone();
+        if knock.former_cluster.is_some_and(|cluster| cluster != self.identity.cluster) {
+            return;
+        }
         if let Some(Identity { cluster, id }) = knock.identity {
             if cluster != self.identity.cluster {
                 return;
@@ -199,8 +202,13 @@ impl Replica {
     }
 
     pub(super) fn hear_challenge(&mut self, door: String, token: Option<Token>) {
-        let knock =
-            Knock { member: self.config.me.clone(), boot: self.boot(), identity: Some(self.identity), token };
+        let knock = Knock {
+            member: self.config.me.clone(),
+            boot: self.boot(),
+            identity: Some(self.identity),
+            former_cluster: None,
+            token,
+        };
         self.send_to(door, Body::Knock(Box::new(knock)));
     }
 }

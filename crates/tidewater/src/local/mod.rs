@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
 use tidewater_format::Allowed;
 use tidewater_model::{ByteCount, Failure, FailureKind, Member, WorkerId};
-use tidewater_node::departure_mark;
+use tidewater_node::{departure_mark, mark_departure};
 
 pub use process::{die_with, hold};
 pub use start::Started;
@@ -189,9 +189,7 @@ impl LocalCluster {
     /// Empties the slot of a worker that has been removed. One that is only frozen joins again if it wakes.
     pub fn vacate(&self, address: &str) -> Result<()> {
         for slot in self.slots().iter().filter(|slot| slot.address == address) {
-            let marked =
-                fs::create_dir_all(&slot.data).and_then(|()| File::create(departure_mark(&slot.data)));
-            marked.map_err(unusable(&slot.data))?;
+            mark_departure(&slot.data).map_err(unusable(&slot.data))?;
         }
         Ok(())
     }

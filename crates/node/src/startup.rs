@@ -1,0 +1,113 @@
+//! Deciding what a worker starts from, when its log may be damaged or missing.
+//!
+//! | The log | Others can supply the rest | The worker |
+//! |---|---|---|
+//! | Intact, or with a torn tail | | resumes |
+//! | Damaged after a good prefix | The prefix names other members | resumes from the prefix, as an old disk |
+//! | Otherwise damaged, or missing | It has `--peers` | rejoins its own cluster under a new id |
+//! | Damaged or missing | No | refuses to start, and leaves the log and the table files as they are |
+//!
+//! A worker deletes the files that the catalog does not list for it, and after the loss of a log the
+//! catalog may be wrong about that: other logs may be damaged too, and a new id is listed for nothing.
+//! So before such a worker starts, it *quarantines* its table files by hard-linking them into a folder
+//! from which nothing is ever deleted, beside a copy of the damaged log.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+
+use tidewater_consensus::{Config, Saved};
+use tidewater_net::ClusterId;
+use tidewater_store::{CopyName, list_copies};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::folder::{Layout, QUARANTINED_LOG_PREFIX, make_durably};
+use crate::log_file::{LogContents, LogFile, mark_format};
+
+/// Opens the log, and restricts `config` to what is safe with the state in which it was found.
+pub(crate) fn open_log(layout: &Layout, config: &mut Config) -> io::Result<(LogFile, Option<Saved>)> {
+    let mut contents = LogContents::read(&layout.log())?;
+    let copies = list_copies(&layout.files())?;
+    let cluster = cluster_of(layout, &contents, &copies)?;
+    let was_discarded = layout.discarded_log_mark().exists();
+    let is_lost = contents.is_damaged || (contents.saved.is_none() && cluster.is_some() && !was_discarded);
+
+    if contents.is_damaged {
+        config.trust_disk = false;
+        // A sole member would elect itself, and take the prefix for the whole history.
+        contents.saved.take_if(|saved| saved.committed_roster().len() == 1);
+    }
+    if let (None, Some(cluster)) = (&contents.saved, cluster) {
+        if config.peers.iter().all(|peer| *peer == config.me.address) {
+            return Err(cannot_rejoin(cluster, &contents));
+        }
+        tracing::warn!(
+            %cluster,
+            "the data folder has no usable log, so this worker waits until its own cluster admits it again. \
+             If that cluster is gone, use `tidewater recover`. To join another, use an empty folder"
+        );
+        config.former_cluster = Some(cluster.0);
+    }
+    if is_lost {
+        quarantine(layout, &contents, &copies)?;
+    }
+    Ok((LogFile::resume(layout, &contents)?, contents.saved))
+}
+
+/// The cluster that the log, the folder's mark and the table files name. They must not disagree.
+fn cluster_of(
+    layout: &Layout,
+    contents: &LogContents,
+    copies: &[(CopyName, PathBuf)],
+) -> io::Result<Option<ClusterId>> {
+    let of_log = contents.saved.iter().map(|saved| (ClusterId(saved.cluster()), "its log"));
+    let of_marks = layout.marked_clusters()?.into_iter().map(|cluster| (cluster, "its mark"));
+    let of_copies = copies.iter().map(|(name, _)| (name.cluster, "a table file"));
+    let mut named = of_log.chain(of_marks).chain(of_copies);
+    let Some((cluster, source)) = named.next() else { return Ok(None) };
+    match named.find(|(other, _)| *other != cluster) {
+        None => Ok(Some(cluster)),
+        Some((other, other_source)) => Err(io::Error::other(format!(
+            "it mixes two clusters: {source} is of cluster {cluster}, and {other_source} of cluster {other}. \
+             Move out what does not belong there"
+        ))),
+    }
+}
+
+fn cannot_rejoin(cluster: ClusterId, contents: &LogContents) -> io::Error {
+    let state = if contents.is_damaged { "damaged" } else { "missing" };
+    io::Error::other(format!(
+        "it belongs to cluster {cluster}, but its log is {state}. No table file was touched. If that cluster \
+         has other workers, name them with --peers. If not, export the tables with `tidewater recover`, and \
+         start a new cluster in an empty folder"
+    ))
+}
+
+/// It may be repeated after a crash. The links take no space until the worker deletes its own.
+fn quarantine(layout: &Layout, contents: &LogContents, copies: &[(CopyName, PathBuf)]) -> io::Result<()> {
+    let folder = layout.quarantine();
+    make_durably(&layout.quarantined_files())?;
+    for (name, path) in copies {
+        match fs::hard_link(path, layout.quarantined_files().join(name.to_string())) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            linked => linked?,
+        }
+    }
+    File::open(layout.quarantined_files())?.sync_all()?;
+    if contents.is_damaged {
+        let bytes = fs::read(layout.log())?;
+        let mut kept =
+            File::create(folder.join(format!("{QUARANTINED_LOG_PREFIX}{:016x}", xxh3_64(&bytes))))?;
+        kept.write_all(&bytes)?;
+        kept.sync_all()?;
+        mark_format(&folder)?;
+        File::open(&folder)?.sync_all()?;
+    }
+    tracing::error!(
+        files = copies.len(),
+        "the log was damaged or missing. What was left of it, and the table files, are kept in {}: remove \
+         that folder once `tidewater table list` shows every table with all its copies",
+        folder.display()
+    );
+    Ok(())
+}
