@@ -13,6 +13,7 @@ quotes, with `memchr`. A file of 325 MiB with none took 0.6 s on an overloaded m
 it takes 2 s of CPU (505 ns a row, seven columns). It is serial for each file, so a single file of
 many gigabytes waits for one disk to read it once. A property test holds the cutter to the parser.
 
-Types come from the first rows of every file, with DuckDB's preferences. A later value that does not
+Types come from the first rows of every file, with DuckDB's preferences
+([since made lossless](lossless-csv-types.md)). A later value that does not
 fit fails the job, with its line. Splits do not know their line numbers: the lines before a bad one
 are counted only when there is one.

@@ -1,55 +1,80 @@
 //! The types of CSV columns: which one a column has, and its text as values of it.
+//!
+//! A column gets the first candidate type that preserves every sampled value, and is otherwise text.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowPrimitiveType, BinaryArray, BooleanArray, PrimitiveArray, StringArray};
-use arrow::compute::kernels::cast_utils::Parser;
+use arrow::datatypes::TimeUnit::{self, Microsecond, Nanosecond};
 use arrow::datatypes::{
-    DataType, Date32Type, Float64Type, Int64Type, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+    DECIMAL128_MAX_PRECISION, DataType, Date32Type, Decimal128Type, Float64Type, Int64Type,
+    Time64MicrosecondType, Time64NanosecondType, TimestampMicrosecondType, TimestampNanosecondType,
 };
 
-/// What a column may be, in the order of preference, which is DuckDB's.
+use super::values::{self, MAX_DECIMAL_DIGITS, Numeral};
+
 #[derive(Clone, Copy)]
 enum Candidate {
     Boolean,
     Integer,
-    Float,
-    Time,
+    /// An integer of up to 38 digits.
+    WideInteger,
+    Double,
+    Decimal,
+    Time(TimeUnit),
     Date,
-    Timestamp,
-    Instant,
+    Timestamp(TimeUnit),
+    /// A timestamp that may have an offset from UTC.
+    Instant(TimeUnit),
 }
 
-const CANDIDATES: [Candidate; 7] = {
-    use Candidate::*;
-    [Boolean, Integer, Float, Time, Date, Timestamp, Instant]
-};
+/// In the order of preference.
+const CANDIDATES: [Candidate; 12] = [
+    Candidate::Boolean,
+    Candidate::Integer,
+    Candidate::WideInteger,
+    Candidate::Double,
+    Candidate::Decimal,
+    Candidate::Time(Microsecond),
+    Candidate::Time(Nanosecond),
+    Candidate::Date,
+    Candidate::Timestamp(Microsecond),
+    Candidate::Timestamp(Nanosecond),
+    Candidate::Instant(Microsecond),
+    Candidate::Instant(Nanosecond),
+];
 
 impl Candidate {
-    fn admits(self, text: &str) -> bool {
-        // Codes such as 007 are text: as numbers they would lose their zeros.
-        let is_code = matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
+    fn admits(self, text: &str, numeral: Option<&Numeral>) -> bool {
         match self {
-            Self::Boolean => boolean(text).is_some(),
-            Self::Integer => !is_code && Int64Type::parse(text).is_some(),
-            Self::Float => !is_code && Float64Type::parse(text).is_some(),
-            Self::Time => time(text).is_some(),
-            Self::Date => date(text).is_some(),
-            Self::Timestamp => timestamp(text).is_some() && !has_zone(text),
-            Self::Instant => timestamp(text).is_some(),
+            Self::Boolean => values::boolean(text).is_some(),
+            Self::Integer => values::integer(text).is_some(),
+            Self::WideInteger => numeral.is_some_and(Numeral::is_integer),
+            Self::Double => values::double(text).is_some(),
+            Self::Decimal => numeral.is_some_and(|numeral| !numeral.has_exponent()),
+            Self::Time(unit) => values::time(text, unit).is_some(),
+            Self::Date => values::date(text).is_some(),
+            Self::Timestamp(unit) => values::timestamp(text, unit, false).is_some(),
+            Self::Instant(unit) => values::timestamp(text, unit, true).is_some(),
         }
     }
 
-    fn data_type(self) -> DataType {
-        match self {
+    /// The type for a column whose every value was admitted, unless the values do not fit it together.
+    fn data_type(self, evidence: &Evidence) -> Option<DataType> {
+        Some(match self {
             Self::Boolean => DataType::Boolean,
             Self::Integer => DataType::Int64,
-            Self::Float => DataType::Float64,
-            Self::Time => DataType::Time64(TimeUnit::Microsecond),
+            Self::WideInteger | Self::Decimal => {
+                let fits = evidence.max_whole_digits + evidence.max_scale <= MAX_DECIMAL_DIGITS;
+                fits.then_some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, evidence.max_scale as i8))?
+            }
+            // Without any finite number, `Nan` and `INF` are more likely to be names.
+            Self::Double => evidence.has_numerals.then_some(DataType::Float64)?,
+            Self::Time(unit) => DataType::Time64(unit),
             Self::Date => DataType::Date32,
-            Self::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
-            Self::Instant => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
-        }
+            Self::Timestamp(unit) => DataType::Timestamp(unit, None),
+            Self::Instant(unit) => DataType::Timestamp(unit, Some("UTC".into())),
+        })
     }
 }
 
@@ -57,6 +82,9 @@ impl Candidate {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Evidence {
     has_values: bool,
+    has_numerals: bool,
+    max_whole_digits: usize,
+    max_scale: usize,
     ruled_out: [bool; CANDIDATES.len()],
 }
 
@@ -67,19 +95,34 @@ impl Evidence {
         }
         self.has_values = true;
         let text = str::from_utf8(field).map(str::trim_ascii);
+        let numeral = text.ok().and_then(Numeral::parse);
+        if let Some(numeral) = &numeral {
+            self.has_numerals = true;
+            self.max_whole_digits = self.max_whole_digits.max(numeral.whole_digits());
+            self.max_scale = self.max_scale.max(numeral.scale());
+        }
         for (ruled_out, candidate) in self.ruled_out.iter_mut().zip(CANDIDATES) {
-            *ruled_out = *ruled_out || !text.is_ok_and(|text| candidate.admits(text));
+            *ruled_out = *ruled_out || !text.is_ok_and(|text| candidate.admits(text, numeral.as_ref()));
         }
     }
 
     pub fn add(&mut self, other: &Self) {
         self.has_values |= other.has_values;
+        self.has_numerals |= other.has_numerals;
+        self.max_whole_digits = self.max_whole_digits.max(other.max_whole_digits);
+        self.max_scale = self.max_scale.max(other.max_scale);
         self.ruled_out = std::array::from_fn(|index| self.ruled_out[index] || other.ruled_out[index]);
     }
 
     pub fn data_type(&self) -> DataType {
-        let first = self.ruled_out.iter().position(|&ruled_out| !ruled_out && self.has_values);
-        first.map_or(DataType::Utf8, |index| CANDIDATES[index].data_type())
+        let candidates = CANDIDATES.into_iter().zip(self.ruled_out);
+        let mut remaining = candidates.filter(|&(_, ruled_out)| self.has_values && !ruled_out);
+        remaining.find_map(|(candidate, _)| candidate.data_type(self)).unwrap_or(DataType::Utf8)
+    }
+
+    /// Whether the values have a type other than text.
+    pub fn is_typed(&self) -> bool {
+        self.data_type() != DataType::Utf8
     }
 }
 
@@ -104,40 +147,28 @@ pub(crate) fn parse(fields: BinaryArray, kind: &DataType) -> Result<ArrayRef, us
     let is_text = |field: Option<&[u8]>| field.is_none_or(|field| str::from_utf8(field).is_ok());
     let text = StringArray::try_from_binary(fields.clone());
     let text = text.map_err(|_| fields.iter().take_while(|&field| is_text(field)).count())?;
-    match kind {
-        DataType::Boolean => Ok(Arc::new(each(&text, boolean).collect::<Result<BooleanArray, _>>()?)),
-        DataType::Int64 => numbers::<Int64Type>(&text, kind, Int64Type::parse),
-        DataType::Float64 => numbers::<Float64Type>(&text, kind, Float64Type::parse),
-        DataType::Time64(_) => numbers::<Time64MicrosecondType>(&text, kind, time),
-        DataType::Date32 => numbers::<Date32Type>(&text, kind, date),
-        DataType::Timestamp(..) => numbers::<TimestampMicrosecondType>(&text, kind, timestamp),
+    match *kind {
+        DataType::Boolean => Ok(Arc::new(each(&text, values::boolean).collect::<Result<BooleanArray, _>>()?)),
+        DataType::Int64 => numbers::<Int64Type>(&text, kind, values::integer),
+        DataType::Float64 => numbers::<Float64Type>(&text, kind, values::double),
+        DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale @ 0..) => {
+            numbers::<Decimal128Type>(&text, kind, |field| values::decimal(field, scale as usize))
+        }
+        DataType::Date32 => numbers::<Date32Type>(&text, kind, values::date),
+        DataType::Time64(Microsecond) => {
+            numbers::<Time64MicrosecondType>(&text, kind, |field| values::time(field, Microsecond))
+        }
+        DataType::Time64(Nanosecond) => {
+            numbers::<Time64NanosecondType>(&text, kind, |field| values::time(field, Nanosecond))
+        }
+        DataType::Timestamp(Microsecond, ref zone) => {
+            let parse = |field: &str| values::timestamp(field, Microsecond, zone.is_some());
+            numbers::<TimestampMicrosecondType>(&text, kind, parse)
+        }
+        DataType::Timestamp(Nanosecond, ref zone) => {
+            let parse = |field: &str| values::timestamp(field, Nanosecond, zone.is_some());
+            numbers::<TimestampNanosecondType>(&text, kind, parse)
+        }
         _ => Ok(Arc::new(text)),
     }
-}
-
-fn boolean(text: &str) -> Option<bool> {
-    let is_any = |words: [&str; 3]| words.iter().any(|word| text.eq_ignore_ascii_case(word));
-    is_any(["true", "t", "yes"]).then_some(true).or_else(|| is_any(["false", "f", "no"]).then_some(false))
-}
-
-// Arrow's parsers take more than is wanted here: a bare number as a time, a timestamp as a date.
-
-fn time(text: &str) -> Option<i64> {
-    text.contains(':').then(|| Time64MicrosecondType::parse(text))?
-}
-
-fn date(text: &str) -> Option<i32> {
-    (text.len() <= 10 && text.as_bytes().get(4) == Some(&b'-')).then(|| Date32Type::parse(text))?
-}
-
-fn timestamp(text: &str) -> Option<i64> {
-    match text.len() {
-        // Arrow wants the seconds.
-        16 => TimestampMicrosecondType::parse(&format!("{text}:00")),
-        _ => TimestampMicrosecondType::parse(text),
-    }
-}
-
-fn has_zone(timestamp: &str) -> bool {
-    timestamp.bytes().skip(11).any(|byte| !matches!(byte, b'0'..=b'9' | b':' | b'.'))
 }

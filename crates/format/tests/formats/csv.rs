@@ -12,7 +12,7 @@ use crate::{check_refused, read};
 
 /// Each column as `name type: values`.
 #[track_caller]
-fn check(text: &str, expected: &[&str]) {
+pub fn check(text: &str, expected: &[&str]) {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("a.csv"), text).unwrap();
     let rows = read(folder.path(), 1 << 20);
@@ -34,7 +34,7 @@ fn check(text: &str, expected: &[&str]) {
 #[test]
 fn infers_the_common_types() {
     check(
-        "a,b,c\n1,1,true\n -2 ,2.5e1,F\n,,\n",
+        "a,b,c\n1,1,true\n -2 ,2.5e1,FALSE\n,,\n",
         &["a Int64: 1|-2|NULL", "b Float64: 1.0|25.0|NULL", "c Boolean: true|false|NULL"],
     );
     check(

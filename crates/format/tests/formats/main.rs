@@ -1,6 +1,7 @@
 //! Whole inputs, read through the public interface.
 
 mod csv;
+mod csv_values;
 mod parquet;
 mod sources;
 
