@@ -18,6 +18,9 @@ pub(crate) enum Trouble {
     /// Sound bytes that the job cannot take.
     #[error("{0}")]
     Unfit(String),
+    /// The file is of a kind that cannot be read as a table, so the user has named the wrong input.
+    #[error("{0}")]
+    WrongFormat(String),
     #[error("column \"{0}\": {1}")]
     InColumn(String, Box<Trouble>),
     #[error("line {0}: {1}")]
@@ -50,6 +53,7 @@ impl Trouble {
     pub fn in_file(self, name: &str) -> TaskError {
         match self {
             Self::Task(error) => error,
+            Self::WrongFormat(_) => Failure::invalid(format!("{name}: {self}")).into(),
             _ => Failure::data(format!("{name}: {self}")).into(),
         }
     }

@@ -3,15 +3,19 @@
 //! An empty field is NULL, quoted or not. Empty lines are passed over, unless there is only one
 //! column. Types are inferred in the client from the first rows of every file, and a later value that
 //! does not fit its column's type fails the job: it is never made NULL or rounded.
+//! The client also refuses files that only look like CSV, such as JSON lines or tab-separated values.
 
+mod quotes;
 mod records;
+mod sniff;
 mod types;
+mod values;
 
 use std::collections::HashSet;
 use std::ops::Range;
 
 use arrow::array::BinaryBuilder;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 
 use self::records::Records;
 pub(crate) use self::records::find_cuts;
@@ -26,8 +30,14 @@ const GLANCE_BYTES: usize = 128 << 10;
 
 /// A file's column names, and what its first `rows` show of their types.
 pub(crate) fn glance(file: &OpenFile, rows: usize, budget: &Budget) -> Result<Vec<(String, Evidence)>> {
-    let (names, mut records) = read_header(file, budget)?;
+    let mut records = Records::open(file, 0..file.size, GLANCE_BYTES, budget)?;
+    let remaining_bytes = file.size - records.position();
+    let start = records.peek()?;
+    sniff::check_content(start, start.len() as u64 == remaining_bytes)?;
+    let names = names(&mut records)?;
     let mut evidence = vec![Evidence::default(); names.len()];
+    let mut first_line = evidence.clone();
+    first_line.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
     for _ in 0..rows {
         match next_row(&mut records, names.len()) {
             Ok(true) => {}
@@ -37,10 +47,11 @@ pub(crate) fn glance(file: &OpenFile, rows: usize, budget: &Budget) -> Result<Ve
         }
         evidence.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
     }
+    sniff::check_header(&first_line, &evidence)?;
     Ok(names.into_iter().zip(evidence).collect())
 }
 
-/// The column names, and the records after them. Empty and repeated names are mended as DuckDB does.
+/// The column names, and the records after them.
 fn read_header(file: &OpenFile, budget: &Budget) -> Result<(Vec<String>, Records)> {
     let mut records = Records::open(file, 0..file.size, GLANCE_BYTES, budget)?;
     Ok((names(&mut records)?, records))
@@ -51,15 +62,26 @@ fn names(records: &mut Records) -> Result<Vec<String>> {
         return Ok(Vec::new());
     }
     records.keeps_empty_lines = records.fields == 1;
-    let mut taken = HashSet::new();
-    let name = |index| {
-        let given = str::from_utf8(records.field(index).trim_ascii());
-        let given = given.map_err(|_| Trouble::Unfit("it is neither Parquet nor CSV in UTF-8".into()))?;
-        let base = if given.is_empty() { format!("column{index}") } else { given.into() };
+    let fields = (0..records.fields).map(|index| str::from_utf8(records.field(index).trim_ascii()));
+    let given = fields.collect::<Result<Vec<_>, _>>();
+    let given = given.map_err(|_| Trouble::WrongFormat("its header is not text in UTF-8".into()))?;
+    Ok(unique_names(&given))
+}
+
+/// Names an unnamed column like `column3` and a repeated one like `city_1`, as DuckDB does.
+/// A generated name differs from every given one, in any case, so that a query cannot confuse them.
+fn unique_names(given: &[&str]) -> Vec<String> {
+    let mut taken: HashSet<String> = given.iter().map(|name| name.to_lowercase()).collect();
+    let mut seen = HashSet::new();
+    let unique_name = |(index, &name): (usize, &&str)| {
+        if !name.is_empty() && seen.insert(name.to_owned()) {
+            return name.to_owned();
+        }
+        let base = if name.is_empty() { format!("column{index}") } else { name.to_owned() };
         let mut names = [base.clone()].into_iter().chain((1..).map(|copy| format!("{base}_{copy}")));
-        Ok(names.find(|name| taken.insert(name.clone())).expect("endless names"))
+        names.find(|name| taken.insert(name.to_lowercase())).expect("endless names")
     };
-    (0..records.fields).map(name).collect()
+    given.iter().enumerate().map(unique_name).collect()
 }
 
 fn next_row(records: &mut Records, columns: usize) -> Result<bool> {
@@ -134,8 +156,14 @@ impl SliceReader for CsvSlice {
             let (text, kind) = (text.finish(), field.data_type());
             types::parse(text.clone(), kind).map_err(|row| {
                 let value = String::from_utf8_lossy(&text.value(row)[..text.value(row).len().min(80)]);
-                let unfit =
-                    format!("{value:?} is not a value of type {kind}, which the first rows gave the column");
+                let unfit = match kind {
+                    DataType::Utf8 => format!("{value:?} is not text in UTF-8"),
+                    _ => format!(
+                        "{value:?} is not a value of type {kind}, which the first rows gave the column, \
+                         or would change if it were read as one. Correct it, or move its line to just \
+                         after the header so that the column gets a type that holds it"
+                    ),
+                };
                 self.records.blame(starts[row], Trouble::Unfit(unfit).in_column(field.name()))
             })
         });

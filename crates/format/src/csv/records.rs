@@ -5,9 +5,10 @@ use std::ops::Range;
 use csv_core::{ReadRecordResult, Reader};
 use tidewater_machine::Reservation;
 
+use super::quotes::QuoteState;
 use crate::budget::Budget;
 use crate::lane::{Lane, OpenFile};
-use crate::stream::Stream;
+use crate::stream::{LOOK_AHEAD, Stream};
 use crate::trouble::{Result, Trouble};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
@@ -52,6 +53,11 @@ impl Records {
         self.lane.rest().start
     }
 
+    /// The next bytes, without consuming them. This is usually a whole block of the file.
+    pub fn peek(&mut self) -> Result<&[u8]> {
+        self.lane.fill(LOOK_AHEAD)
+    }
+
     pub fn field(&self, index: usize) -> &[u8] {
         &self.bytes[index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]]
     }
@@ -77,6 +83,7 @@ impl Records {
 
     fn parse(&mut self) -> Result<()> {
         let mut filled = 0;
+        let mut quotes = QuoteState::FieldStart;
         self.fields = 0;
         loop {
             // The last line may lack its ending.
@@ -84,6 +91,7 @@ impl Records {
             let (input, is_end) = if at_hand.is_empty() { (&b"\n"[..], true) } else { (at_hand, false) };
             let (result, used, written, ended) =
                 self.parser.read_record(input, &mut self.bytes[filled..], &mut self.ends[self.fields..]);
+            quotes = quotes.after(&input[..used])?;
             self.after_return = input[..used].last() == Some(&b'\r');
             self.lane.consume(if is_end { 0 } else { used });
             (filled, self.fields) = (filled + written, self.fields + ended);

@@ -1,6 +1,7 @@
 //! Whole inputs, read through the public interface.
 
 mod csv;
+mod csv_content;
 mod csv_values;
 mod parquet;
 mod sources;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use tidewater_format::{Paths, conform, cut, pin, scan};
-use tidewater_model::{ByteCount, Splits, TaskError};
+use tidewater_model::{ByteCount, FailureKind, Splits, TaskError};
 
 const MEMORY: usize = 1 << 20;
 
@@ -37,5 +38,16 @@ fn check_refused(path: &Path, words: &[&str]) {
     match batches(path, 1 << 20).map(drop) {
         Err(TaskError::Fatal(failure)) if words.iter().all(|word| failure.message.contains(word)) => {}
         other => panic!("wanted a failure with {words:?}, got {other:?}"),
+    }
+}
+
+/// Checks that the path is refused as a bad argument, before any job could run.
+#[track_caller]
+fn check_invalid(path: &Path, words: &[&str]) {
+    match pin(path.to_str().unwrap()) {
+        Err(failure)
+            if failure.kind == FailureKind::Invalid
+                && words.iter().all(|word| failure.message.contains(word)) => {}
+        other => panic!("wanted {path:?} to be refused with {words:?}, got {other:?}"),
     }
 }

@@ -1,0 +1,108 @@
+//! A file is read as CSV only if its content is comma-separated text with a header.
+
+use std::fs;
+
+use crate::csv::check;
+use crate::{check_invalid, check_refused};
+
+/// Checks the content under a CSV name, under no suffix, and as the last file of a folder.
+#[track_caller]
+fn check_not_csv(content: &[u8], words: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("a.csv"), "a\n1\n").unwrap();
+    fs::write(folder.path().join("z.csv"), content).unwrap();
+    check_invalid(folder.path(), &["z.csv", words]);
+    fs::write(folder.path().join("data"), content).unwrap();
+    if !content.starts_with(b"PAR1") {
+        check_invalid(&folder.path().join("data"), &["data", words]);
+    }
+}
+
+#[test]
+fn other_text_formats_are_refused() {
+    for json in [
+        "{\"a\":1,\"b\":2}\n{\"a\":3,\"b\":4}\n",
+        "\u{FEFF}\n {\n  \"a\": 1\n}",
+        "[\n{\"a\":1}\n]",
+        "[1,2]\n[3,4]\n",
+        "[null,2]\n[3,4]\n",
+        "{}\n{}\n",
+    ] {
+        check_not_csv(json.as_bytes(), "JSON");
+    }
+    check_not_csv(b"<?xml version=\"1.0\"?>\n<a/>\n", "XML");
+    check_not_csv(b"<!DOCTYPE html>\n<p>Not found</p>\n", "HTML");
+    check_not_csv(b"version https://git-lfs.github.com/spec/v1\noid sha256:00\nsize 9\n", "Git LFS");
+}
+
+#[test]
+fn binary_content_is_refused() {
+    let text = "a,b\n1,2\n";
+    let little_endian: Vec<u8> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    check_not_csv(&[b"\xFF\xFE", &little_endian[..]].concat(), "UTF-16");
+    check_not_csv(&little_endian, "UTF-8");
+    check_not_csv(&zstd::encode_all(text.as_bytes(), 0).unwrap(), "zstd");
+    check_not_csv(b"\x1F\x8B\x08\0\0\0", "gzip");
+    check_not_csv(b"ORC\n\x0B\n\x03\0\0\0\x12\x04", "ORC");
+    check_not_csv(b"Obj\x01\x04\x14avro.codec", "Avro");
+    check_not_csv(b"ARROW1\0\0", "Arrow");
+    check_not_csv(b"PAR1\x15\x04\x15", "Parquet");
+    check_not_csv(b"%PDF-1.4\n%\xE2\xE3\xCF\xD3\n", "UTF-8");
+    check_not_csv(&[0; 4096], "UTF-8");
+}
+
+#[test]
+fn other_delimiters_are_refused() {
+    for (text, words) in [
+        ("a\tb\n1\t2\n", "tabs"),
+        ("a\tb\n", "tabs"),
+        ("a\tb\nx, y\t2\n", "tabs"),
+        ("a;b\r\n1,5;2\r\n", "semicolons"),
+        ("\"a\";\"b\"\n\"1\";\"2\"\n", "semicolons"),
+        ("item;price, EUR\nx;1,5\ny;2,5\n", "semicolons"),
+        ("sep=;\na;b\n1;2\n", "semicolons"),
+        ("a|b\n1|2\n", "pipes"),
+        ("a\u{1}b\n1\u{1}2\n", "Ctrl-A"),
+    ] {
+        check_not_csv(text.as_bytes(), words);
+    }
+}
+
+#[test]
+fn a_file_with_no_header_is_refused() {
+    for text in ["1,x\n2,y\n", "x,,2027-01-01\ny,1,2027-01-02\n", "1.5\n2\n", "1,x\n"] {
+        check_not_csv(text.as_bytes(), "no header");
+    }
+}
+
+#[test]
+fn csv_that_resembles_something_else_is_read() {
+    check("path\na;b\nc|d\te\n", &["path Utf8: a;b|c|d\te"]);
+    check("\"a;b\"\n1;2\n", &["a;b Utf8: 1;2"]);
+    check("in|out\nin\n", &["in|out Utf8: in"]);
+    check("a;b,c,d\n1;2,3,4\n", &["a;b Utf8: 1;2", "c Int64: 3", "d Int64: 4"]);
+    check("ORCID,[b]\n1,\0\n", &["ORCID Int64: 1", "[b] Utf8: \0"]);
+    check("[id],{b}\n1,2\n", &["[id] Int64: 1", "{b} Int64: 2"]);
+    check("id,2027\n1,2\n", &["id Int64: 1", "2027 Int64: 2"]);
+    check("json\n\"{\"\"a\"\":1}\"\n", &["json Utf8: {\"a\":1}"]);
+}
+
+#[test]
+fn text_after_a_closing_quote_is_an_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.csv");
+    for field in [r#""say \"hi\" now""#, r#""5" disk"#, r#"""x"#] {
+        for rows_before in [0, 100_000] {
+            fs::write(&path, format!("n,v\n{}1,{field}\n", "1,\"a\"\"b\"\n".repeat(rows_before))).unwrap();
+            check_refused(&path, &[&format!("a.csv: line {}", rows_before + 2), "closing quote"]);
+        }
+    }
+}
+
+#[test]
+fn a_generated_column_name_never_takes_a_real_one() {
+    check("a,a,a_1\n1,2,3\n", &["a Int64: 1", "a_2 Int64: 2", "a_1 Int64: 3"]);
+    check("a,a,A_1\n1,2,3\n", &["a Int64: 1", "a_2 Int64: 2", "A_1 Int64: 3"]);
+    check(",column0\n1,2\n", &["column0_1 Int64: 1", "column0 Int64: 2"]);
+    check("a,A\n1,2\n", &["a Int64: 1", "A Int64: 2"]);
+}
