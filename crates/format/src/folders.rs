@@ -3,12 +3,13 @@
 //! The client finds their names and types. A worker reads each value from its file's own path, so a
 //! plan is no larger for them. A file that lies under no folder of a column has NULL there.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray, DictionaryArray, Int32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
-use tidewater_model::InputFile;
+use tidewater_model::{Failure, InputFile};
 
 use crate::csv::{Evidence, parse};
 use crate::trouble::{Result, Trouble};
@@ -48,8 +49,22 @@ pub(crate) fn columns<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<Field> {
     columns.into_iter().map(typed).collect()
 }
 
+/// Refuses `Day=1` beside `day=2`. As two columns, each would be NULL for the other's rows.
+pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
+    let mut seen = HashMap::new();
+    for name in columns.iter().map(Field::name) {
+        if let Some(other) = seen.insert(name.to_lowercase(), name) {
+            return Err(Failure::invalid(format!(
+                "the partition columns \"{other}\" and \"{name}\" differ only in case: \
+                 rename the folders to use one spelling"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Whether a value may be other than text. This is stricter than for CSV, since a folder's name is
-/// mostly a label: `country=NO` is not false, and `version=1.10` is not `version=1.1`.
+/// mostly a label: `version=1.10` is not `version=1.1`.
 fn is_plain(value: &str) -> bool {
     let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', ..]);
     let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);

@@ -1,5 +1,6 @@
 //! From a path to a job's input: which files, with what columns, cut where. This runs in the client.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -14,7 +15,7 @@ use crate::open::{Open, Paths};
 use crate::parallel::{THREADS, in_parallel};
 use crate::parquet::Footer;
 use crate::scan::Sieve;
-use crate::trouble::{Result, for_good};
+use crate::trouble::{Result, Trouble, for_good};
 
 /// CSV types are inferred from about this many rows, shared among the files.
 const INFERENCE_ROWS: usize = 40_960;
@@ -64,6 +65,7 @@ pub fn pin_for<T>(
         (columns, first) = (parquet_columns(&files, open)?, Vec::new());
     }
     in_folders.retain(|field| !columns.iter().any(|(name, _)| name.eq_ignore_ascii_case(field.name())));
+    folders::check_names(&in_folders)?;
     let folders = Folders {
         columns: in_folders.iter().map(|field| field.name().clone()).collect(),
         ..Folders::default()
@@ -117,6 +119,11 @@ pub fn cut(source: &Source, split_size: ByteCount, open: &dyn Open) -> Result<In
 fn parquet_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, DataType)>, Failure> {
     let read = |mut file: OpenFile, budget: &Budget| {
         let columns = Footer::read(&mut file, budget)?.columns;
+        let mut names = HashSet::new();
+        if let Some(repeated) = columns.iter().find(|column| !names.insert(&column.name)) {
+            let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
+            return Err(Trouble::WrongFormat(message));
+        }
         Ok(columns.into_iter().map(|column| (column.name, column.logical)).collect())
     };
     // A writer that saw only NULLs in a column may have given it no type.

@@ -16,5 +16,5 @@ mod url;
 mod write;
 
 pub use error::{Error, ErrorKind, Result};
-pub use read::{Listed, Object};
+pub use read::{Children, Listed, Object};
 pub use url::Url;

@@ -22,6 +22,14 @@ pub struct Listed {
     pub etag: Option<String>,
 }
 
+/// The names of the objects and folders that are directly in a folder.
+#[derive(Clone, Debug)]
+pub struct Children {
+    pub names: Vec<String>,
+    /// False if the folder has more children than one page of a listing holds.
+    pub is_complete: bool,
+}
+
 /// One version of an object.
 #[derive(Clone, Debug)]
 pub struct Object {
@@ -57,6 +65,19 @@ impl Url {
             }
         }
         Err(Error::new(ErrorKind::Unavailable, self, "it has too many objects to list: name fewer"))
+    }
+
+    /// Lists one page of a folder of this bucket. `folder` is empty, or ends in a slash.
+    pub fn first_children(&self, folder: &str) -> Result<Children> {
+        assert!(folder.is_empty() || folder.ends_with('/'), "{folder} is not a folder's prefix");
+        let options = PaginatedListOptions { delimiter: Some("/".into()), ..PaginatedListOptions::default() };
+        let page = persist(TRIES_OF_A_PAGE, || {
+            self.call(Way::Down, async |store| store.list_paginated(Some(folder), options.clone()).await)
+        })?;
+        let objects = page.result.objects.iter().map(|object| &object.location);
+        let keys = objects.chain(&page.result.common_prefixes);
+        let names = keys.filter_map(|key| key.as_ref().strip_prefix(folder)?.split('/').next());
+        Ok(Children { names: names.map(String::from).collect(), is_complete: page.page_token.is_none() })
     }
 
     /// The object as it is now.

@@ -3,6 +3,7 @@
 mod csv;
 mod csv_content;
 mod csv_values;
+mod listing;
 mod parquet;
 mod sources;
 

@@ -13,7 +13,7 @@ use tidewater_model::{ByteCount, Splits};
 
 use crate::{MEMORY, check_refused, read};
 
-fn write(path: &Path, columns: &[(&str, ArrayRef)]) {
+pub fn write(path: &Path, columns: &[(&str, ArrayRef)]) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     let nullable = columns.iter().map(|(name, column)| (name, column.clone(), true));
     let rows = RecordBatch::try_from_iter_with_nullable(nullable).unwrap();
@@ -25,7 +25,7 @@ fn write(path: &Path, columns: &[(&str, ArrayRef)]) {
     writer.close().unwrap();
 }
 
-fn numbers(range: std::ops::Range<i64>) -> ArrayRef {
+pub fn numbers(range: std::ops::Range<i64>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(range))
 }
 

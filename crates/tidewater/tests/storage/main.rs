@@ -7,6 +7,7 @@ mod folders;
 mod output;
 mod proxy;
 mod reading;
+mod refusals;
 mod server;
 mod spark;
 

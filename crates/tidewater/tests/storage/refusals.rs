@@ -1,0 +1,76 @@
+//! Locations in S3 that would give a wrong answer are refused.
+
+use crate::answer;
+use crate::proxy::Fault;
+use crate::server::Server;
+
+const COUNT: &str = "SELECT count(*) FROM t";
+const PRELUDE: &str = "pq.write_table(pa.table({'n': [1]}), 'row'); row = open('row', 'rb').read()";
+
+#[test]
+fn a_table_format_is_refused_however_it_is_reached() {
+    let server = Server::start();
+    let script = r#"
+for table, metadata in [('delta', '_delta_log/00000000000000000000.json'), ('iceberg', 'metadata/v1.metadata.json'),
+                        ('hudi', '.hoodie/hoodie.properties'), ('paimon', 'snapshot/snapshot-1')]:
+    put(f'{table}/t/{metadata}', b'{}')
+    put(f'{table}/t/data/day=1/a.parquet', row)
+    put(f'{table}/t2/a.parquet', row)
+put('acid/delta_0000001_0000001_0000/000000_0', row)
+put('delta/t/data/day=2/a.parquet', row)
+# These push the log beyond the first page of a listing of the table's root.
+for n in range(1001): pathlib.Path(f'buckets/lake/delta/t/{n}.parquet').write_bytes(row)
+"#;
+    server.python(&format!("{PRELUDE}\n{script}"));
+    let cluster = server.cluster(1);
+    for (folder, format) in
+        [("delta", "Delta"), ("iceberg", "Iceberg"), ("hudi", "Hudi"), ("paimon", "Paimon")]
+    {
+        for path in
+            ["", "/t", "/t/data", "/t/data/day=1", "/t/data/day=*/*.parquet", "/t/d*", "/**/*.parquet"]
+        {
+            let outcome = cluster.run(&["run", COUNT, "--table", &format!("t=s3://lake/{folder}{path}")]);
+            outcome.ended_with(2, &format!("s3://lake/{folder}/t is a")).ended_with(2, format);
+        }
+        cluster.run(&["table", "put", "t", &format!("s3://lake/{folder}/t/data")]).ended_with(2, format);
+        for path in ["t2", "*/a.parquet", "t/data/day=1/a.parquet"] {
+            assert_eq!(
+                answer(&cluster, COUNT, &["--table", &format!("t=s3://lake/{folder}/{path}")]).0,
+                ["1"]
+            );
+        }
+    }
+    cluster.run(&["run", COUNT, "--table", "t=s3://lake/acid"]).ended_with(2, "Hive ACID");
+
+    // These credentials may list only what is below two prefixes.
+    server.proxy.set(|head| {
+        let is_allowed =
+            ["hudi%2Ft%2F", "hudi%2Ft2%2F"].iter().any(|it| head.contains(&format!("prefix={it}")));
+        if head.contains("list-type=2") && !is_allowed {
+            return Fault::error("403 Forbidden", "AccessDenied");
+        }
+        Fault::None
+    });
+    assert_eq!(answer(&cluster, COUNT, &["--table", "t=s3://lake/hudi/t2"]).0, ["1"]);
+    cluster.run(&["run", COUNT, "--table", "t=s3://lake/hudi/t/data"]).ended_with(2, "Hudi");
+}
+
+#[test]
+fn an_object_that_may_hold_rows_is_never_skipped_or_misread() {
+    let server = Server::start();
+    let script = r#"
+for folder in ['deflate', 'text', 'json']: put(f'{folder}/a.csv', b'n\n1\n')
+put('deflate/b.csv.deflate', b'x'); put('text/000000_0', b'n\n2\n'); put('json/b.csv', b'{"n": 2}\n')
+put('torn/a.parquet', row); put('torn/b.parquet', b'')
+"#;
+    server.python(&format!("{PRELUDE}\n{script}"));
+    let cluster = server.cluster(1);
+    for (folder, code, words) in [
+        ("deflate", 2, "b.csv.deflate is compressed"),
+        ("text", 2, "000000_0 is not Parquet"),
+        ("json", 2, "b.csv: it is JSON"),
+        ("torn", 1, "b.parquet: the file is corrupt or truncated"),
+    ] {
+        cluster.run(&["run", COUNT, "--table", &format!("t=s3://lake/{folder}")]).ended_with(code, words);
+    }
+}
