@@ -17,6 +17,7 @@ mod lease;
 mod output;
 mod query;
 mod table;
+mod table_names;
 mod upload;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub use fetch::Snapshot;
 pub use output::Output;
 pub use query::{JobName, Options, Prepared, Query, unix_ms};
 pub use table::Table;
+pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     Cluster, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
 };

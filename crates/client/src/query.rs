@@ -11,6 +11,7 @@ use tidewater_scans::Night;
 use tidewater_sql::{Explain, Sieve, Statement};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::table_names::{find, find_path};
 use crate::{Client, Result, Snapshot, blocking, wrong_reply};
 
 /// A job's id, fixed before the cluster hears of the job.
@@ -72,8 +73,8 @@ impl Query {
         let open = allowed.guard(Arc::new(Paths));
         blocking(move || {
             let table = tidewater_sql::table_name(&sql)?;
-            let bound = match find(&paths, &table, |(name, _)| name) {
-                Some((_, path)) => Some(Bound::to_path(&sql, path, &*open)?),
+            let bound = match find_path(&paths, &table)? {
+                Some(path) => Some(Bound::to_path(&sql, path, &*open)?),
                 None => None,
             };
             Ok(Self { sql, table, bound, open })
@@ -211,7 +212,7 @@ impl Client {
             return Ok(snapshot);
         }
         let tables = self.tables().await?;
-        let name = find(&tables, table, |summary| &summary.name).map_or(table, |summary| &summary.name);
+        let name = find(&tables, table, |summary| &summary.name)?.map_or(table, |summary| &summary.name);
         self.open(Readable::Table(name.into())).await
     }
 }
@@ -219,10 +220,4 @@ impl Client {
 /// A moment as a [`JobLabel`] gives it.
 pub fn unix_ms(time: SystemTime) -> u64 {
     time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
-/// SQL folds the case of a name that is not quoted, so a match in any case is the next best.
-pub(crate) fn find<'a, T>(tables: &'a [T], wanted: &str, name: impl Fn(&T) -> &String) -> Option<&'a T> {
-    let exact = tables.iter().find(|table| name(table) == wanted);
-    exact.or_else(|| tables.iter().find(|table| name(table).eq_ignore_ascii_case(wanted)))
 }

@@ -8,7 +8,7 @@ use tidewater_format::{Allowed, Open, Paths, Source, pin_for};
 use tidewater_sql::Sieve;
 
 use crate::fetch::read;
-use crate::query::find;
+use crate::table_names::find_path;
 use crate::{Client, Result, Snapshot, blocking};
 
 pub struct Table {
@@ -21,7 +21,7 @@ pub struct Table {
 impl Client {
     /// Finds the table that SQL means by this name. `paths` is as in [`crate::Query::check`].
     pub async fn table(&self, name: &str, paths: &[(String, String)], allowed: &Allowed) -> Result<Table> {
-        if let Some((_, path)) = find(paths, name, |(name, _)| name).cloned() {
+        if let Some(path) = find_path(paths, name)?.map(String::from) {
             let open = allowed.clone().guard(Arc::new(Paths));
             return blocking(move || {
                 let (source, ()) = pin_for(&path, &*open, |_| Ok(()))?;

@@ -1,6 +1,6 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
-use tidewater_client::{Client, Explain, JobName, Options, Overrides, Prepared, Query};
+use tidewater_client::{Client, Explain, JobName, Options, Overrides, Prepared, Query, check_table_names};
 use tidewater_model::{Destination, Failure};
 
 use super::follow::Follower;
@@ -74,6 +74,7 @@ impl Running {
     /// Gives no plan if the job exists already and cannot be planned again, and nothing at all if an
     /// EXPLAIN has been answered without a cluster.
     async fn prepare(&mut self) -> Result<Option<(Client, Option<Prepared>)>> {
+        check_table_names(&self.args.tables)?;
         let sql = match &self.args.file {
             Some(path) => std::fs::read_to_string(path).map_err(unusable(path))?,
             None => self.args.sql.clone().unwrap_or_default(),

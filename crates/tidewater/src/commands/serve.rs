@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::SocketAddr;
 
+use tidewater_client::check_table_names;
 use tidewater_gateway::{Gateway, Listener, Token};
 use tidewater_model::Failure;
 use tidewater_net::credentials::{self, GATEWAY_FILE, TOKEN_FILE};
@@ -18,6 +19,7 @@ use crate::terminal::report::describe_within;
 
 pub async fn serve(args: Serve) -> Result<()> {
     args.logging.start();
+    check_table_names(&args.tables)?;
     let token = read_token(&args)?;
     let client = Place::of(&args.cluster)?.connect(&args.door.locks.keys, args.patience)?;
     let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
