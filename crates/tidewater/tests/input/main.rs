@@ -4,6 +4,7 @@
 mod common;
 
 mod bad;
+mod exactness;
 mod formats;
 mod growth;
 mod plans;
