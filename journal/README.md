@@ -38,6 +38,8 @@ and decode its input. A *target* or *must* was set before the work began, and an
 |---|---|---|
 | [Streaming Parquet pages](streaming-parquet-pages.md) | A decoder of our own, since one page can outgrow the cap | `7a74232` |
 | [Cutting one huge CSV file](cutting-csv.md) | Follow its quotes from the start, in the client | `7a74232` |
+| [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type, used for inference and for the scan | |
+| [Input that cannot be read correctly](refusing-input.md) | Refuse table formats, other file formats and unknown files before the job | |
 | [Reading S3 in 64 MiB](reading-s3.md) | Large pieces, through the disk | `5074da3` |
 | [Pruning, Hive's folders and Spark's timestamps](pruning.md) | Run the filter's own code on the bounds | `f85f17f` |
 | [Saving a large result](saving-results.md) | Send its copies while it is written | `f328802` |

@@ -7,6 +7,11 @@
 | Workers that could not reach S3 for six minutes | Every worker in turn was benched, which throws its runs away | A failed read of S3 counted as trouble on the worker's own machine. It is now an error of its own, which blames nobody | `an_outage_is_not_held_against_the_workers` |
 | PySpark, reading a result | It refused the file | Some functions gave timestamps in nanoseconds, though nothing in the query had any | `spark_gets_its_own_answers_and_types_back` |
 | Reading the code, while adding S3 | A glob such as `out/*` took in Spark's `_temporary`, whose rows may never count | Only names below a match were checked for being hidden, and not the match itself | `finds_the_data_files_of_a_folder_or_a_glob` |
+| `--table a=day1 --table a=day2` | Only the first path was read. `TOTALS` also picked either of the cluster tables `Totals` and `totals` | The lookup took the first match. Both cases are now refused | `a_table_name_means_exactly_one_table` |
+| Reading the code for ambiguous names | With the header `a,a,a_1`, the name `a_1` meant the second `a` | Generated names were assigned before later real names were seen | `a_generated_column_name_never_takes_a_real_one` |
+| The same | A Parquet file could have two columns of one name, of which a scan finds only the first. `day=1` and `Day=2` made two half-NULL columns | Names were never checked for collisions | `ambiguous_column_names_are_refused` |
+| Reading the CSV parser | `"5" disk` became `5 disk`, and quotes escaped with a backslash were garbled | `csv-core` accepts any input. Text after a closing quote is now an error | `text_after_a_closing_quote_is_an_error` |
+| Comparing the S3 listing with the local one | An empty `.parquet` object was skipped, though it is a truncated file | Every empty object was taken for a folder marker | `an_object_that_may_hold_rows_is_never_skipped_or_misread` |
 
 ## A changed fixture, reviewed
 
