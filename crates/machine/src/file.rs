@@ -110,19 +110,10 @@ impl DirectFile {
     /// Reads the pages that hold `bytes` into the start of an aligned buffer, and says where in the
     /// buffer those bytes are. A file that is too short is an error.
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        let (first, wanted) = (align_down(bytes.start), Self::place_of(&bytes));
+        let wanted = Self::place_of(&bytes);
+        let first = align_down(bytes.start);
         let buffer = &mut buffer[..Self::room_for(&bytes)];
-        let mut filled = 0;
-        while filled < wanted.end {
-            match self.0.read_at(&mut buffer[filled..], first + filled as u64) {
-                Ok(count) if count > 0 && (count % ALIGN == 0 || filled + count >= wanted.end) => {
-                    filled += count
-                }
-                Ok(_) => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends too soon")),
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
+        read_at_least(wanted.end, buffer, |part, offset| self.0.read_at(part, first + offset as u64))?;
         Ok(wanted)
     }
 
@@ -130,6 +121,33 @@ impl DirectFile {
     pub fn write(&self, offset: u64, pages: &[u8]) -> io::Result<()> {
         self.0.write_all_at(pages, offset)
     }
+}
+
+/// Fills at least the first `needed` bytes of `buffer` by calling `read_at` with offsets into it.
+///
+/// Network and FUSE file systems may return fewer bytes than were asked for anywhere in a file, so only
+/// a read that brings nothing new means that the file has ended.
+fn read_at_least(
+    needed: usize,
+    buffer: &mut [u8],
+    mut read_at: impl FnMut(&mut [u8], usize) -> io::Result<usize>,
+) -> io::Result<()> {
+    let mut filled = 0;
+    let mut needs_alignment = false;
+    while filled < needed {
+        let start = if needs_alignment { filled / ALIGN * ALIGN } else { filled };
+        match read_at(&mut buffer[start..], start) {
+            Ok(count) if start + count > filled => filled = start + count,
+            Ok(_) => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends too soon")),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            // Direct I/O cannot resume in the middle of a page, so that page is read again.
+            Err(error) if error.raw_os_error() == Some(libc::EINVAL) && !start.is_multiple_of(ALIGN) => {
+                needs_alignment = true;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -148,5 +166,25 @@ mod tests {
         let at = file.read(4000..10_000, &mut buffer).unwrap();
         assert_eq!(buffer[at], bytes[4000..]);
         assert!(file.read(9000..10_001, &mut buffer).is_err());
+    }
+
+    #[test]
+    fn a_short_read_is_not_the_end_of_the_file() {
+        let file: Vec<u8> = (0..30_000u32).map(|n| (n % 251) as u8).collect();
+        for (max_read, is_direct) in [(1, false), (1000, false), (5000, false), (ALIGN, true), (5000, true)] {
+            let read_at = |part: &mut [u8], offset: usize| {
+                if is_direct && !offset.is_multiple_of(ALIGN) {
+                    return Err(io::Error::from_raw_os_error(libc::EINVAL));
+                }
+                let count = max_read.min(part.len()).min(file.len() - offset);
+                part[..count].copy_from_slice(&file[offset..][..count]);
+                Ok(count)
+            };
+            let mut buffer = vec![0; 8 * ALIGN];
+            read_at_least(file.len(), &mut buffer, read_at).unwrap();
+            assert_eq!(buffer[..file.len()], file);
+            let error = read_at_least(file.len() + 1, &mut buffer, read_at).unwrap_err();
+            assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
+        }
     }
 }
