@@ -17,5 +17,5 @@ pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
 pub use file::{ALIGN, DirectFile, Disk, align_down, align_up, measure_disk};
 pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
-pub use ring::{Read, read_together};
+pub use ring::{Read, check_io_uring, read_together};
 pub use spare::{keep_spare_pages, release_spare_pages};

@@ -82,6 +82,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     let me = config.member(listener.address()?)?;
     let tls = config.credentials.is_some();
     tracing::info!(address = me.address, tls, label = me.label, memory = %me.memory, slots = me.slots(), "starting");
+    tidewater_machine::check_io_uring();
 
     let data = data_runtime(me.slots())?;
     let control = runtime::Builder::new_current_thread()

@@ -6,6 +6,7 @@ mod common;
 mod cluster;
 mod jobs;
 mod run;
+mod seccomp;
 mod tables;
 mod worker;
 
