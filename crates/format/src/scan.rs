@@ -101,7 +101,7 @@ impl Density {
         Self {
             file_bytes: self.file_bytes + other.file_bytes,
             rows: self.rows.saturating_add(other.rows),
-            wanted_bytes: self.wanted_bytes + other.wanted_bytes,
+            wanted_bytes: self.wanted_bytes.saturating_add(other.wanted_bytes),
             dictionary_bytes: self.dictionary_bytes.max(other.dictionary_bytes),
         }
     }

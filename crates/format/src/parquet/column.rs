@@ -5,13 +5,15 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
+use parquet::basic::Type;
 
+use super::convert::{check_precision, decimal_from_bytes};
 use super::encodings::{Encoded, PLAIN, PLAIN_DICTIONARY, RLE};
 use super::footer::{Chunk, Leaf};
 use super::hybrid::Presence;
 use super::inflate::{Codec, Page};
 use super::thrift::{Kind, Thrift, required};
-use super::values::{Rows, Values, big_endian, values_for};
+use super::values::{Rows, Values, values_for};
 use crate::budget::Budget;
 use crate::lane::Lane;
 use crate::schema::stored_type;
@@ -24,6 +26,8 @@ pub(super) struct Column {
     chunks: std::vec::IntoIter<Chunk>,
     /// What is left of the current chunk, after the current page.
     chunk: Chunk,
+    /// Whether the file's writer compressed version 2 pages whatever their headers say.
+    always_compressed: bool,
     page: Page,
     checksum: Option<u32>,
     presence: Option<Presence>,
@@ -44,6 +48,7 @@ impl Column {
         leaf: Leaf,
         logical: &DataType,
         chunks: Vec<Chunk>,
+        always_compressed: bool,
         lane: Lane,
         share: usize,
         budget: &Budget,
@@ -57,6 +62,7 @@ impl Column {
             logical: logical.clone(),
             chunks: chunks.into_iter(),
             chunk: Chunk { bytes: 0..0, codec: Codec::None, inflated_size: 0, dictionary_size: 0, rows: 0 },
+            always_compressed,
             page,
             checksum: None,
             presence: None,
@@ -98,7 +104,9 @@ impl Column {
         if self.marked.count + self.unmarked == 0 {
             self.end_page()?;
         }
-        self.as_logical(array)
+        let array = self.as_logical(array)?;
+        check_precision(&array)?;
+        Ok(array)
     }
 
     /// Cuts what was just read to `count` rows, and keeps the rest for the next batch.
@@ -113,8 +121,9 @@ impl Column {
         match &self.logical {
             DataType::Decimal128(..) if self.leaf.width.is_none() => {
                 let bytes = cast(&array, &DataType::Binary).map_err(corrupt)?;
-                let numbers: Decimal128Array =
-                    bytes.as_binary::<i32>().iter().map(|one| one.map(big_endian)).collect();
+                let numbers =
+                    bytes.as_binary::<i32>().iter().map(|one| one.map(decimal_from_bytes).transpose());
+                let numbers: Decimal128Array = numbers.collect::<Result<_>>()?;
                 Ok(Arc::new(numbers.with_data_type(self.logical.clone())))
             }
             logical if stored_type(logical) != *logical => cast(&array, logical).map_err(corrupt),
@@ -150,6 +159,9 @@ impl Column {
         {
             return Err(corrupt("a dictionary has a bad header"));
         }
+        if self.leaf.physical == Type::BOOLEAN {
+            return Err(Trouble::Unsupported("a dictionary of booleans".into()));
+        }
         self.largest_dictionary = self.largest_dictionary.max(size);
         self.page.start(self.chunk.codec, size)?;
         self.values.load_dictionary(&mut self.page, count)
@@ -157,8 +169,7 @@ impl Column {
 
     fn start_data(&mut self, size: usize, data: &Data) -> Result<()> {
         let rows_left = self.chunk.rows.checked_sub(data.rows as u64);
-        self.chunk.rows =
-            rows_left.ok_or_else(|| corrupt("a column chunk has more rows than its row group"))?;
+        self.chunk.rows = rows_left.ok_or_else(too_many_rows)?;
         let (budget, page) = (&self.page.budget.clone(), &mut self.page);
         match data.levels {
             Levels::Within { encoding } => {
@@ -175,7 +186,9 @@ impl Column {
                 page.lane.skip(repetition)?;
                 let presence = Presence::load(&mut page.lane, definition, budget)?;
                 self.presence = self.leaf.is_optional.then_some(presence);
-                page.start(if is_compressed { self.chunk.codec } else { Codec::None }, size)?;
+                let codec =
+                    if is_compressed || self.always_compressed { self.chunk.codec } else { Codec::None };
+                page.start(codec, size)?;
             }
         }
         self.encoded = Encoded::start(data.encoding, &self.leaf, data.rows, page)?;
@@ -191,8 +204,31 @@ impl Column {
         if lane.checksum.take().map(crc32fast::Hasher::finalize) != self.checksum {
             return Err(corrupt("a page does not match its checksum"));
         }
+        if self.chunk.rows == 0 { self.check_no_rows_follow() } else { Ok(()) }
+    }
+
+    /// If the chunk has more rows after its row group's last, then one of the counts is wrong, and the
+    /// columns may not line up. Trailing bytes that are not a page are only padding.
+    fn check_no_rows_follow(&mut self) -> Result<()> {
+        let lane = &mut self.page.lane;
+        let mut rest = self.chunk.bytes.clone();
+        while !rest.is_empty() {
+            lane.enter(rest.clone())?;
+            match Header::read(lane) {
+                Ok(Header { contents: Contents::Data(Data { rows: 1.., .. }), .. }) => {
+                    return Err(too_many_rows());
+                }
+                Ok(header) => rest.start = lane.rest().start + header.packed_size,
+                Err(Trouble::Corrupt(_)) => break,
+                Err(other) => return Err(other),
+            }
+        }
         Ok(())
     }
+}
+
+fn too_many_rows() -> Trouble {
+    corrupt("a column chunk has more rows than its row group")
 }
 
 struct Header {
@@ -222,25 +258,34 @@ enum Levels {
 
 impl Header {
     fn read(lane: &mut Lane) -> Result<Self> {
-        let (mut own, mut inner) = ([None; 5], [None; 8]);
+        let mut own = [None; 5];
+        // Each type of page has a nested header in a field of its own.
+        let mut data = [None; 8];
+        let mut dictionary = [None; 8];
+        let mut data_v2 = [None; 8];
         lane.fields(|lane, id, kind| match (id, kind) {
             (1..=4, _) => lane.zigzag().map(|number| own[id as usize] = Some(number)),
-            (5 | 7 | 8, Kind::STRUCT) => lane.numbers().map(|numbers| inner = numbers),
+            (5, Kind::STRUCT) => lane.numbers().map(|numbers| data = numbers),
+            (7, Kind::STRUCT) => lane.numbers().map(|numbers| dictionary = numbers),
+            (8, Kind::STRUCT) => lane.numbers().map(|numbers| data_v2 = numbers),
             _ => lane.pass(kind),
         })?;
         // Each of these is an `i32` in a sound file.
         let size =
             |number: Option<i64>| required(number.filter(|&n| n <= i32::MAX.into())).map(|n| n as usize);
         let [_, page_type, inflated, packed, checksum] = own;
-        let contents = match (required(page_type)?, inner) {
-            (0, [_, rows, encoding, levels, ..]) => {
+        let contents = match required(page_type)? {
+            0 => {
+                let [_, rows, encoding, levels, ..] = data;
                 let levels = Levels::Within { encoding: required(levels)? };
                 Contents::Data(Data { rows: size(rows)?, encoding: required(encoding)?, levels })
             }
-            (2, [_, count, encoding, ..]) => {
+            2 => {
+                let [_, count, encoding, ..] = dictionary;
                 Contents::Dictionary { count: size(count)?, encoding: required(encoding)? }
             }
-            (3, [_, rows, _, _, encoding, definition, repetition, compressed]) => {
+            3 => {
+                let [_, rows, _, _, encoding, definition, repetition, compressed] = data_v2;
                 let (repetition, definition) = (size(repetition)?, size(definition)?);
                 let levels = Levels::Before { repetition, definition, is_compressed: compressed != Some(0) };
                 Contents::Data(Data { rows: size(rows)?, encoding: required(encoding)?, levels })

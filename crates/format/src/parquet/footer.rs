@@ -7,13 +7,14 @@ use std::ops::Range;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use parquet::arrow::parquet_to_arrow_schema;
-use parquet::basic::{ConvertedType, Type};
+use parquet::basic::{ConvertedType, SortOrder, Type};
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::ColumnDescriptor;
 use tidewater_machine::Reservation;
 
+use super::created_by::CreatedBy;
 use super::inflate::Codec;
-use super::statistics::{Statistics, has_known_orders, is_sound_writer};
+use super::statistics::{Statistics, read_created_by, read_known_orders};
 use super::thrift::{Kind, Thrift, required};
 use crate::budget::Budget;
 use crate::lane::{Lane, OpenFile};
@@ -45,6 +46,8 @@ pub(super) struct Leaf {
     pub width: Option<usize>,
     pub is_optional: bool,
     pub is_half_float: bool,
+    /// Whether the format defines how its values compare, without which its bounds mean nothing.
+    pub has_sort_order: bool,
 }
 
 #[derive(Clone)]
@@ -60,14 +63,16 @@ pub(super) struct Chunk {
 /// The row groups of one slice.
 #[derive(Default)]
 pub(super) struct Layout {
-    /// For each wanted leaf, its chunks in the file's order.
+    /// For each wanted leaf, its chunks in the footer's order of row groups.
     pub chunks: Vec<Vec<Chunk>>,
     pub rows: u64,
     pub pruned_row_groups: u64,
-    /// These three are of the whole file.
+    /// The remaining fields describe the whole file.
     pub file_rows: u64,
     pub wanted_bytes: u64,
-    pub has_sound_statistics: bool,
+    pub created_by: CreatedBy,
+    /// The indices of the wanted leaves whose statistics must not be used.
+    pub unreliable_leaves: Vec<usize>,
 }
 
 /// Says whether a row group is needed, from the statistics of each leaf and its count of rows.
@@ -127,12 +132,16 @@ impl Footer {
         let mut layout = Layout { chunks: vec![Vec::new(); wanted.len()], ..Layout::default() };
         let (mut last, mut stated_rows) = (2, None);
         let (mut chunks, mut statistics) = (Vec::new(), Vec::new());
-        let (mut has_orders, mut has_sound_writer) = (false, true);
+        let mut known_orders = vec![false; wanted.len()];
+        let mut has_row_groups = false;
         while let Some((id, kind)) = self.lane.field(last)? {
             last = id;
             match (id, kind) {
                 (3, _) => stated_rows = Some(required(Some(self.lane.zigzag()?))?),
+                (2, _) => return Err(corrupt("its footer has two schemas")),
+                (4, _) if has_row_groups => return Err(corrupt("its footer has two lists of row groups")),
                 (4, _) => {
+                    has_row_groups = true;
                     for _ in 0..self.lane.list()?.0 {
                         statistics.clear();
                         statistics.resize(is_needed.map_or(0, |_| self.leaves), Statistics::default());
@@ -150,14 +159,20 @@ impl Footer {
                         }
                     }
                 }
-                (6, Kind::BINARY) => has_sound_writer = is_sound_writer(&mut self.lane)?,
+                (6, Kind::BINARY) => layout.created_by = read_created_by(&mut self.lane)?,
                 (7, Kind::LIST) if is_needed.is_some() => {
-                    has_orders = has_known_orders(&mut self.lane, wanted)?
+                    known_orders = read_known_orders(&mut self.lane, wanted)?
                 }
                 _ => self.lane.pass(kind)?,
             }
         }
-        layout.has_sound_statistics = has_orders && has_sound_writer;
+        for (leaf, is_order_known) in wanted.iter().zip(known_orders) {
+            // A leaf with no sort order has only its null count to offer, which needs none.
+            let is_order_usable = is_order_known || !leaf.has_sort_order;
+            if !is_order_usable || !layout.created_by.has_reliable_statistics(leaf.physical) {
+                layout.unreliable_leaves.push(leaf.index);
+            }
+        }
         if stated_rows != Some(layout.file_rows) {
             return Err(corrupt("its row groups do not add up to its count of rows"));
         }
@@ -168,7 +183,7 @@ impl Footer {
     /// middle, unless it is empty.
     fn row_group(
         &mut self,
-        chunks: &mut Vec<[Option<i64>; 12]>,
+        chunks: &mut Vec<ChunkMetadata>,
         statistics: &mut [Statistics],
     ) -> Result<Option<(u64, u64)>> {
         let (mut rows, leaves) = (None, self.leaves);
@@ -187,7 +202,7 @@ impl Footer {
         }
         let (mut start, mut end) = (self.data.end, self.data.start);
         for chunk in chunks.iter() {
-            let bytes = chunk_bytes(chunk)?;
+            let bytes = chunk.bytes()?;
             (start, end) = (start.min(bytes.start), end.max(bytes.end));
         }
         if chunks.len() != leaves || start < self.data.start || end > self.data.end {
@@ -198,17 +213,24 @@ impl Footer {
 }
 
 impl Layout {
-    fn add(&mut self, wanted: &[Leaf], chunks: &[[Option<i64>; 12]], rows: u64, is_kept: bool) -> Result<()> {
+    fn add(&mut self, wanted: &[Leaf], chunks: &[ChunkMetadata], rows: u64, is_kept: bool) -> Result<()> {
         self.file_rows = self.file_rows.saturating_add(rows);
         self.rows = self.rows.saturating_add(if is_kept { rows } else { 0 });
         for (leaf, kept) in wanted.iter().zip(&mut self.chunks) {
-            let chunk = &chunks[leaf.index];
-            let bytes = chunk_bytes(chunk)?;
-            self.wanted_bytes += bytes.end - bytes.start;
+            let metadata = &chunks[leaf.index];
+            if metadata.is_encrypted {
+                return Err(Trouble::Unsupported("an encrypted column".into()));
+            }
+            let numbers = &metadata.numbers;
+            if numbers[PHYSICAL_TYPE] != Some(leaf.physical as i64) {
+                return Err(corrupt("a column chunk's type is not the schema's"));
+            }
+            let bytes = metadata.bytes()?;
+            self.wanted_bytes = self.wanted_bytes.saturating_add(bytes.end - bytes.start);
             if is_kept {
-                let (codec, inflated_size) =
-                    (Codec::numbered(required(chunk[CODEC])?)?, required(chunk[INFLATED_SIZE])? as usize);
-                let dictionary_size = required(chunk[DATA_OFFSET])? - bytes.start;
+                let codec = Codec::numbered(required(numbers[CODEC])?)?;
+                let inflated_size = required(numbers[INFLATED_SIZE])? as usize;
+                let dictionary_size = required(numbers[DATA_OFFSET])? - bytes.start;
                 kept.push(Chunk { bytes, codec, inflated_size, dictionary_size, rows });
             }
         }
@@ -217,6 +239,7 @@ impl Layout {
 }
 
 // The fields of Thrift's `ColumnMetaData`.
+const PHYSICAL_TYPE: usize = 1;
 const CODEC: usize = 4;
 const INFLATED_SIZE: usize = 6;
 const COMPRESSED_SIZE: usize = 7;
@@ -224,8 +247,26 @@ const DATA_OFFSET: usize = 9;
 const DICTIONARY_OFFSET: usize = 11;
 const STATISTICS: i64 = 12;
 
-fn column_chunk(lane: &mut Lane, mut statistics: Option<&mut Statistics>) -> Result<[Option<i64>; 12]> {
-    let mut numbers = [None; 12];
+/// What the footer says about one column chunk, apart from its statistics.
+#[derive(Default)]
+struct ChunkMetadata {
+    /// The numeric fields of `ColumnMetaData`, by field id.
+    numbers: [Option<i64>; 12],
+    is_encrypted: bool,
+}
+
+impl ChunkMetadata {
+    fn bytes(&self) -> Result<Range<u64>> {
+        let data = required(self.numbers[DATA_OFFSET])?;
+        // Some writers say that there is no dictionary with an offset of 0.
+        let dictionary = self.numbers[DICTIONARY_OFFSET].filter(|&offset| offset > 0);
+        let start = dictionary.map_or(data, |offset| data.min(offset as u64));
+        Ok(start..start + required(self.numbers[COMPRESSED_SIZE])?)
+    }
+}
+
+fn column_chunk(lane: &mut Lane, mut statistics: Option<&mut Statistics>) -> Result<ChunkMetadata> {
+    let mut metadata = ChunkMetadata::default();
     lane.fields(|lane, id, kind| match (id, kind) {
         (1, _) if lane.fill(1)?.first() != Some(&0) => {
             Err(Trouble::Unsupported("a column in another file".into()))
@@ -235,19 +276,13 @@ fn column_chunk(lane: &mut Lane, mut statistics: Option<&mut Statistics>) -> Res
                 (STATISTICS, Kind::STRUCT, Some(place)) => Statistics::read(lane).map(|read| **place = read),
                 _ => lane.pass(kind),
             });
-            read.map(|read| numbers = read)
+            read.map(|numbers| metadata.numbers = numbers)
         }
+        // A file with a plaintext footer may still have encrypted columns.
+        (8, Kind::STRUCT) => lane.pass(kind).map(|()| metadata.is_encrypted = true),
         _ => lane.pass(kind),
     })?;
-    Ok(numbers)
-}
-
-fn chunk_bytes(chunk: &[Option<i64>; 12]) -> Result<Range<u64>> {
-    let data = required(chunk[DATA_OFFSET])?;
-    // Some writers say that there is no dictionary with an offset of 0.
-    let start =
-        chunk[DICTIONARY_OFFSET].filter(|&offset| offset > 0).map_or(data, |offset| data.min(offset as u64));
-    Ok(start..start + required(chunk[COMPRESSED_SIZE])?)
+    Ok(metadata)
 }
 
 /// Passes the schema's elements and counts them, making sure that the library can bear them.
@@ -293,6 +328,7 @@ fn decode_schema(encoded: &[u8]) -> Result<(Vec<FileColumn>, usize)> {
             },
             is_optional: leaf.max_def_level() > 0,
             is_half_float: *field.data_type() == DataType::Float16,
+            has_sort_order: leaf.physical_type() != Type::INT96 && leaf.sort_order() != SortOrder::UNDEFINED,
         });
         FileColumn { name: field.name().clone(), logical, leaf }
     });

@@ -66,6 +66,9 @@ impl Numbers {
             let mut bytes = [0; 4];
             input.copy_to(&mut bytes[..self.bits.div_ceil(8)])?;
             (self.repeats_left, self.repeated) = (header >> 1, u32::from_le_bytes(bytes));
+            if u64::from(self.repeated) >> self.bits != 0 {
+                return Err(corrupt("a repeated value is wider than its page allows"));
+            }
         }
         Ok(())
     }
@@ -86,13 +89,17 @@ impl Numbers {
         }
         // Some writers cut a page's last group short.
         let (mut padded, length) = ([0; GROUP_REACH], bits.min(bytes.len()));
-        if length == 0 && bits > 0 {
+        // The padding must not be taken for numbers.
+        let count = (length * 8).checked_div(bits).unwrap_or(GROUP);
+        if count == 0 {
             return Err(ends_early());
         }
         padded[..length].copy_from_slice(&bytes[..length]);
         input.consume(length);
         self.groups_left -= 1;
-        self.spare = (unpack(&padded, bits), GROUP);
+        let mut group = unpack(&padded, bits);
+        group.rotate_right(GROUP - count);
+        self.spare = (group, count);
         Ok(0)
     }
 }
@@ -155,9 +162,28 @@ impl Presence {
             (self.run, self.run_left) = (Run::Packed((self.bytes.len() - rest.len()) * 8), length * 8);
             rest.consume(length);
         } else {
-            (self.run, self.run_left) = (Run::Repeat(rest.array()? != [0]), header >> 1);
+            let [level @ (0 | 1)] = rest.array()? else {
+                return Err(corrupt("a definition level is too high for its column"));
+            };
+            (self.run, self.run_left) = (Run::Repeat(level == 1), header >> 1);
         }
         self.next_header = self.bytes.len() - rest.len();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_that_is_cut_short_gives_only_the_numbers_that_are_there() {
+        // One packed group of four-bit numbers, of which only the first four were written.
+        let mut input = &[3, 0x21, 0x43][..];
+        let mut numbers = Numbers::new(4).unwrap();
+        let mut out = [0; 4];
+        numbers.read(&mut input, &mut out).unwrap();
+        assert_eq!(out, [1, 2, 3, 4]);
+        assert!(numbers.read(&mut input, &mut [0]).is_err());
     }
 }

@@ -94,6 +94,10 @@ impl Page {
         self.make_room(size)?;
         self.origin = match codec {
             _ if size == 0 => Origin::Plain,
+            // Different sizes mean that the page is compressed after all, or that its header is damaged.
+            Codec::None if self.lane.rest().end - self.lane.rest().start != size as u64 => {
+                return Err(wrong_size());
+            }
             Codec::None => Origin::Plain,
             Codec::Snappy if self.lane.varint()? == size as u64 => Origin::Snappy(self.lane.rest()),
             Codec::Snappy => return Err(wrong_size()),

@@ -9,6 +9,8 @@
 //! decimals of over 38 digits, encryption and LZO.
 
 mod column;
+mod convert;
+mod created_by;
 mod encodings;
 mod footer;
 mod hybrid;
@@ -24,7 +26,7 @@ use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::{DataType, Field, SchemaRef};
 
 use self::column::Column;
-use self::footer::{FileColumn, Layout, Leaf};
+use self::footer::{Chunk, FileColumn, Layout, Leaf};
 pub(crate) use self::footer::{Footer, MAGIC};
 use self::inflate::Codec;
 use self::statistics::Statistics;
@@ -32,13 +34,26 @@ use crate::budget::{BATCH_ROWS, Budget};
 use crate::lane::OpenFile;
 use crate::scan::{Columns, Density, SliceReader};
 use crate::schema::stored_type;
-use crate::trouble::{Result, Trouble};
+use crate::trouble::{Result, Trouble, corrupt};
 
+/// The row groups of one slice of a file.
+///
+/// Every column reads them in the footer's order, which keeps the values of a row together. A lane only
+/// moves forward, so where a column's next chunk lies earlier in the file, all columns are opened again
+/// for another *pass*. Nearly every file takes one pass.
 pub(crate) struct ParquetSlice {
+    file: OpenFile,
+    budget: Budget,
     wanted: SchemaRef,
     /// Absent where this file's column is of the type that holds only NULLs.
+    leaves: Vec<Option<Leaf>>,
+    /// For each leaf that is present, the chunks of the passes that have not begun.
+    later_chunks: Vec<std::vec::IntoIter<Chunk>>,
+    always_compressed: bool,
+    /// The current pass's reader for each of `leaves`.
     columns: Vec<Option<Column>>,
     rows_left: u64,
+    rows_left_in_pass: u64,
     batch_rows: usize,
     density: Density,
     pub pruned_row_groups: u64,
@@ -56,34 +71,18 @@ impl ParquetSlice {
         budget: &Budget,
     ) -> Result<Self> {
         let (leaves, layout) = locate(&mut file, slice, wanted, sieve, budget)?;
-
-        // Lanes are as large as their columns, so that all of them look equally many rows ahead.
-        let size = |chunks: &[footer::Chunk]| {
-            chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>()
-        };
-        let total = layout.chunks.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
-        let budget = &if is_light(&layout.chunks) { budget.reading_faster(total) } else { budget.clone() };
-        let varying =
-            wanted.fields().iter().filter(|field| field.data_type().primitive_width().is_none()).count();
-        let share = budget.batch / 2 / varying.max(1);
-        let lanes = layout.chunks.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
-        let file = file.expecting(lanes, budget)?;
-        let mut all_chunks = layout.chunks.into_iter();
-        let mut open = |leaf: Leaf, field: &Field| {
-            let chunks = all_chunks.next().expect("chunks for each leaf");
-            let memory = (budget.read_ahead as f64 * size(&chunks) as f64 / total as f64) as usize;
-            let lane = file.lane_over(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
-            Column::new(leaf, field.data_type(), chunks, lane, share, budget)
-        };
-        let columns = leaves.into_iter().zip(wanted.fields()).map(|(leaf, field)| {
-            leaf.map(|leaf| open(leaf, field).map_err(|error| error.in_column(field.name()))).transpose()
-        });
+        layout.chunks.iter().try_for_each(|chunks| check_disjoint(chunks))?;
         let row_bytes: usize =
             wanted.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4) + 4).sum();
         Ok(Self {
-            columns: columns.collect::<Result<_>>()?,
+            budget: budget.clone(),
             wanted: wanted.clone(),
+            leaves,
+            later_chunks: layout.chunks.into_iter().map(Vec::into_iter).collect(),
+            always_compressed: layout.created_by.always_compresses_pages(),
+            columns: Vec::new(),
             rows_left: layout.rows,
+            rows_left_in_pass: 0,
             pruned_row_groups: layout.pruned_row_groups,
             batch_rows: (budget.batch / 2 / row_bytes.max(1)).clamp(1, BATCH_ROWS),
             density: Density {
@@ -92,8 +91,65 @@ impl ParquetSlice {
                 wanted_bytes: layout.wanted_bytes,
                 dictionary_bytes: 0,
             },
+            file,
         })
     }
+
+    /// Takes the next row groups for as long as every column's chunks follow each other in the file.
+    fn take_pass(&mut self) -> Vec<Vec<Chunk>> {
+        let ascending = |chunks: &std::vec::IntoIter<Chunk>| {
+            let pairs = chunks.as_slice().windows(2);
+            1 + pairs.take_while(|pair| pair[0].bytes.end <= pair[1].bytes.start).count()
+        };
+        let row_groups = self.later_chunks.iter().map(ascending).min().unwrap_or(0);
+        self.later_chunks.iter_mut().map(|chunks| chunks.take(row_groups).collect()).collect()
+    }
+
+    fn start_pass(&mut self) -> Result<()> {
+        // The last pass's memory is released before the next one reserves its own.
+        self.density = self.density();
+        self.columns.clear();
+        let pass = self.take_pass();
+        let rows = |chunks: &Vec<Chunk>| chunks.iter().map(|chunk| chunk.rows).fold(0, u64::saturating_add);
+        self.rows_left_in_pass = pass.first().map_or(self.rows_left, rows);
+        assert!(
+            (1..=self.rows_left).contains(&self.rows_left_in_pass),
+            "a pass has some of the slice's rows"
+        );
+
+        // Lanes are as large as their columns, so that all of them look equally many rows ahead.
+        let size =
+            |chunks: &[Chunk]| chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>();
+        let total = pass.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
+        let budget = &if is_light(&pass) { self.budget.reading_faster(total) } else { self.budget.clone() };
+        let fields = self.wanted.fields();
+        let varying = fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();
+        let share = budget.batch / 2 / varying.max(1);
+        let lanes = pass.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
+        let file = self.file.expecting(lanes, budget)?;
+        let mut all_chunks = pass.into_iter();
+        let mut open = |leaf: Leaf, field: &Field| {
+            let chunks = all_chunks.next().expect("chunks for each leaf");
+            let memory = (budget.read_ahead as f64 * size(&chunks) as f64 / total as f64) as usize;
+            let lane = file.lane_over(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
+            Column::new(leaf, field.data_type(), chunks, self.always_compressed, lane, share, budget)
+        };
+        let columns = self.leaves.iter().zip(fields).map(|(leaf, field)| {
+            leaf.map(|leaf| open(leaf, field).map_err(|error| error.in_column(field.name()))).transpose()
+        });
+        self.columns = columns.collect::<Result<_>>()?;
+        Ok(())
+    }
+}
+
+/// A footer that gives two row groups the same bytes would count their rows twice.
+fn check_disjoint(chunks: &[Chunk]) -> Result<()> {
+    let mut ranges = Vec::from_iter(chunks.iter().map(|chunk| &chunk.bytes));
+    ranges.sort_by_key(|range| range.start);
+    if ranges.windows(2).any(|pair| pair[0].end > pair[1].start) {
+        return Err(corrupt("two column chunks overlap"));
+    }
+    Ok(())
 }
 
 /// Where each wanted column is in the file, and which of its chunks are to be read.
@@ -108,37 +164,43 @@ fn locate(
     let find =
         |field: &Field| find_leaf(&footer.columns, field).map_err(|error| error.in_column(field.name()));
     let leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
-    let may_be_wanted = |statistics: &[Statistics], rows: u64| {
-        let extents = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
-            Some(leaf) => statistics[leaf.index].extent(leaf, field.data_type(), rows),
-            None => Some(new_null_array(field.data_type(), 1)),
-        });
-        sieve.is_none_or(|sieve| sieve(extents.collect()))
-    };
     let present: Vec<Leaf> = leaves.iter().flatten().copied().collect();
-    let mut layout = footer.layout(&present, slice, sieve.and(Some(&may_be_wanted)), budget)?;
+    let prune = |footer: Footer, unreliable_leaves: &[usize]| {
+        let may_be_wanted = |statistics: &[Statistics], rows: u64| {
+            let extents = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
+                Some(leaf) if unreliable_leaves.contains(&leaf.index) => None,
+                Some(leaf) => statistics[leaf.index].extent(leaf, field.data_type(), rows),
+                None => Some(new_null_array(field.data_type(), 1)),
+            });
+            sieve.is_none_or(|sieve| sieve(extents.collect()))
+        };
+        footer.layout(&present, slice, sieve.and(Some(&may_be_wanted)), budget)
+    };
+    let mut layout = prune(footer, &[])?;
     // Only the footer's end tells whether its statistics can be believed.
-    if layout.pruned_row_groups > 0 && !layout.has_sound_statistics {
-        layout = Footer::read(file, budget)?.layout(&present, slice, None, budget)?;
+    if layout.pruned_row_groups > 0 && !layout.unreliable_leaves.is_empty() {
+        layout = prune(Footer::read(file, budget)?, &layout.unreliable_leaves)?;
     }
-    layout.chunks.iter_mut().for_each(|chunks| chunks.sort_by_key(|chunk| chunk.bytes.start));
     Ok((leaves, layout))
 }
 
 /// Whether these columns stream through small windows and small dictionaries.
-fn is_light(columns: &[Vec<footer::Chunk>]) -> bool {
+fn is_light(columns: &[Vec<Chunk>]) -> bool {
     const SMALL_DICTIONARIES: u64 = 1 << 20;
-    let largest = |chunks: &Vec<footer::Chunk>| chunks.iter().map(|chunk| chunk.dictionary_size).max();
+    let largest = |chunks: &Vec<Chunk>| chunks.iter().map(|chunk| chunk.dictionary_size).max();
     columns.iter().flatten().all(|chunk| matches!(chunk.codec, Codec::None | Codec::Snappy))
         && columns.iter().filter_map(largest).sum::<u64>() <= SMALL_DICTIONARIES
 }
 
 impl SliceReader for ParquetSlice {
     fn next(&mut self) -> Result<Option<Columns>> {
-        let mut rows = self.rows_left.min(self.batch_rows as u64) as usize;
-        if rows == 0 {
+        if self.rows_left == 0 {
             return Ok(None);
         }
+        if self.rows_left_in_pass == 0 {
+            self.start_pass()?;
+        }
+        let mut rows = self.rows_left_in_pass.min(self.batch_rows as u64) as usize;
         let fields = self.wanted.fields();
         for (column, field) in self.columns.iter_mut().zip(fields) {
             let Some(column) = column else { continue };
@@ -160,12 +222,13 @@ impl SliceReader for ParquetSlice {
             }
         }
         self.rows_left -= rows as u64;
+        self.rows_left_in_pass -= rows as u64;
         Ok(Some(Columns { rows, arrays }))
     }
 
     fn density(&self) -> Density {
-        let dictionary_bytes = self.columns.iter().flatten().map(|column| column.largest_dictionary).sum();
-        Density { dictionary_bytes, ..self.density }
+        let in_pass = self.columns.iter().flatten().map(|column| column.largest_dictionary).sum();
+        Density { dictionary_bytes: self.density.dictionary_bytes.max(in_pass), ..self.density }
     }
 }
 

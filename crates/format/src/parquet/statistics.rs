@@ -3,11 +3,15 @@
 //! A row group that is passed over by mistake gives a wrong answer and no error, so whatever is in
 //! doubt is taken for unknown:
 //!
+//! - Statistics count only if their writer is known to get them right: see [`CreatedBy`].
 //! - The old `min` and `max` are never read. Writers compared them as signed bytes, whatever the type.
 //! - The new ones count only if the footer names the order that they were taken in.
 //! - Bounds that contradict each other, their type or the count of NULLs prove nothing.
+//! - Bounds are not used for types with no defined sort order, nor for decimals of varying length, which
+//!   even current writers compare as unsigned bytes.
 //! - Bounds leave NaN out, and NaN is the greatest float here. It is assumed, unless it was counted.
-//! - A bound may have been cut short, so it is never taken for a value, unless the two are equal.
+//! - A bound may have been cut short, so it is never taken for a value, unless the two are equal and
+//!   neither is marked as inexact.
 
 use std::sync::Arc;
 
@@ -20,9 +24,10 @@ use arrow::compute::{cast, concat};
 use arrow::datatypes::DataType;
 use parquet::basic::Type;
 
+use super::convert::decimal_from_bytes;
+use super::created_by::CreatedBy;
 use super::footer::Leaf;
 use super::thrift::{Kind, Thrift};
-use super::values::big_endian;
 use crate::lane::Lane;
 use crate::schema::stored_type;
 use crate::stream::Stream;
@@ -30,8 +35,9 @@ use crate::trouble::Result;
 
 /// A longer bound is passed over, so that a footer cannot make a scan grow.
 const LONGEST_BOUND: usize = 128;
-/// Before Arrow 4, which has another name, this writer compared the bytes of decimals wrongly.
-const UNSOUND_WRITER: &[u8] = b"parquet-cpp version";
+// The fields of Thrift's `ColumnOrder`.
+const TYPE_DEFINED_ORDER: i64 = 1;
+const IEEE_754_TOTAL_ORDER: i64 = 2;
 
 #[derive(Clone, Default)]
 pub(super) struct Statistics {
@@ -39,6 +45,7 @@ pub(super) struct Statistics {
     greatest: Option<Vec<u8>>,
     nulls: Option<i64>,
     nans: Option<i64>,
+    has_inexact_bound: bool,
 }
 
 impl Statistics {
@@ -48,6 +55,10 @@ impl Statistics {
             (3, Kind::I64) => lane.zigzag().map(|count| read.nulls = Some(count)),
             (5, Kind::BINARY) => short_bytes(lane).map(|bound| read.greatest = bound),
             (6, Kind::BINARY) => short_bytes(lane).map(|bound| read.least = bound),
+            (7 | 8, Kind::FALSE) => {
+                read.has_inexact_bound = true;
+                Ok(())
+            }
             (9, Kind::I64) => lane.zigzag().map(|count| read.nans = Some(count)),
             _ => lane.pass(kind),
         })?;
@@ -62,6 +73,10 @@ impl Statistics {
             (None, None) if leaf.is_optional && self.nulls == Some(rows as i64) => return Some(null),
             _ => return None,
         };
+        // Equal bounds that were truncated cannot enclose the longer value that they came from.
+        if !leaf.has_sort_order || (least == greatest && self.has_inexact_bound) {
+            return None;
+        }
         let bounds = self.bounds([least, greatest], leaf, &stored_type(logical))?;
         // A cast that fails gives NULL, which is no bound.
         let bounds = cast(&bounds, logical).ok().filter(|bounds| bounds.null_count() == 0)?;
@@ -115,8 +130,8 @@ fn whole_number(bound: &[u8], leaf: &Leaf, kind: &DataType) -> Option<i128> {
         (Type::INT64, _) if is_unsigned => u64::from_le_bytes(bound.try_into().ok()?).into(),
         (Type::INT32, _) => i32::from_le_bytes(bound.try_into().ok()?).into(),
         (Type::INT64, _) => i64::from_le_bytes(bound.try_into().ok()?).into(),
-        (_, DataType::Decimal128(..)) if (1..=16).contains(&bound.len()) => {
-            return leaf.width.is_none_or(|width| width == bound.len()).then(|| big_endian(bound));
+        (_, DataType::Decimal128(..)) if leaf.width == Some(bound.len()) && !bound.is_empty() => {
+            return decimal_from_bytes(bound).ok();
         }
         _ => return None,
     };
@@ -132,21 +147,22 @@ fn short_bytes(lane: &mut Lane) -> Result<Option<Vec<u8>>> {
     lane.append_to(&mut bytes, length).map(|()| Some(bytes))
 }
 
-/// Reads the footer's `created_by`.
-pub(super) fn is_sound_writer(lane: &mut Lane) -> Result<bool> {
-    Ok(!short_bytes(lane)?.is_some_and(|writer| writer.starts_with(UNSOUND_WRITER)))
+pub(super) fn read_created_by(lane: &mut Lane) -> Result<CreatedBy> {
+    Ok(CreatedBy::parse(&short_bytes(lane)?.unwrap_or_default()))
 }
 
-/// Reads the footer's `column_orders`, and says whether it gives these leaves the order of their types
-/// or, for floats, IEEE's total order.
-pub(super) fn has_known_orders(lane: &mut Lane, leaves: &[Leaf]) -> Result<bool> {
-    let mut known = 0;
+/// Reads the footer's `column_orders`, and says for each of these leaves whether its bounds are in the
+/// order of its type or, for floats, in IEEE's total order.
+pub(super) fn read_known_orders(lane: &mut Lane, leaves: &[Leaf]) -> Result<Vec<bool>> {
+    let mut known = vec![false; leaves.len()];
     for index in 0..lane.list()?.0 as usize {
-        let mut is_known = false;
-        lane.fields(|lane, id, kind| lane.pass(kind).map(|()| is_known = matches!(id, 1 | 2)))?;
-        // The bounds of INT96 are never used.
-        let is_here = |leaf: &&Leaf| leaf.index == index && (is_known || leaf.physical == Type::INT96);
-        known += leaves.iter().filter(is_here).count();
+        let mut order = None;
+        lane.fields(|lane, id, kind| lane.pass(kind).map(|()| order = Some(id)))?;
+        for (leaf, is_known) in leaves.iter().zip(&mut known).filter(|(leaf, _)| leaf.index == index) {
+            let is_float = matches!(leaf.physical, Type::FLOAT | Type::DOUBLE);
+            *is_known =
+                order == Some(TYPE_DEFINED_ORDER) || (is_float && order == Some(IEEE_754_TOTAL_ORDER));
+        }
     }
-    Ok(known == leaves.len())
+    Ok(known)
 }

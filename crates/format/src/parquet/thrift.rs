@@ -9,7 +9,7 @@ pub(super) struct Kind(u8);
 
 impl Kind {
     pub const TRUE: Self = Self(1);
-    const FALSE: Self = Self(2);
+    pub const FALSE: Self = Self(2);
     const BYTE: Self = Self(3);
     const I16: Self = Self(4);
     const I32: Self = Self(5);

@@ -9,6 +9,9 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffe
 use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, DataType, Float16Type};
 use parquet::basic::Type;
 
+use super::convert::{
+    big_endian, decimal_from_bytes, each, int96_microseconds, narrow_signed, narrow_unsigned, try_each,
+};
 use super::encodings::{Encoded, Scratch, SpilledDictionary, bad_index, plain_length};
 use super::footer::Leaf;
 use super::inflate::Page;
@@ -72,23 +75,28 @@ pub(super) fn values_for(
     }
     let (same, width, scratch) = (kind.clone(), leaf.width.unwrap_or(0), Scratch::new(share, budget));
     Ok(match (leaf.physical, kind) {
-        (Type::BOOLEAN, _) => fixed(same, 1, |plain, _, out| out.extend_from_slice(plain), scratch),
-        (Type::INT32, DataType::Int8 | DataType::UInt8) => {
-            fixed(same, 4, |p, _, out| each(p, out, |[a, _, _, _]| a), scratch)
+        (Type::BOOLEAN, _) => fixed(same, 1, |plain, _, out| each(plain, out, |[byte]| byte), scratch),
+        (Type::INT32, DataType::Int8) => {
+            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_signed::<i8>), scratch)
         }
-        (Type::INT32, DataType::Int16 | DataType::UInt16) => fixed(
-            same,
-            4,
-            |plain, _, out| each(plain, out, |bytes| i32::from_le_bytes(bytes) as i16),
-            scratch,
-        ),
+        (Type::INT32, DataType::Int16) => {
+            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_signed::<i16>), scratch)
+        }
+        (Type::INT32, DataType::UInt8) => {
+            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_unsigned::<u8>), scratch)
+        }
+        (Type::INT32, DataType::UInt16) => {
+            fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_unsigned::<u16>), scratch)
+        }
         (Type::INT32 | Type::FLOAT, _) => {
             fixed(narrow(kind, 4), 4, |plain, _, out| each(plain, out, i32::from_le_bytes), scratch)
         }
         (Type::INT64 | Type::DOUBLE, _) => {
             fixed(narrow(kind, 8), 8, |plain, _, out| each(plain, out, i64::from_le_bytes), scratch)
         }
-        (Type::INT96, _) => fixed(same, 12, |plain, _, out| each(plain, out, int96_microseconds), scratch),
+        (Type::INT96, _) => {
+            fixed(same, 12, |plain, _, out| try_each(plain, out, int96_microseconds), scratch)
+        }
         _ if leaf.is_half_float => {
             let widen: Convert<f32> = |plain, _, out| {
                 each(plain, out, |bytes| {
@@ -99,16 +107,19 @@ pub(super) fn values_for(
         }
         (_, DataType::Decimal128(..=18, _)) if (1..=8).contains(&width) => {
             let convert: Convert<i64> = |plain, width, out| {
-                out.extend(plain.chunks_exact(width).map(|bytes| big_endian(bytes) as i64))
+                out.extend(plain.chunks_exact(width).map(|bytes| big_endian(bytes) as i64));
+                Ok(())
             };
             fixed(narrow(kind, 8), width, convert, scratch)
         }
-        (_, DataType::Decimal128(..)) if width > 0 => fixed(
-            same,
-            width,
-            |plain, width, out| out.extend(plain.chunks_exact(width).map(big_endian)),
-            scratch,
-        ),
+        (_, DataType::Decimal128(..)) if width > 0 => {
+            let convert: Convert<i128> = |plain, width, out| {
+                plain
+                    .chunks_exact(width)
+                    .try_for_each(|bytes| decimal_from_bytes(bytes).map(|it| out.push(it)))
+            };
+            fixed(same, width, convert, scratch)
+        }
         (_, DataType::Utf8 | DataType::Binary | DataType::Decimal128(..)) => {
             let is_text = *kind == DataType::Utf8;
             Box::new(Varying {
@@ -132,22 +143,6 @@ fn narrow(kind: &DataType, width: usize) -> DataType {
     }
 }
 
-#[inline]
-fn each<const N: usize, T>(plain: &[u8], out: &mut Vec<T>, convert: impl Fn([u8; N]) -> T) {
-    out.extend(plain.as_chunks().0.iter().map(|&bytes| convert(bytes)));
-}
-
-pub(super) fn big_endian(bytes: &[u8]) -> i128 {
-    let sign = bytes.first().map_or(0, |&first| i128::from(first as i8 >> 7));
-    bytes.iter().fold(sign, |number, &byte| number << 8 | i128::from(byte))
-}
-
-/// Nanoseconds into the day, and then the Julian day.
-fn int96_microseconds([nanoseconds @ .., a, b, c, d]: [u8; 12]) -> i64 {
-    let days = i64::from(i32::from_le_bytes([a, b, c, d])) - 2_440_588;
-    days.wrapping_mul(86_400_000_000).wrapping_add(i64::from_le_bytes(nanoseconds) / 1000)
-}
-
 enum Dictionary<T> {
     None,
     InMemory { values: T, _granted: Granted },
@@ -168,7 +163,7 @@ fn next_value(page: &mut Page, encoded: &mut Encoded, width: Option<usize>, out:
 }
 
 /// Turns whole plain values of the given width into Arrow's.
-type Convert<T> = fn(&[u8], usize, &mut Vec<T>);
+type Convert<T> = fn(&[u8], usize, &mut Vec<T>) -> Result<()>;
 
 /// Numbers, times and booleans.
 struct Fixed<T> {
@@ -189,7 +184,7 @@ impl<T: ArrowNativeType> Fixed<T> {
             if length == 0 {
                 return Err(ends_early());
             }
-            (self.convert)(&bytes[..length], self.width, &mut values);
+            (self.convert)(&bytes[..length], self.width, &mut values)?;
             page.consume(length);
         }
         Ok(values)
@@ -213,7 +208,7 @@ impl<T: ArrowNativeType> Fixed<T> {
                 let (mut keys, mut plain) = (vec![0; count], Scratch::new(usize::MAX, &page.budget));
                 indices.read(page, &mut keys)?;
                 dictionary.gather(&keys, &mut plain)?;
-                Ok(self.converted(&plain.bytes))
+                self.converted(&plain.bytes)
             }
             (encoded, _) => {
                 self.scratch.clear();
@@ -223,15 +218,15 @@ impl<T: ArrowNativeType> Fixed<T> {
                         return Err(corrupt("a value is not of its column's width"));
                     }
                 }
-                Ok(self.converted(&self.scratch.bytes))
+                self.converted(&self.scratch.bytes)
             }
         }
     }
 
-    fn converted(&self, plain: &[u8]) -> Vec<T> {
+    fn converted(&self, plain: &[u8]) -> Result<Vec<T>> {
         let mut values = Vec::with_capacity(plain.len() / self.width);
-        (self.convert)(plain, self.width, &mut values);
-        values
+        (self.convert)(plain, self.width, &mut values)?;
+        Ok(values)
     }
 }
 

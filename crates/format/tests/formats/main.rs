@@ -5,6 +5,7 @@ mod csv_content;
 mod csv_values;
 mod listing;
 mod parquet;
+mod parquet_writers;
 mod sources;
 
 use std::path::Path;
