@@ -6,6 +6,8 @@
 //! A target puts checksums right before it decodes, or nothing would get past them.
 
 mod control;
+pub mod parquet;
+mod parquet_seeds;
 mod run;
 mod table;
 mod wire;
@@ -20,7 +22,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub const TARGETS: [Target; 7] = [
+pub const TARGETS: [Target; 8] = [
     Target { name: "port", run: wire::call, seeds: wire::calls },
     Target { name: "messages", run: control::decode, seeds: control::messages },
     Target { name: "requests", run: control::serve, seeds: control::conversations },
@@ -28,6 +30,7 @@ pub const TARGETS: [Target; 7] = [
     Target { name: "index", run: run::look_up, seeds: run::indexes },
     Target { name: "manifest", run: table::open, seeds: table::manifests },
     Target { name: "input", run: table::scan, seeds: table::files },
+    Target { name: "parquet", run: parquet::check_values, seeds: parquet_seeds::files },
 ];
 
 /// Makes one to three small changes, of the kinds that upset lengths, tags and counts.

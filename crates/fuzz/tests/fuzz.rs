@@ -34,4 +34,5 @@ targets! {
     index: 2_000,
     manifest: 200_000,
     input: 4_000,
+    parquet: 4_000,
 }
