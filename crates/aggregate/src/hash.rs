@@ -3,6 +3,18 @@
 //! It is the same on every machine, and depends on a record's values but not on how its lanes happen
 //! to be held. Each lane adds a term, and a zero or an empty string adds nothing. The hash of a single
 //! word can be undone, so a compressed run may store it in the word's place.
+//!
+//! Whoever supplies the input must not be able to choose keys that collide (hash flooding). So every
+//! seed comes from [`random_seed`], and no two keys collide under all seeds:
+//!
+//! - The first lane's term is a bijection, so keys that differ only there never collide.
+//! - Each later lane's term is multilinear in the word's two 32-bit halves (Dietzfelbinger's
+//!   multiply-shift family), so keys that differ there collide under about one seed in 2^32 at most.
+//!   One multiplication would not do: it carries nothing from a word's top bits downwards, so the top
+//!   bits of two lanes could cancel whatever the multipliers.
+//! - A string's term is XXH3 with a secret seed.
+
+use std::hash::{BuildHasher, RandomState};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,34 +39,71 @@ pub fn inverse(odd: u64) -> u64 {
     (0..5).fold(odd, |guess, _| guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess))))
 }
 
-/// An odd multiplier with no pattern in it, from the SplitMix64 generator.
-fn multiplier(seed: u64, position: usize) -> u64 {
-    let mut z = ((seed << 20) + position as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+/// A seed that cannot be predicted from outside the process.
+pub fn random_seed() -> u64 {
+    RandomState::new().hash_one(0u8)
+}
+
+/// An odd multiplier with no pattern in it: the output of the SplitMix64 generator at `index`.
+fn multiplier(seed: u64, index: usize) -> u64 {
+    let mut z = seed.wrapping_add((index as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     z = (z ^ (z >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     z = (z ^ (z >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     (z ^ (z >> 31)) | 1
 }
 
+/// How the words of one lane become terms of the hash.
+#[derive(Clone, Copy)]
+enum Term {
+    Invertible { by: u64 },
+    Multilinear { whole_by: u64, high_by: u64 },
+}
+
+impl Term {
+    fn of_lane(seed: u64, lane: usize) -> Self {
+        let by = lane_multiplier(seed, lane);
+        match lane {
+            0 => Self::Invertible { by },
+            _ => Self::Multilinear { whole_by: by, high_by: multiplier(seed, 2 * lane + 2) },
+        }
+    }
+
+    #[inline(always)]
+    fn of_word(self, word: i64) -> u64 {
+        let word = word as u64;
+        match self {
+            Self::Invertible { by } => mix(word, by),
+            Self::Multilinear { whole_by, high_by } => {
+                word.wrapping_mul(whole_by).wrapping_add((word >> 32).wrapping_mul(high_by))
+            }
+        }
+    }
+}
+
+/// The multiplier at index 0 starts the sum, and each lane has the next two.
+fn lane_multiplier(seed: u64, lane: usize) -> u64 {
+    multiplier(seed, 2 * lane + 1)
+}
+
 /// Hashes each row of `lanes` into `hashes`. Different seeds give unrelated hashes.
 pub fn hash_lanes(lanes: &[Lane], rows: usize, seed: u64, hashes: &mut Vec<u64>) {
-    let terms =
-        || lanes.iter().enumerate().map(|(at, lane)| (lane, at + 1)).filter(|(lane, _)| !lane.is_zero());
+    let terms = || lanes.iter().zip(0..).filter(|(lane, _)| !lane.is_zero());
     let mut start = multiplier(seed, 0);
     for (lane, position) in terms() {
         if let Lane::Constant(word) = lane {
-            start = start.wrapping_add(mix(*word as u64, multiplier(seed, position)));
+            start = start.wrapping_add(Term::of_lane(seed, position).of_word(*word));
         }
     }
     hashes.clear();
     let varying = || terms().filter(|(lane, _)| !matches!(lane, Lane::Constant(_)));
     if let (Some((Lane::Words(words), position)), 1) = (varying().next(), varying().count()) {
-        let by = multiplier(seed, position);
-        hashes.extend(words.iter().map(|&word| mix(start.wrapping_add(mix(word as u64, by)), FINISH)));
+        let term = Term::of_lane(seed, position);
+        hashes.extend(words.iter().map(|&word| mix(start.wrapping_add(term.of_word(word)), FINISH)));
         return;
     }
     hashes.resize(rows, start);
     for (lane, position) in varying() {
-        add_terms(lane, multiplier(seed, position), hashes);
+        add_terms(lane, seed, position, hashes);
     }
     for hash in hashes {
         *hash = mix(*hash, FINISH);
@@ -63,28 +112,30 @@ pub fn hash_lanes(lanes: &[Lane], rows: usize, seed: u64, hashes: &mut Vec<u64>)
 
 /// What [`hash_lanes`] gives for a single lane of words.
 pub fn word_hasher(seed: u64) -> impl Fn(i64) -> u64 {
-    let (start, by) = (multiplier(seed, 0), multiplier(seed, 1));
+    let (start, by) = (multiplier(seed, 0), lane_multiplier(seed, 0));
     move |word| mix(start.wrapping_add(mix(word as u64, by)), FINISH)
 }
 
 /// The single lane that has these hashes.
 #[inline(always)]
 pub fn unhash(hashes: impl Iterator<Item = u64>, seed: u64) -> Lane {
-    let (start, by, finish) = (multiplier(seed, 0), inverse(multiplier(seed, 1)), inverse(FINISH));
+    let (start, by, finish) = (multiplier(seed, 0), inverse(lane_multiplier(seed, 0)), inverse(FINISH));
     hashes.map(|hash| unmix(unmix(hash, finish).wrapping_sub(start), by) as i64).collect()
 }
 
-fn add_terms(lane: &Lane, by: u64, hashes: &mut [u64]) {
+fn add_terms(lane: &Lane, seed: u64, position: usize, hashes: &mut [u64]) {
     if let Lane::Words(words) = lane {
+        let term = Term::of_lane(seed, position);
         for (hash, &word) in hashes.iter_mut().zip(words) {
-            *hash = hash.wrapping_add(mix(word as u64, by));
+            *hash = hash.wrapping_add(term.of_word(word));
         }
         return;
     }
+    let string_seed = lane_multiplier(seed, position);
     for (row, hash) in hashes.iter_mut().enumerate() {
         let string = lane.string(row);
         if !string.is_empty() {
-            *hash = hash.wrapping_add(xxh3_64_with_seed(string, by));
+            *hash = hash.wrapping_add(xxh3_64_with_seed(string, string_seed));
         }
     }
 }
@@ -106,6 +157,34 @@ mod tests {
         let empty = Lane::strings([&[][..], &[]].into_iter());
         let long = [Lane::from_iter([5, 5]), varying, Lane::from_iter([0, 0]), empty];
         assert_eq!(hashes(&short, 2), hashes(&long, 2));
+    }
+
+    /// Each lane varies only in the top bits of its word, or of each half of it.
+    #[test]
+    fn the_top_bits_of_different_lanes_do_not_cancel() {
+        const ROWS: usize = 1 << 12;
+        for pattern in [1 << 61, 1 << 61 | 1 << 29, 1 << 29] {
+            let digit = |row: usize, lane: usize| (row >> (3 * lane) & 7) as i64;
+            let lane = |lane| (0..ROWS).map(|row| digit(row, lane).wrapping_mul(pattern)).collect();
+            let mut hashes = hashes(&(0..4).map(lane).collect::<Vec<Lane>>(), ROWS);
+            hashes.sort_unstable();
+            hashes.dedup();
+            assert_eq!(hashes.len(), ROWS, "{pattern:x}");
+        }
+    }
+
+    #[test]
+    fn keys_chosen_against_one_seed_spread_under_a_seed_that_differs_in_any_bit() {
+        const ROWS: usize = 6400;
+        let chosen = [unhash(0..ROWS as u64, 7)];
+        assert!(hashes(&chosen, ROWS).into_iter().eq(0..ROWS as u64));
+        for bit in 0..64 {
+            let mut hashes = Vec::new();
+            hash_lanes(&chosen, ROWS, 7 ^ 1 << bit, &mut hashes);
+            let mut counts = [0u32; 64];
+            hashes.iter().for_each(|hash| counts[(hash >> 58) as usize] += 1);
+            assert!(counts.iter().all(|count| (50..150).contains(count)), "bit {bit}: {counts:?}");
+        }
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub use combiner::{Combiner, Emit};
 pub use common::CommonWords;
 pub use distinct::DistinctCounter;
 pub use grouping::{Encoded, Encoder, Grouping, Stream, StreamId};
-pub use hash::{hash_lanes, inverse, unhash, word_hasher};
+pub use hash::{hash_lanes, inverse, random_seed, unhash, word_hasher};
 pub use key::Dictionary;
 pub use lane::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};
 pub use state::state_lanes;

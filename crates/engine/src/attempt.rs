@@ -18,7 +18,7 @@ use crate::Engine;
 /// A job's plan, made ready once for all of its tasks on this worker.
 pub struct Job {
     pub plan: Arc<JobPlan>,
-    pub program: Program,
+    pub program: Arc<Program>,
     pub grouping: Arc<Grouping>,
     /// For each exchange.
     pub codes: Vec<Codes>,
@@ -34,9 +34,10 @@ impl Job {
         let longest_block = 4 * Shares::record(&program) + (256 << 10);
         let room = tidewater_plan::task_memory(memory, &program.query, program.reads_far);
         program.task_memory = program.task_memory.min(room);
+        let program = Arc::new(program);
         let grouping = Arc::new(program.grouping());
         let codes = (0..plan.exchanges.len())
-            .map(|exchange| Codes { grouping: grouping.clone(), exchange })
+            .map(|exchange| Codes { program: program.clone(), grouping: grouping.clone(), exchange })
             .collect();
         Self { grouping, codes, splits: Splits::of(&plan.input), plan, program, longest_block }
     }
@@ -55,13 +56,14 @@ impl Job {
 
 /// What the plan says about compressing one exchange's runs.
 pub struct Codes {
+    program: Arc<Program>,
     grouping: Arc<Grouping>,
     exchange: usize,
 }
 
 impl Codebook for Codes {
     fn seed(&self, stream: StreamId) -> u64 {
-        Program::seed(self.exchange, 0, stream)
+        self.program.seed(self.exchange, 0, stream)
     }
 
     fn common(&self, stream: StreamId, lane: usize) -> Option<&CommonWords> {

@@ -132,7 +132,7 @@ impl<'a> Mapper<'a> {
         let mut hashes = Vec::new();
         if !hot.is_empty() {
             let values = grouping.routing_lanes(grouping.id(Stream::Rows { column }), &rows);
-            hash_lanes(values, rows.rows, Program::HOT_SEED, &mut hashes);
+            hash_lanes(values, rows.rows, self.job.program.hot_seed(), &mut hashes);
         }
         let mut ways = [const { Vec::new() }; 3];
         for row in 0..rows.rows {

@@ -2,7 +2,7 @@
 
 use tidewater_aggregate::{Batch, Combiner, Lane, Stream, StreamId, hash_lanes};
 use tidewater_model::{Ranges, TaskError};
-use tidewater_plan::{Program, Shares};
+use tidewater_plan::Shares;
 use tidewater_run::{Buckets, Partitioner, Run, RunWriter};
 
 use crate::attempt::Attempt;
@@ -18,7 +18,7 @@ pub struct Spool<'a> {
 }
 
 impl<'a> Spool<'a> {
-    /// See [`Program::seed`] for `exchange` and `depth`.
+    /// See [`tidewater_plan::Program::seed`] for `exchange` and `depth`.
     pub fn new(attempt: &'a Attempt, exchange: usize, depth: u32, buckets: Buckets, memory: usize) -> Self {
         let buffer = Partitioner::new(buckets.clone(), memory);
         let writer =
@@ -35,7 +35,8 @@ impl<'a> Spool<'a> {
     }
 
     pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
-        hash_lanes(routing, batch.rows, Program::seed(self.exchange, self.depth, stream), &mut self.hashes);
+        let seed = self.attempt.job.program.seed(self.exchange, self.depth, stream);
+        hash_lanes(routing, batch.rows, seed, &mut self.hashes);
         if self.depth == 0 && !routing.is_empty() {
             self.attempt.job.grouping.confine(stream, &mut self.hashes);
         }

@@ -3,7 +3,7 @@
 //! Everything that decides *where* a record goes is fixed here, so that every attempt agrees on it.
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{Dictionary, Grouping, StreamId};
+use tidewater_aggregate::{Dictionary, Grouping, StreamId, random_seed};
 use tidewater_model::ByteCount;
 use tidewater_scans::Night;
 use tidewater_sql::Query;
@@ -47,6 +47,9 @@ pub struct Program {
     pub task_memory: ByteCount,
     /// A key or value with this share of the rows is too much to send to one worker.
     pub hot_share: f64,
+    /// Drawn at random for each job, so that no input can be made to fall in one range, or in one
+    /// partition of every spill pass. All the seeds that route records derive from it.
+    pub(crate) job_seed: u64,
 }
 
 /// How the rows of one DISTINCT column meet.
@@ -70,7 +73,9 @@ pub enum Purpose {
 
 impl Program {
     /// The seed of the hashes in [`Route::ByValue`].
-    pub const HOT_SEED: u64 = 0x407;
+    pub fn hot_seed(&self) -> u64 {
+        self.job_seed
+    }
 
     /// The part of such a hash that is kept. A value that shares it with a hot one only goes the slow way.
     pub fn hot_mark(hash: u64) -> u64 {
@@ -92,6 +97,7 @@ impl Program {
             compresses,
             task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),
+            job_seed: random_seed(),
         }
     }
 
@@ -112,7 +118,7 @@ impl Program {
 
     /// The seed that routes a stream in an exchange. A task that sorts its range again does so at a
     /// greater `depth`, since all its records share the top of the first hash.
-    pub fn seed(exchange: usize, depth: u32, stream: StreamId) -> u64 {
-        (1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(stream.0)
+    pub fn seed(&self, exchange: usize, depth: u32, stream: StreamId) -> u64 {
+        self.job_seed ^ ((1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(stream.0))
     }
 }

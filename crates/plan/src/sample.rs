@@ -88,14 +88,19 @@ impl Spread {
 }
 
 /// The sorted hashes of a stream's keys, and their spread.
-fn survey(grouping: &Grouping, stream: Stream, batches: impl Iterator<Item = Batch>) -> (Vec<u64>, Spread) {
+fn survey(
+    grouping: &Grouping,
+    seed: u64,
+    stream: Stream,
+    batches: impl Iterator<Item = Batch>,
+) -> (Vec<u64>, Spread) {
     // A sighting is a hash with the number of its batch in the low bits, so that one sort orders both.
     const BATCH_MASK: u64 = 0xffff;
     let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
     let mut seen = HashSet::new();
     for (number, batch) in (0..).zip(batches) {
         let keys = grouping.routing_lanes(grouping.id(stream), &batch);
-        hash_lanes(keys, batch.rows, Program::HOT_SEED, &mut hashes);
+        hash_lanes(keys, batch.rows, seed, &mut hashes);
         // Many keys in the same order again are a copy of a file, which would make them all look common.
         if !seen.insert(hashes.clone()) && hashes.iter().collect::<HashSet<_>>().len() > MANY_KEYS {
             continue;
@@ -120,13 +125,14 @@ fn survey(grouping: &Grouping, stream: Stream, batches: impl Iterator<Item = Bat
 /// The key, in words, of the first of these partials whose hash has this mark.
 fn key_with_mark(
     grouping: &Grouping,
+    seed: u64,
     set: usize,
     mut batches: impl Iterator<Item = Batch>,
     mark: u64,
 ) -> String {
     let (stream, mut hashes) = (grouping.id(Stream::Partials { set }), Vec::new());
     let found = batches.find_map(|batch| {
-        hash_lanes(grouping.routing_lanes(stream, &batch), batch.rows, Program::HOT_SEED, &mut hashes);
+        hash_lanes(grouping.routing_lanes(stream, &batch), batch.rows, seed, &mut hashes);
         let row = hashes.iter().position(|&hash| Program::hot_mark(hash) == mark)?;
         Some(grouping.key_in_words(set, &batch, row))
     });
@@ -154,24 +160,25 @@ impl Sample {
         learn_dictionaries(program, &evaluated);
 
         let grouping = program.grouping();
+        let seed = program.hot_seed();
         let mut encoder = Encoder::new(&grouping, usize::MAX);
         let encode = |rows: &Rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
         let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
-            let (hashes, spread) = survey(&grouping, Stream::Partials { set }, partials());
+            let (hashes, spread) = survey(&grouping, seed, Stream::Partials { set }, partials());
             // In a sample that is the whole input, nothing is chance.
             let least = if scale > 1.0 { HOT_SIGHTINGS } else { 1 };
             for sightings in hashes.chunk_by(u64::eq).filter(|it| it.len() >= least && grouping.has_key(set))
             {
                 let rows = (sightings.len() as f64 * scale) as u64;
-                hottest.offer(rows, || key_with_mark(&grouping, set, partials(), sightings[0]));
+                hottest.offer(rows, || key_with_mark(&grouping, seed, set, partials(), sightings[0]));
             }
             spread
         };
         let groups = (0..grouping.sets()).map(groups).collect();
-        let column = |column| DistinctColumn::survey(&grouping, column, &encoded, program.hot_share);
+        let column = |column| DistinctColumn::survey(&grouping, column, &encoded, program);
         Ok(Self {
             sampled_rows,
             input_rows: sample.estimated_rows as f64,
@@ -206,19 +213,21 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {
 }
 
 impl DistinctColumn {
-    fn survey(grouping: &Grouping, column: usize, sample: &[Encoded], hot_share: f64) -> Self {
+    fn survey(grouping: &Grouping, column: usize, sample: &[Encoded], program: &Program) -> Self {
+        let seed = program.hot_seed();
         let rows = |with_measures| sample.iter().map(move |rows| rows.rows(column, with_measures));
-        let (hashes, values) = survey(grouping, Stream::Rows { column }, rows(false));
+        let (hashes, values) = survey(grouping, seed, Stream::Rows { column }, rows(false));
         let with_measures: usize = rows(true).map(|batch| packed_bytes(&batch)).sum();
         let pairs = |set| {
             survey(
                 grouping,
+                seed,
                 Stream::Pairs { column, set },
                 rows(false).map(|rows| grouping.pairs_of(column, set, &rows)),
             )
             .1
         };
-        let least = HOT_SIGHTINGS.max((hot_share * values.records) as usize);
+        let least = HOT_SIGHTINGS.max((program.hot_share * values.records) as usize);
         let hot = || hashes.chunk_by(u64::eq).filter(|sightings| sightings.len() >= least);
         Self {
             values,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use tidewater_machine::Pages;
 
 use crate::state::Op;
-use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};
+use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, random_seed};
 use shortcut::Shortcut;
 pub use update::Sightings;
 
@@ -61,6 +61,9 @@ pub struct Table {
     groups: usize,
     capacity: usize,
     hashes: Vec<u64>,
+    /// Random, so that neither chosen keys nor the records of one range crowd one part of the index.
+    /// Groups are numbered in the order of their arrival, so no output depends on it.
+    seed: u64,
 }
 
 struct Heap {
@@ -100,6 +103,7 @@ impl Table {
             groups: 0,
             capacity: 0,
             hashes: Vec::new(),
+            seed: random_seed(),
             shape: shape.clone(),
         };
         for (lane, op) in (shape.keys..).zip(shape.ops.iter()).filter(|(_, op)| op.identity() != 0) {

@@ -6,8 +6,6 @@ use tidewater_machine::prefetch;
 use super::{Heap, Place, SLOTS_PER_GROUP, Table};
 use crate::{Batch, Lane, hash_lanes};
 
-/// Unrelated to the seeds that route records, or a range's records would crowd one end of the index.
-const SEED: u64 = 0x7ab1e;
 const GROUP_MASK: u32 = (1 << 24) - 1;
 /// A table smaller than this is in the cache already.
 const CACHED_BYTES: usize = 256 << 10;
@@ -83,7 +81,7 @@ impl Table {
         if let Some(found) = places.as_ref().and_then(|places| self.shortcut.find(places)) {
             return found;
         }
-        hash_lanes(keys, batch.rows, SEED, &mut self.hashes);
+        hash_lanes(keys, batch.rows, self.seed, &mut self.hashes);
         let found = match words[..] {
             _ if !strings.is_empty() => self.probe(WithStrings(Words(&words), &strings)),
             [a] => self.probe(Words([a])),
@@ -134,7 +132,7 @@ impl Table {
         let mut group = 0;
         while group < self.groups {
             let keys = self.batch(group, self.shape.keys);
-            hash_lanes(&keys.lanes, keys.rows, SEED, &mut self.hashes);
+            hash_lanes(&keys.lanes, keys.rows, self.seed, &mut self.hashes);
             let index = &mut self.index.half_words_mut()[..self.capacity * SLOTS_PER_GROUP];
             for &hash in &self.hashes {
                 let mut at = home(hash, index.len());
