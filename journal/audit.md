@@ -7,7 +7,8 @@ client. Whatever goes wrong between those needs real processes, and a judge that
 
 Comparing each answer with the reference shows that it is exact, but not that it is the *latest*, since every run of the
 rollup gives the same rows. So each write puts its own number in a column of every row, and each repeat of a request id
-puts a different one there. A mixture, a stale read and a second run then each show in the rows themselves.
+would put a different one there: the time at which it was planned, from `now()`, since a repeat with different SQL is refused.
+A mixture, a stale read and a second run then each show in the rows themselves.
 
 With every value unique, no search for an order is needed, as general checkers of linearizability must make: two versions
 of a table either clash or do not. Drops are the exception, since they all look alike. A read that finds no table needs

@@ -59,6 +59,8 @@ pub struct Caller {
     open: Mutex<BTreeMap<u32, Millis>>,
     /// When the latest job to have been followed to its end was sent.
     latest_job: Mutex<Millis>,
+    /// The number of each sending of a rollup, by its request and the time at which it began.
+    sendings: Mutex<BTreeMap<(u32, Millis), u32>>,
 }
 
 impl Caller {
@@ -67,7 +69,17 @@ impl Caller {
         let (scratch, history) = (scratch.canonicalize()?, Recorder::open(history)?);
         let (open, latest_job) = (Mutex::default(), Mutex::default());
         let (gateway, bucket) = (Gateway::start(&target, &scratch)?, Bucket::start(&target, &scratch)?);
-        Ok(Self { target, scratch, gateway, bucket, history, next: AtomicU32::new(1), open, latest_job })
+        Ok(Self {
+            target,
+            scratch,
+            gateway,
+            bucket,
+            history,
+            next: AtomicU32::new(1),
+            open,
+            latest_job,
+            sendings: Mutex::default(),
+        })
     }
 
     /// Those besides the command line.
@@ -129,7 +141,10 @@ impl Caller {
         flags: &[String],
         kill_after: Option<Duration>,
     ) -> io::Result<Call> {
-        let sql = content::stamped_rollup(run.stamp);
+        let sql = content::stamped_rollup(run.stamp.request);
+        // The earlier sending has ended, and must not share a millisecond with this one.
+        std::thread::sleep(Duration::from_millis(1));
+        self.sendings.lock().insert((run.stamp.request, now()), run.stamp.sending);
         let output = match door {
             Door::Command => "output".into(),
             Door::S3 => format!("s3://{BUCKET}/{}", run.stamp.request),
@@ -140,6 +155,12 @@ impl Caller {
         arguments.extend(if run.detach { &["--detach"][..] } else { &["--report", "report"] });
         arguments.extend(flags.iter().map(String::as_str));
         self.call_by(door, Ask::Run(run.clone()), &arguments, kill_after)
+    }
+
+    /// The latest sending of a request to have begun by `time`. With none it is 0, which no write has.
+    fn sending_at(&self, request: u32, time: Millis) -> u32 {
+        let sendings = self.sendings.lock();
+        sendings.range((request, 0)..=(request, time)).next_back().map_or(0, |(_, &sending)| sending)
     }
 
     pub fn call(&self, ask: Ask, arguments: &[&str], kill_after: Option<Duration>) -> io::Result<Call> {
@@ -183,9 +204,10 @@ impl Caller {
             Some(workers) => serde_json::from_value(workers.take())?,
             None => Vec::new(),
         };
+        let sending_at = |request, time| self.sending_at(request, time);
         let content = match &export {
-            Some(export) => content::read_export(export),
-            None => content::read(&folder.path().join("output")),
+            Some(export) => content::read_export(export, &sending_at),
+            None => content::read(&folder.path().join("output"), &sending_at),
         };
         let call = Call { began, ended, door, ask, exit, message, job, content, workers };
         self.history.record(&Event::Call(Box::new(call.clone())))?;

@@ -15,15 +15,20 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tidewater_scans::{Digest, Night, ROLLUP};
 
 use super::INPUT_TABLE;
-use crate::history::{Content, Stamp};
+use crate::history::{Content, Millis, Stamp};
 
 /// A table of numbers has several files, so that a reader could get a mixture.
 const NUMBER_FILES: i64 = 4;
 const NUMBERS_PER_FILE: i64 = 20_000;
 
-pub fn stamped_rollup(Stamp { request, sending }: Stamp) -> String {
+/// Gives the number of a request's sending that was under way at a time.
+pub type SendingAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
+
+/// A request id is refused with different SQL, so the text cannot say which sending this is. The
+/// rows carry the time at which the job was planned instead, which falls within exactly one sending.
+pub fn stamped_rollup(request: u32) -> String {
     ROLLUP
-        .replacen("SELECT", &format!("SELECT {request} AS request, {sending} AS sending,"), 1)
+        .replacen("SELECT", &format!("SELECT {request} AS request, now() AS planned,"), 1)
         .replace("FROM scans", &format!("FROM {INPUT_TABLE}"))
 }
 
@@ -65,23 +70,27 @@ fn digest_of_numbers(numbers: &Int64Array) -> Digest {
 }
 
 /// None if there is no such folder. One that cannot be read has a fingerprint that nothing expects.
-pub fn read(folder: &Path) -> Option<Content> {
-    folder.exists().then(|| try_read(folder, &[]).unwrap_or_else(unreadable))
+pub fn read(folder: &Path, sending_at: SendingAt) -> Option<Content> {
+    folder.exists().then(|| try_read(folder, &[], sending_at).unwrap_or_else(unreadable))
 }
 
 /// As a reader of S3 is told to: not until there is `_SUCCESS`, and then every file but the two marks.
-pub fn read_export(folder: &Path) -> Option<Content> {
+pub fn read_export(folder: &Path, sending_at: SendingAt) -> Option<Content> {
     folder
         .join("_SUCCESS")
         .exists()
-        .then(|| try_read(folder, &["_STARTED", "_SUCCESS"]).unwrap_or_else(unreadable))
+        .then(|| try_read(folder, &["_STARTED", "_SUCCESS"], sending_at).unwrap_or_else(unreadable))
 }
 
 fn unreadable(error: impl Display) -> Content {
     Content { fingerprint: format!("unreadable: {error}"), ..Content::default() }
 }
 
-fn try_read(folder: &Path, marks: &[&str]) -> Result<Content, Box<dyn std::error::Error>> {
+fn try_read(
+    folder: &Path,
+    marks: &[&str],
+    sending_at: SendingAt,
+) -> Result<Content, Box<dyn std::error::Error>> {
     let (mut content, mut digest) = (Content::default(), Digest::default());
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
@@ -94,8 +103,16 @@ fn try_read(folder: &Path, marks: &[&str]) -> Result<Content, Box<dyn std::error
                 let column = batch.column_by_name(name).ok_or(format!("no column {name}"))?;
                 Ok(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
             };
-            for (&request, &sending) in column("request")?.values().iter().zip(column("sending")?.values()) {
-                content.stamps.insert(Stamp { request: request.try_into()?, sending: sending.try_into()? });
+            // An upload's rows name their sending, and a rollup's give a time in microseconds.
+            let is_upload = batch.column_by_name("sending").is_some();
+            let marks = column(if is_upload { "sending" } else { "planned" })?;
+            for (&request, &mark) in column("request")?.values().iter().zip(marks.values()) {
+                let request = request.try_into()?;
+                let sending = match is_upload {
+                    true => mark.try_into()?,
+                    false => sending_at(request, (mark / 1000).try_into()?),
+                };
+                content.stamps.insert(Stamp { request, sending });
             }
             let part = column("number").map(|numbers| digest_of_numbers(&numbers));
             digest = digest + part.or_else(|_| Digest::of_batch(&batch))?;
