@@ -16,6 +16,7 @@ mod leader;
 mod lease;
 mod output;
 mod query;
+mod retry;
 mod table;
 mod table_names;
 mod upload;
@@ -36,7 +37,7 @@ pub use query::{JobName, Options, Prepared, Query, unix_ms};
 pub use table::Table;
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
-    Cluster, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
+    Cluster, Fingerprint, InputState, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
 };
 pub use tidewater_plan::Overrides;
 pub use tidewater_sql::Explain;

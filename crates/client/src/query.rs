@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use tidewater_control::protocol::{Readable, Request, Submission, Version, WorkerState};
+use tidewater_control::protocol::{
+    Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
+};
 use tidewater_format::{Allowed, Open, Paths, Source, pin_for};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member};
 use tidewater_plan::{Overrides, Planned};
@@ -11,6 +13,7 @@ use tidewater_scans::Night;
 use tidewater_sql::{Explain, Sieve, Statement};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::retry::{digest_files, fingerprint};
 use crate::table_names::{find, find_path};
 use crate::{Client, Result, Snapshot, blocking, wrong_reply};
 
@@ -44,6 +47,9 @@ pub struct Query {
 struct Bound {
     source: Source,
     statement: Statement,
+    /// None for a cluster table.
+    path: Option<String>,
+    state: InputState,
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +61,7 @@ pub struct Options {
 /// A job that is ready to submit.
 pub struct Prepared {
     pub explain: Explain,
+    pub fingerprint: Fingerprint,
     planned: Planned,
     label: JobLabel,
     as_of: Version,
@@ -87,6 +94,11 @@ impl Query {
         self.bound.is_none().then_some(&self.table)
     }
 
+    /// The files that it reads, if its table was given by a path.
+    pub(crate) fn files(&self) -> Option<InputState> {
+        self.bound.as_ref().map(|bound| bound.state)
+    }
+
     /// Whether it is known to be an EXPLAIN that runs nothing and reads no cluster table.
     pub fn needs_no_cluster(&self) -> bool {
         self.bound.as_ref().is_some_and(|bound| matches!(bound.statement.explain, Explain::Plan))
@@ -100,19 +112,26 @@ impl Query {
 }
 
 impl Bound {
-    fn new(sql: &str, source: Source) -> Result<Self> {
-        Ok(Self { statement: tidewater_sql::plan(sql, &source.schema)?, source })
+    fn to_table(sql: &str, snapshot: &Snapshot) -> Result<Self> {
+        let source = snapshot.source();
+        let statement = tidewater_sql::plan(sql, &source.schema)?;
+        Ok(Self { source, statement, path: None, state: InputState::Table(snapshot.version) })
     }
 
     fn to_path(sql: &str, path: &str, open: &dyn Open) -> Result<Self> {
-        let (source, statement) = pin_for(path, open, |source| {
+        let (source, (statement, listed)) = pin_for(path, open, |source| {
+            let listed = digest_files(&source.files);
             let statement = tidewater_sql::plan(sql, &source.schema)?;
             if let Some(sieve) = Sieve::new(&statement.query) {
                 source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
             }
-            Ok(statement)
+            Ok((statement, listed))
         })?;
-        Ok(Self { source, statement })
+        let state = match source.files.len() as u64 + source.folders.pruned_files {
+            0 => InputState::Absent,
+            _ => InputState::Files { listed, read: digest_files(&source.files) },
+        };
+        Ok(Self { source, statement, path: Some(path.into()), state })
     }
 
     async fn plan(
@@ -159,7 +178,7 @@ impl Client {
             Some(bound) => (bound, query.open, None),
             None => {
                 let snapshot = self.open_for_sql(&query.table).await?;
-                (Bound::new(&query.sql, snapshot.source())?, self.remote.clone(), Some(snapshot))
+                (Bound::to_table(&query.sql, &snapshot)?, self.remote.clone(), Some(snapshot))
             }
         };
         // To a leader that was only just elected, workers that are well still look to be joining.
@@ -169,19 +188,29 @@ impl Client {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
         let explain = bound.statement.explain;
+        let fingerprint = fingerprint(&query.sql, bound.path.as_deref(), bound.state, &options);
         let planning =
             bound.plan(query.sql, open, workers, self.leader.dialer.credentials().is_some(), options);
         let planned = match &input {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,
         };
-        Ok(Prepared { explain, planned, label: JobLabel::default(), as_of: cluster.as_of, input })
+        Ok(Prepared {
+            explain,
+            fingerprint,
+            planned,
+            label: JobLabel::default(),
+            as_of: cluster.as_of,
+            input,
+        })
     }
 
     /// A job in which the workers make a table of sample scans.
     pub async fn prepare_scans(&self, night: Night, destination: Destination) -> Result<Prepared> {
-        let planned = tidewater_plan::plan_scans(night, destination)?;
+        let planned = tidewater_plan::plan_scans(night, destination.clone())?;
+        let options = Options { destination, overrides: Overrides::default() };
         Ok(Prepared {
+            fingerprint: fingerprint(&planned.plan.sql, None, InputState::Absent, &options),
             explain: Explain::No,
             planned,
             label: JobLabel::default(),
@@ -191,15 +220,16 @@ impl Client {
     }
 
     /// Returns once the job is accepted, now or earlier. From then on it does not need its client.
+    /// It fails if a different request has the same request id.
     pub async fn submit(&self, name: JobName, prepared: Prepared) -> Result<()> {
-        let Prepared { mut planned, label, as_of, input, .. } = prepared;
+        let Prepared { mut planned, label, as_of, input, fingerprint, .. } = prepared;
+        let fingerprint = name.repeatable.then(|| fingerprint.into());
         let reads = input.as_ref().map(|snapshot| snapshot.version);
         if reads.is_some() {
             planned.plan.input.files = Default::default();
         }
         let label = JobLabel { submitted_ms: unix_ms(SystemTime::now()), ..label };
-        let submission =
-            Submission { id: name.id, named: name.repeatable, as_of, reads, plan: planned.plan, label };
+        let submission = Submission { id: name.id, fingerprint, as_of, reads, plan: planned.plan, label };
         self.change(Request::Submit(submission), wrong_reply).await?;
         if let Some(snapshot) = input {
             snapshot.close().await;

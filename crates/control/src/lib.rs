@@ -15,6 +15,7 @@ mod catalog;
 mod channel;
 mod context;
 mod event;
+mod fingerprint;
 mod leader;
 mod message;
 pub mod protocol;

@@ -11,6 +11,8 @@ use tidewater_model::{
     ByteCount, Failure, JobId, JobLabel, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan, WorkerId,
 };
 
+pub use crate::fingerprint::{Fingerprint, InputState};
+
 /// How long an open version or an upload outlives its latest [`Request::Renew`] or
 /// [`Request::Upload`]. Renew about five times as often.
 pub const LEASE: Duration = Duration::from_secs(15);
@@ -34,7 +36,8 @@ pub struct Reader(pub u64);
 pub enum Request {
     /// Gives [`Reply::Cluster`].
     Cluster,
-    /// Gives [`Reply::Done`] once the job is accepted, now or earlier, whatever has become of it.
+    /// Gives [`Reply::Done`] once the job is accepted, now or earlier, whatever has become of it. It is
+    /// refused if a request with another [`Fingerprint`] has the id.
     Submit(Submission),
     /// Gives [`Reply::Job`] at once.
     Job(JobId),
@@ -73,6 +76,9 @@ pub enum Request {
     /// Gives [`Reply::Jobs`] at once, for monitoring. It costs no round of messages to every worker, and
     /// so may come from a leader that was deposed a moment ago.
     Glance,
+    /// Asks whether this request has been accepted before, and submits nothing. Gives [`Reply::Done`] if
+    /// it has, [`Reply::NotFound`] if the id is not known, and a refusal if another request has the id.
+    Recognize { id: JobId, fingerprint: Fingerprint },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,9 +110,9 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
     pub id: JobId,
-    /// Whether `id` was derived from a request id. Such ids are remembered apart from the others,
+    /// Present if `id` was derived from a request id. Such ids are remembered apart from the others,
     /// so that a stream of small queries cannot push them out.
-    pub named: bool,
+    pub fingerprint: Option<Box<Fingerprint>>,
     /// From [`Cluster::as_of`], asked before the first try and the same in every retry. If the
     /// cluster has forgotten any job accepted since, it refuses, because that job may be this one.
     pub as_of: Version,

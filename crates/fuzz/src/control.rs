@@ -137,7 +137,7 @@ fn submit(id: u64, reads: Option<Version>, files: Vec<InputFile>) -> Request {
     };
     Request::Submit(Submission {
         id: JobId(id),
-        named: true,
+        fingerprint: Some(Default::default()),
         as_of: Version(0),
         reads,
         plan,

@@ -128,7 +128,17 @@ impl Client {
             if reads.is_some() {
                 plan.input.files = Default::default();
             }
-            (change, Submission { id, named: true, as_of, reads, plan, label: Default::default() })
+            (
+                change,
+                Submission {
+                    id,
+                    fingerprint: Some(Default::default()),
+                    as_of,
+                    reads,
+                    plan,
+                    label: Default::default(),
+                },
+            )
         };
         let is_large = submission.plan.disk > workload::SMALL_JOB_DISK;
         let reply = self.ask(Request::Submit(submission)).await;

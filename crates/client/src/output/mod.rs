@@ -8,6 +8,7 @@ use std::io::Write;
 use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_control::protocol::Fingerprint;
 use tidewater_format::{Open, ResultWriter};
 use tidewater_machine::{DirectFile, Pages};
 use tidewater_model::{ByteCount, InputFile, StoredFile};
@@ -38,6 +39,15 @@ impl Output {
             Some(url) => Place::S3(blocking(move || Ok(Export::check(url, owner)?)).await?),
             None => Place::Folder(OutputFolder::check(given)?),
         }))
+    }
+
+    /// Says which request the owner's job serves. A job that `is_new` refuses a folder in S3 that another
+    /// request began under the same request id, on another cluster or before this one forgot the id.
+    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
+        match &mut self.0 {
+            Place::S3(export) => Ok(export.bind_to_request(fingerprint, is_new)?),
+            Place::Folder(_) => Ok(()),
+        }
     }
 
     /// Whether its owner has written all of it already.

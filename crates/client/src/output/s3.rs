@@ -2,17 +2,20 @@
 //!
 //! The rule for readers is Hadoop's: **a folder is whole once it has `_SUCCESS`**. An export goes:
 //!
-//! 1. Create `_STARTED`, unless it exists. It names the folder's one owner, for good.
+//! 1. Create `_STARTED`, unless it exists. It names the folder's one owner, for good. For a job
+//!    with a request id, a second line identifies the request, since a request id can be reused.
 //! 2. Remove what that owner left there of another result, and send the files that are not there yet.
 //! 3. Make sure that the folder holds those files and no others, and create `_SUCCESS`, which lists them.
 //!
 //! A file's name has the id of its bytes in it, so a step that is done twice changes nothing, and an
 //! owner that was killed at any point starts again from the first.
 
+use tidewater_control::protocol::Fingerprint;
 use tidewater_format::{STARTED, SUCCESS};
 use tidewater_model::{Failure, FailureKind, StoredFile};
 use tidewater_s3::{ErrorKind, Listed, Url};
 
+use crate::retry::request_marks;
 use crate::{Error, Result};
 
 const PART: &str = "part-";
@@ -24,6 +27,12 @@ pub(super) struct Export {
     owner: String,
     /// Whether the owner had ended an export here already.
     pub is_whole: bool,
+    /// What `_STARTED` held when the folder was checked.
+    started: Option<String>,
+    /// Identifies the request, if the owner is a job with a request id.
+    request: Option<[String; 2]>,
+    /// Whether no cluster has confirmed that the owner's earlier tries were of the same request.
+    is_new_job: bool,
 }
 
 /// One file of an export.
@@ -48,22 +57,33 @@ impl Part {
 impl Export {
     /// It writes nothing, so a job that fails leaves no trace.
     pub fn check(folder: Url, owner: String) -> Result<Self, Failure> {
-        let mut export = Self { folder, owner, is_whole: false };
+        let mut export =
+            Self { folder, owner, is_whole: false, started: None, request: None, is_new_job: false };
         let there = export.list().map_err(tidewater_s3::Error::of_argument)?;
         let has = |name| there.iter().any(|part| part.name == name);
         export.is_whole = has(SUCCESS);
         if has(STARTED) {
             let owner = export.folder.join(STARTED).text().map_err(tidewater_s3::Error::of_argument)?;
             export.check_owner(&owner)?;
+            export.started = Some(owner);
         } else if !there.is_empty() {
             return Err(export.refuse("is not empty"));
         }
         Ok(export)
     }
 
+    /// See [`super::Output::bind_to_request`].
+    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<(), Failure> {
+        self.request = Some(request_marks(fingerprint));
+        self.is_new_job = is_new;
+        self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
+    }
+
     /// Takes the folder, and gives those of `parts` that it holds already.
     pub fn begin(&self, parts: &[Part]) -> Result<Vec<Part>> {
-        self.check_owner(&self.folder.join(STARTED).create(&format!("{}\n", self.owner))?)?;
+        let request = self.request.as_ref().map(|marks| format!("request {}\n", marks.join(" ")));
+        let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
+        self.check_owner(&self.folder.join(STARTED).create(&started)?)?;
         let there = self.list()?;
         if there.iter().any(|part| part.name == SUCCESS) {
             return Ok(parts.to_vec());
@@ -105,9 +125,15 @@ impl Export {
         Ok(parts)
     }
 
-    fn check_owner(&self, found: &str) -> Result<(), Failure> {
-        match found.trim_end() {
-            found if found == self.owner => Ok(()),
+    fn check_owner(&self, started: &str) -> Result<(), Failure> {
+        let (owner, request) = started.split_once("\nrequest ").unwrap_or((started, ""));
+        let is_marked = |mark: &String| request.contains(mark.as_str());
+        let is_same_request = !self.is_new_job || self.request.iter().flatten().any(is_marked);
+        match owner.trim_end() {
+            found if found == self.owner && is_same_request => Ok(()),
+            found if found == self.owner => {
+                Err(self.refuse("holds the output of a different request that had the same request id"))
+            }
             found => {
                 let state = if self.is_whole { "" } else { "unfinished " };
                 Err(self.refuse(&format!("is not empty, as it holds the {state}output of {found:.100}")))

@@ -9,7 +9,7 @@ use tidewater_model::{
 };
 
 use super::{File, Move, Table};
-use crate::protocol::Version;
+use crate::protocol::{Fingerprint, Version};
 
 /// Clients repeat themselves, so each of these must be harmless the second time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub(crate) enum Command {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NewJob {
     pub id: JobId,
-    pub named: bool,
+    pub fingerprint: Option<Box<Fingerprint>>,
     pub as_of: Version,
     pub reads: Option<Version>,
     /// The start of its text, for lists.

@@ -16,7 +16,7 @@ use tidewater_model::{
 };
 
 use super::{Ending, Instalment, NewJob, refusal};
-use crate::protocol::{LEASE, MOST_MESSAGE_BYTES, Version};
+use crate::protocol::{Fingerprint, LEASE, MOST_MESSAGE_BYTES, Version};
 
 const NAMED_REMEMBERED: usize = 8192;
 const OTHERS_REMEMBERED: usize = 4096;
@@ -74,6 +74,8 @@ struct Remembered {
     outcome: Outcome,
     /// A retry asks what its job made, however late it comes.
     output: OutputReport,
+    /// Present for a job with a request id. It is boxed so that the other entries stay small.
+    fingerprint: Option<Box<Fingerprint>>,
 }
 
 impl OpenJob {
@@ -136,6 +138,14 @@ impl Jobs {
 
     pub fn output(&self, id: JobId) -> Option<OutputReport> {
         self.recall(id).map(|entry| entry.output.clone())
+    }
+
+    /// None unless this is a job with a request id that is open or remembered.
+    pub fn fingerprint(&self, id: JobId) -> Option<Fingerprint> {
+        match self.open(id) {
+            Some(open) => open.job.fingerprint.as_deref().copied(),
+            None => self.recall(id)?.fingerprint.as_deref().copied(),
+        }
     }
 
     fn recall(&self, id: JobId) -> Option<&Remembered> {
@@ -202,7 +212,8 @@ impl Jobs {
     pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
         let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
         let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
-        self.remember(job.named, Remembered { id, accepted, outcome, output: ending.output.clone() });
+        let fingerprint = job.fingerprint.clone();
+        self.remember(Remembered { id, accepted, outcome, output: ending.output.clone(), fingerprint });
         let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
         let (sql, table, label) = (job.sql.clone(), job.destination.table.clone(), job.label.clone());
         self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, label, report });
@@ -245,10 +256,17 @@ impl Jobs {
 
     /// An upload or a drop.
     pub(super) fn remember_change(&mut self, id: JobId, accepted: Version, outcome: Outcome) {
-        self.remember(false, Remembered { id, accepted, outcome, output: OutputReport::default() });
+        self.remember(Remembered {
+            id,
+            accepted,
+            outcome,
+            output: OutputReport::default(),
+            fingerprint: None,
+        });
     }
 
-    fn remember(&mut self, named: bool, entry: Remembered) {
+    fn remember(&mut self, entry: Remembered) {
+        let named = entry.fingerprint.is_some();
         self.ahead.remove(&entry.id);
         let (entries, limit) =
             if named { (&mut self.named, NAMED_REMEMBERED) } else { (&mut self.others, OTHERS_REMEMBERED) };

@@ -24,7 +24,7 @@ pub(crate) use self::command::{Command, Ending, Instalment, NewJob};
 pub(crate) use self::jobs::{Jobs, OpenJob};
 pub(crate) use self::members::Members;
 pub(crate) use self::tables::{File, FileAt, MOST_COPIES, Move, Standing, Table, Tables};
-use crate::protocol::{Reply, Version};
+use crate::protocol::{Fingerprint, Reply, Version};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
@@ -153,13 +153,27 @@ impl Catalog {
         Ok(())
     }
 
+    /// Whether this request has been accepted before. It fails if another request has its id.
+    pub fn recognize(&self, id: JobId, fingerprint: Option<&Fingerprint>) -> Result<bool, Failure> {
+        match (self.jobs.fingerprint(id), fingerprint) {
+            (Some(first), Some(retry)) => {
+                first.check_retry(retry, id, self.tables.made_by(id)).map(|()| true)
+            }
+            (None, None) => Ok(self.jobs.knows(id)),
+            _ if self.jobs.knows(id) => {
+                Err(Failure::invalid(format!("the id {id} belongs to another request")))
+            }
+            _ => Ok(false),
+        }
+    }
+
     fn accept(
         &mut self,
         mut job: NewJob,
         plan: Instalment,
         changes: &mut Vec<Change>,
     ) -> Result<(), Failure> {
-        if self.jobs.knows(job.id) {
+        if self.recognize(job.id, job.fingerprint.as_deref())? {
             return Ok(());
         }
         let expired = || refusal("the job's plan took too long to reach the workers: run it again");

@@ -34,6 +34,11 @@ impl Leader {
         Ok(match request {
             Request::Cluster => Step::Reply(Reply::Cluster(reports::cluster(cx, &self.links))),
             Request::Submit(submission) => self.submit(cx, submission)?,
+            Request::Recognize { id, fingerprint } => match cx.catalog.recognize(*id, Some(fingerprint))? {
+                true => Step::Reply(Reply::Done),
+                false if self.waiting.is_submitting(*id) => Step::Busy,
+                false => Step::IfCurrent(Reply::NotFound),
+            },
             &(Request::Job(id) | Request::Watch(id) | Request::Cancel(id)) => self.ask_about(cx, id, request),
             Request::Jobs => Step::IfCurrent(Reply::Jobs(reports::jobs(cx, &self.jobs))),
             Request::Glance => Step::Reply(Reply::Jobs(reports::jobs(cx, &self.jobs))),
@@ -70,8 +75,8 @@ impl Leader {
     }
 
     fn submit(&mut self, cx: &mut Context, submission: &Submission) -> Result<Step, Failure> {
-        let &Submission { id, named, as_of, reads, ref plan, ref label } = submission;
-        if cx.catalog.jobs.knows(id) {
+        let &Submission { id, ref fingerprint, as_of, reads, ref plan, ref label } = submission;
+        if cx.catalog.recognize(id, fingerprint.as_deref())? {
             return Ok(Step::Reply(Reply::Done));
         }
         // An earlier try may yet be accepted, and then this one must not say that nothing ran.
@@ -102,7 +107,7 @@ impl Leader {
         }
         let job = NewJob {
             id,
-            named,
+            fingerprint: fingerprint.clone(),
             as_of,
             reads,
             sql: listed(&plan.sql),

@@ -86,7 +86,7 @@ impl World {
     pub fn submission(&mut self, plan: JobPlan) -> Submission {
         Submission {
             id: JobId(self.fresh()),
-            named: false,
+            fingerprint: None,
             as_of: self.cluster().as_of,
             reads: None,
             plan,

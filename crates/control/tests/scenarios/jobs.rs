@@ -149,7 +149,7 @@ fn a_forgotten_job_is_not_run_again_by_a_late_retry_and_a_named_one_is_not_forgo
     let mut world = World::new(1);
     let unnamed = world.submission(plan(1, 1, None));
     let mut named = world.submission(plan(1, 1, None));
-    named.named = true;
+    named.fingerprint = Some(Default::default());
     for submission in [&unnamed, &named] {
         world.ask(Request::Submit(submission.clone()));
         world.finish(submission.id);

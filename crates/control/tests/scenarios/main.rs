@@ -5,6 +5,7 @@ mod client;
 mod jobs;
 mod lists;
 mod members;
+mod request_ids;
 mod stops;
 mod tables;
 mod world;

@@ -148,7 +148,7 @@ pub struct Run {
     /// Print the job's id once it is accepted, and do not wait. See `job wait`
     #[arg(long, requires = "cluster", conflicts_with_all = ["output", "report"])]
     pub detach: bool,
-    /// The same id again gives the same job, not a second one
+    /// The same id again gives the same job, not a second one. It is refused with other SQL, input or options
     #[arg(long, value_name = "ID")]
     pub request_id: Option<String>,
 

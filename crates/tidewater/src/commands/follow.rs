@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_client::{Client, Output, Readable};
+use tidewater_client::{Client, Fingerprint, Output, Readable};
 use tidewater_model::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
@@ -51,6 +51,11 @@ impl Follower {
 
     pub fn deadline(&self) -> Option<Deadline> {
         self.delivery.deadline
+    }
+
+    /// See [`Output::bind_to_request`].
+    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
+        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
     }
 
     pub fn print_unless_exported(&mut self, format: Format) {

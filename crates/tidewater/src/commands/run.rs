@@ -1,7 +1,9 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
-use tidewater_client::{Client, Explain, JobName, Options, Overrides, Prepared, Query, check_table_names};
-use tidewater_model::{Destination, Failure};
+use tidewater_client::{
+    Client, Explain, InputState, JobName, Options, Overrides, Prepared, Query, check_table_names,
+};
+use tidewater_model::{Destination, Failure, FailureKind};
 
 use super::follow::Follower;
 use super::{Place, warn_of_a_lone_copy};
@@ -20,7 +22,7 @@ pub async fn run(mut args: Run) -> Result<()> {
     let interrupts = Interrupts::listen()?;
     let name = JobName::new(args.request_id.as_deref());
     let follower = interrupts.guard(Follower::new(name.id, std::mem::take(&mut args.delivery))).await?;
-    let mut running = Running { args, name, follower, temporary: None };
+    let mut running = Running { args, name, follower, temporary: None, is_retry: false };
     let outcome = running.run(&interrupts).await;
     running.follower.conclude(outcome)
 }
@@ -30,6 +32,8 @@ struct Running {
     name: JobName,
     follower: Follower,
     temporary: Option<Temporary>,
+    /// Whether the cluster had accepted this request before.
+    is_retry: bool,
 }
 
 impl Running {
@@ -44,6 +48,9 @@ impl Running {
             if prepared.explain == Explain::Plan {
                 return Ok(());
             }
+        }
+        if self.is_retry {
+            note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
         if self.args.detach {
             unless_abandoned(submit(&client, self.name, prepared), interrupts).await?;
@@ -61,7 +68,11 @@ impl Running {
         match &self.args.save {
             Some(table) => {
                 let copies = self.follower.report().output.copies;
-                note(format!("Saved as {table}, in {}.", count(copies.into(), "copy")));
+                let made = count(copies.into(), "copy");
+                note(match self.is_retry {
+                    true => format!("That job saved {table}, in {made}. This run did not save it again."),
+                    false => format!("Saved as {table}, in {made}."),
+                });
                 warn_of_a_lone_copy(copies as usize);
             }
             // The result of a request id stays for a while, for whoever tries again.
@@ -79,20 +90,45 @@ impl Running {
             Some(path) => std::fs::read_to_string(path).map_err(unusable(path))?,
             None => self.args.sql.clone().unwrap_or_default(),
         };
-        let query = while_doing("Looking at the input", Query::check(sql, self.args.tables.clone())).await;
+        let query =
+            while_doing("Looking at the input", Query::check(sql.clone(), self.args.tables.clone())).await;
         let Some(cluster) = &self.args.cluster else { return self.prepare_alone(query?).await };
         // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
         let query = if self.name.repeatable { query } else { Ok(query?) };
         let client = Place::of(cluster)?.connect(&self.args.keys, self.args.patience)?;
         match while_doing(PLANNING, async { client.prepare(query?, self.options()).await }).await {
-            Ok(prepared) => Ok(Some((client, Some(prepared)))),
-            Err(tidewater_client::Error::Failed(_))
-                if self.name.repeatable && client.find_job(self.name.id).await?.is_some() =>
-            {
+            Ok(prepared) => {
+                if self.name.repeatable && prepared.explain != Explain::Plan {
+                    self.is_retry = client.recognize(self.name.id, prepared.fingerprint).await?;
+                    self.follower.bind_to_request(prepared.fingerprint, !self.is_retry)?;
+                }
+                Ok(Some((client, Some(prepared))))
+            }
+            Err(tidewater_client::Error::Failed(cause)) if self.name.repeatable => {
+                self.recognize_unplanned(&client, &sql, cause).await?;
                 Ok(Some((client, None)))
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Succeeds if a request whose planning failed with `cause` is a retry of one that was accepted.
+    async fn recognize_unplanned(&mut self, client: &Client, sql: &str, cause: Failure) -> Result<()> {
+        let fingerprint = client.fingerprint_unplanned(sql, &self.args.tables, &self.options()).await?;
+        let is_unreadable = fingerprint.input == InputState::Unreadable;
+        match client.recognize(self.name.id, fingerprint).await {
+            Ok(true) => self.is_retry = true,
+            Ok(false) => return Err(cause.into()),
+            // The input's storage is down, so this may well be a retry of a job that has succeeded.
+            Err(tidewater_client::Error::Failed(_)) if is_unreadable && cause.kind == FailureKind::Faults => {
+                return Err(Error::Unknown(format!("the input cannot be compared with the job's: {cause}")));
+            }
+            Err(tidewater_client::Error::Failed(refusal)) if is_unreadable => {
+                return Err(Failure::new(refusal.kind, format!("{cause}.\nAlso, {refusal}")).into());
+            }
+            Err(error) => return Err(error.into()),
+        }
+        self.follower.bind_to_request(fingerprint, false)
     }
 
     async fn prepare_alone(&mut self, query: Query) -> Result<Option<(Client, Option<Prepared>)>> {
@@ -108,6 +144,9 @@ impl Running {
         let cluster = self.temporary.insert(Temporary::new()?).start(self.args.size).await?;
         let client = Client::new(cluster.addresses(), self.args.patience.patience, None);
         let prepared = while_doing(PLANNING, client.prepare(query, self.options())).await?;
+        if self.name.repeatable {
+            self.follower.bind_to_request(prepared.fingerprint, true)?;
+        }
         Ok(Some((client, Some(prepared))))
     }
 

@@ -5,6 +5,7 @@ mod common;
 
 mod cluster;
 mod jobs;
+mod request_ids;
 mod run;
 mod seccomp;
 mod tables;

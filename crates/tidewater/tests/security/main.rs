@@ -122,8 +122,14 @@ impl Forger {
     /// Gives why the job failed, if it did. One that outlasts `watches` is cancelled.
     fn run(&mut self, plan: JobPlan, watches: usize) -> Result<Option<Failure>, NetError> {
         let (id, as_of, label) = (JobId(rand::random()), self.cluster().as_of, Default::default());
-        let submission =
-            tidewater_control::protocol::Submission { id, named: false, as_of, reads: None, plan, label };
+        let submission = tidewater_control::protocol::Submission {
+            id,
+            fingerprint: None,
+            as_of,
+            reads: None,
+            plan,
+            label,
+        };
         if let Reply::Refused(failure) = self.ask(&Request::Submit(submission))? {
             return Ok(Some(failure));
         }

@@ -112,3 +112,18 @@ fn a_retry_on_a_new_cluster_leaves_nothing_of_the_first_result() {
     check_whole(&server, "out");
     assert!(first.len() > 1 && !server.names("out").contains(&first[1]));
 }
+
+/// With no cluster to remember the request, the folder's marker tells.
+#[test]
+fn a_request_id_reused_on_a_new_cluster_does_not_pass_off_the_earlier_output() {
+    let (server, table) = server_with_input();
+    let run = |sql| {
+        let mut run = command(&["run", sql, "--table", &table, "--output", "s3://lake/out"]);
+        run.args(["--request-id", "tonight", "--workers", "1"]);
+        Running::start(run.envs(server.environment())).wait()
+    };
+    run(ROWS).succeeded();
+    run("SELECT count(*) FROM t").ended_with(2, "a different request");
+    run(ROWS).succeeded();
+    check_whole(&server, "out");
+}
