@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Rolls up one day's scans, saves the totals in the cluster, and exports them.
 #
-# Run it as often as you like, and kill it whenever you like. Each run follows the day's job if there is one
-# that is running or has succeeded, and starts another only if all before have failed.
+# Run it as often as you like, and kill it whenever you like. Each run follows the day's latest job if that is
+# running or has succeeded. It starts another if that job failed, or if the day's files or the query have changed,
+# and then replaces the saved and the exported totals. Do not run it twice at once for one day.
 #
 # It exits as `tidewater run` does. After 1, 3 or 4, run it again later. After 2, somebody must look.
 set -euo pipefail
@@ -10,24 +11,83 @@ set -euo pipefail
 day=${1:?"usage: nightly.sh YYYY-MM-DD"}
 sql=${ROLLUP_SQL:-/etc/tidewater/rollup.sql}
 scans=${ROLLUP_SCANS:-/data/scans}/day=$day
-totals=${ROLLUP_TOTALS:-/data/totals}/day=$day
+totals_root=${ROLLUP_TOTALS:-/data/totals}
+totals=$totals_root/day=$day
 
-has_failed() {
-    grep -Eq '"state": ?"failed"' < <(tidewater job show --request-id "$1" --json 2>/dev/null)
+# A request id names one request for good, even a failed one. So the tries are numbered, and the cluster
+# itself remembers how far they have come.
+request_id() {
+    echo "rollup-$day-try-$1"
 }
 
-# A request id names one job for good, even a failed one. So the tries are numbered, and the cluster
-# itself remembers how far they have come.
-try=1
-while has_failed "rollup-$day-try-$try"; do
+# Prints a try's state, or nothing if the cluster has no such job.
+state_of() {
+    local shown code=0
+    shown=$(tidewater job show --request-id "$(request_id "$1")" --json 2>&1) || code=$?
+    case $code in
+        0) grep -Eo -m 1 '"state": ?"[a-z]+"' <<<"$shown" | cut -d '"' -f 4 ;;
+        2) ;;
+        *) echo "$shown" >&2; return "$code" ;;
+    esac
+}
+
+rollup() {
+    tidewater run --request-id "$(request_id "$1")" --deadline 06:00 \
+        --file "$sql" --table "scans=$scans" --save "totals_${day//-/_}" "${@:2}"
+}
+
+try=0
+state=none
+while true; do
+    next_state=$(state_of $((try + 1)))
+    [[ -n $next_state ]] || break
     try=$((try + 1))
+    state=$next_state
 done
 
-# A folder appears whole or not at all, so one that is there is done. For s3://, `run` can tell.
-output=(--output "$totals")
-if [[ -e $totals ]]; then
-    output=()
+is_new=true
+if [[ $state != none && $state != failed ]]; then
+    # The cluster refuses a request id, with exit code 2, if its input or its query has changed.
+    code=0
+    rollup "$try" --detach >/dev/null || code=$?
+    case $code in
+        0) is_new=false ;;
+        # The outdated job must end first, or it could save its totals over the new ones.
+        2) tidewater job wait --request-id "$(request_id "$try")" || [[ $? == 1 ]] || exit 4 ;;
+        *) exit "$code" ;;
+    esac
+fi
+if $is_new; then
+    try=$((try + 1))
 fi
 
-exec tidewater run --request-id "rollup-$day-try-$try" --deadline 06:00 \
-    --file "$sql" --table "scans=$scans" --save "totals_${day//-/_}" "${output[@]}"
+# S3 cannot replace a folder. `run` finishes its own job's export there, and refuses another's with exit code 2.
+if [[ $totals == s3://* ]]; then
+    rollup "$try" --output "$totals"
+    exit
+fi
+
+# The new totals are exported beside the old, and then take their place. Readers skip both hidden folders, and
+# the marker that says which try the totals are from.
+staged=$totals_root/.day=$day-try-$try
+replaced=$totals_root/.day=$day-replaced
+marker=_$(request_id "$try")
+if $is_new; then
+    # These would be left from a try of the same number that the cluster has forgotten.
+    rm -rf "$staged" "${totals:?}/$marker"
+fi
+if [[ -e $totals/$marker || -e $staged ]]; then
+    # An export appears whole or not at all, so one that is there is done.
+    rollup "$try"
+else
+    rollup "$try" --output "$staged"
+fi
+if [[ -e $staged ]]; then
+    touch "$staged/$marker"
+    if [[ -e $totals ]]; then
+        rm -rf "$replaced"
+        mv "$totals" "$replaced"
+    fi
+    mv "$staged" "$totals"
+fi
+rm -rf "$replaced"

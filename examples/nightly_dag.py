@@ -2,6 +2,7 @@
 TIDEWATER_CONFIG in their environment.
 
 Retrying is always safe: a retry follows the job that an earlier try began, unless that job has failed.
+If files arrive late, clear the day's task. It then computes, saves and exports new totals.
 """
 
 import subprocess

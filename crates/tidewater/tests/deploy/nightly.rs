@@ -67,6 +67,24 @@ impl Night {
             .collect()
     }
 
+    /// Adds a file to the day's scans, runs the rollup again, and checks that both copies of the totals count it.
+    fn check_rerun_after_a_late_file(&self, rerun: impl Fn()) {
+        let folder = self.cluster.path(&format!("day={}", self.day));
+        let all_scans = |files: &str| duckdb(&format!("SELECT max(scans) FROM '{files}/*.parquet'")).concat();
+        let exported = self.cluster.path(&format!("totals/day={}", self.day));
+        let before = all_scans(&exported);
+        duckdb(&format!(
+            "COPY (FROM read_parquet('{folder}/*.parquet', hive_partitioning = false) LIMIT 1000) TO '{folder}/late.parquet'"
+        ));
+        rerun();
+        assert_ne!(all_scans(&exported), before);
+        let saved = self.cluster.path("saved");
+        self.cluster
+            .run(&["table", "get", &format!("totals_{}", self.day.replace('-', "_")), &saved])
+            .succeeded();
+        assert_eq!(all_scans(&saved), all_scans(&exported));
+    }
+
     fn check_totals(&self) {
         let (table, expected) = (format!("totals_{}", self.day.replace('-', "_")), expected_digest());
         assert_eq!(self.cluster.run(&["scans", "digest", &table]).succeeded().stdout, expected);
@@ -118,6 +136,20 @@ fn each_exit_code_is_passed_on_and_only_a_failed_job_is_run_again() {
 }
 
 #[test]
+fn a_rerun_after_late_files_gives_new_totals_and_a_wrong_query_leaves_them() {
+    let night = Night::new(DAY);
+    night.script().wait().succeeded();
+    night.check_rerun_after_a_late_file(|| {
+        night.script().wait().succeeded();
+        night.script().wait().succeeded();
+        night.set_sql("SELECT count(no_such_column) FROM scans");
+        night.script().wait().ended_with(2, "no_such_column");
+    });
+    assert_eq!(night.states(), ["succeeded", "succeeded"]);
+    assert_eq!(fs::read_dir(night.cluster.path("totals")).unwrap().count(), 1);
+}
+
+#[test]
 fn the_command_in_the_crontab_rolls_up_yesterday() {
     let yesterday = Running::start(Command::new("date").args(["--date", "yesterday", "+%F"]).env_clear());
     let night = Night::new(yesterday.wait().stdout.trim());
@@ -144,4 +176,5 @@ fn airflow_runs_the_dag_and_does_not_retry_a_wrong_query() {
     night.set_sql(&rollup());
     run_the_dag().succeeded();
     night.check_totals();
+    night.check_rerun_after_a_late_file(|| drop(run_the_dag().succeeded()));
 }
