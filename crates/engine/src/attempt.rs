@@ -1,19 +1,18 @@
 //! What every kind of task has at hand.
 
 use std::cell::Cell;
-use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, CommonWords, Emit, Grouping, StreamId};
-use tidewater_machine::Cancel;
-use tidewater_model::{
-    ByteCount, Coverage, JobPlan, MemoryPlan, Ranges, Splits, StoredFile, Task, TaskError, TaskStats,
-};
+use tidewater_aggregate::{CommonWords, Grouping, StreamId};
+use tidewater_model::{ByteCount, JobPlan, MemoryPlan, Ranges, Splits, Task, TaskError};
 use tidewater_plan::{Program, Shares};
-use tidewater_run::{Buckets, Codebook, Partitioner, Run, RunWriter, Seal, Unpacker};
-use tidewater_shuffle::{Reader, Survey};
+use tidewater_run::{Buckets, Codebook, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
 
-use crate::Engine;
+use crate::services::{InputStats, WorkerServices};
+
+/// A task's temporary runs may keep this fraction of its memory. Their indexes take most of it.
+const TEMPORARY_RUNS_DIVISOR: usize = 64;
 
 /// A job's plan, made ready once for all of its tasks on this worker.
 pub struct Job {
@@ -72,33 +71,39 @@ impl Codebook for Codes {
 }
 
 pub struct Attempt<'a> {
-    pub engine: &'a Engine,
     pub job: &'a Job,
     pub task: &'a Task,
-    pub cancel: &'a Cancel,
-    files_made: Cell<u32>,
+    pub services: &'a dyn WorkerServices,
+    /// The folder for temporary files.
+    pub scratch: &'a Path,
+    temporary_memory: RunMemory,
+    temporary_runs: Cell<u32>,
     spilled: Cell<ByteCount>,
 }
 
-/// What an attempt made: a run, or in the last stage the result's files.
-pub struct Made {
-    pub covers: Coverage,
-    pub run: Option<Run>,
-    pub files: Vec<StoredFile>,
-    pub stats: TaskStats,
-}
+/// Where the spills of the run that an attempt seals go.
+pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
 
 impl<'a> Attempt<'a> {
-    pub fn new(engine: &'a Engine, job: &'a Job, task: &'a Task, cancel: &'a Cancel) -> Self {
-        Self { engine, job, task, cancel, files_made: Cell::new(0), spilled: Cell::default() }
+    pub fn new(job: &'a Job, task: &'a Task, services: &'a dyn WorkerServices, scratch: &'a Path) -> Self {
+        Self {
+            job,
+            task,
+            services,
+            scratch,
+            temporary_memory: RunMemory::new(job.program.task_memory.as_usize() / TEMPORARY_RUNS_DIVISOR),
+            temporary_runs: Cell::new(0),
+            spilled: Cell::default(),
+        }
     }
 
-    pub fn check(&self) -> Result<(), TaskError> {
-        if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { Ok(()) }
+    /// Every loop whose length depends on the data calls this, at least once for each batch.
+    pub fn report_progress(&self) {
+        self.services.report_progress();
     }
 
     /// Asks the task's sources what they hold for it, as a task of this level.
-    pub fn survey(&self, exchange: usize, level: usize) -> Result<Survey, TaskError> {
+    pub fn input_stats(&self, exchange: usize, level: usize) -> Result<InputStats, TaskError> {
         /// About as many ranges as a worker reduces one after another.
         const RANGES_AHEAD: u32 = 32;
         let (ranges, shape) = (self.task.ranges, &self.job.plan.exchanges[exchange]);
@@ -110,39 +115,24 @@ impl<'a> Attempt<'a> {
         }
         let [buckets, ahead] =
             [ranges, ahead].map(|ranges| self.job.buckets(exchange, level, Some(ranges)).span);
-        self.engine.shuffle.survey(self.task, buckets, ahead.end, self.cancel)
+        self.services.input_stats(buckets, ahead.end)
     }
 
-    /// Gives the records of a reader's next span of an exchange, in batches.
-    pub fn read_batches(
-        &self,
-        exchange: usize,
-        reader: &mut Reader,
-        span: &Range<u32>,
-        stats: &mut TaskStats,
-        emit: Emit,
-    ) -> Result<(), TaskError> {
-        let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
-        reader.read_span(span, stats, |block| match block.is_compressed() {
-            true => emit(block.stream, block.expand(&self.job.codes[exchange])?),
-            false => unpacker.feed(block, emit),
-        })?;
-        unpacker.flush(emit)
+    /// Starts the run that the attempt seals.
+    pub fn start_output_run(&self, buckets: Buckets) -> Result<RunWriter<'a, OutputSink<'a>>, TaskError> {
+        let (path, sink) = self.services.create_run(buckets)?;
+        Ok(RunWriter::new(path, self.seal(), sink))
     }
 
-    /// Starts a run: the one that the attempt seals, or one for its own use.
-    pub fn start_run(&self, buckets: Buckets) -> RunWriter<'a> {
-        let Task { job, attempt, .. } = *self.task;
-        let number = self.files_made.replace(self.files_made.get() + 1);
-        let path = self.engine.folder.join(format!("{job}-{attempt}-{number}.run"));
-        RunWriter::new(path, Seal::of(job, attempt), buckets, self.engine.run_memory.clone())
+    /// Starts a run that the attempt will read back itself.
+    pub fn start_temporary_run(&self, buckets: Buckets) -> RunWriter<'a, RunBuilder> {
+        let number = self.temporary_runs.replace(self.temporary_runs.get() + 1);
+        let path = self.scratch.join(format!("{}-{}-{number}.run", self.task.job, self.task.attempt));
+        RunWriter::local(path, self.seal(), buckets, self.temporary_memory.clone())
     }
 
-    /// Ends a run with what is left in its buffer.
-    pub fn finish_run(&self, mut writer: RunWriter, buffer: &mut Partitioner) -> Result<Run, TaskError> {
-        writer.spill(buffer)?;
-        self.count_spill(writer.file_bytes());
-        Ok(writer.finish())
+    fn seal(&self) -> Seal {
+        Seal::of(self.task.job, self.task.attempt)
     }
 
     pub fn spilled(&self) -> ByteCount {

@@ -8,30 +8,30 @@ use tidewater_model::{Failure, TaskError, TaskStats};
 use tidewater_plan::{Program, Route, Shares};
 use tidewater_sql::{RowEvaluator, Rows, Sieve};
 
-use crate::attempt::{Attempt, Job, Made};
+use crate::attempt::{Attempt, Job};
 use crate::outlet::Outlet;
 
-pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
+pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
     let Job { plan, program, grouping, splits, .. } = attempt.job;
     let split =
         attempt.task.covers.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
     let shares = Shares::map(program);
     let evaluator = RowEvaluator::new(&program.query)?;
-    let mut mapper = Mapper::new(attempt, shares);
+    let mut mapper = Mapper::new(attempt, shares)?;
     if split == 0 {
         for (set, group) in (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?))) {
             mapper.outlet.add(Stream::Partials { set }, &group)?;
         }
     }
-    let (columns, inputs) = (program.query.columns(), attempt.engine.inputs.clone());
+    let (columns, inputs) = (program.query.columns(), attempt.services.input_files());
     let scan =
         tidewater_format::scan(&plan.input, splits.get(&plan.input, split), columns, shares.input, inputs);
-    let mut scan = scan.spilling_to(&attempt.engine.folder).with_room_for_dictionaries(shares.dictionaries);
+    let mut scan = scan.spilling_to(attempt.scratch).with_room_for_dictionaries(shares.dictionaries);
     if let Some(sieve) = Sieve::new(&program.query) {
         scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
     }
     for (number, batch) in scan.by_ref().enumerate() {
-        attempt.check()?;
+        attempt.report_progress();
         mapper.map(&evaluator, &batch?)?;
         // Building expressions takes far more code than running them. It goes before the buffers fill.
         if number == 0 && program.query.computes() {
@@ -41,12 +41,12 @@ pub fn run(attempt: &Attempt) -> Result<Made, TaskError> {
     mapper.stats.pruned_row_groups = scan.pruned_row_groups();
     // Its memory goes before the run is sealed.
     drop(scan);
-    let run = mapper.outlet.finish()?;
-    Ok(Made { covers: attempt.task.covers.clone(), run: Some(run), files: Vec::new(), stats: mapper.stats })
+    mapper.outlet.finish()?;
+    Ok(mapper.stats)
 }
 
 struct Mapper<'a> {
-    job: &'a Job,
+    attempt: &'a Attempt<'a>,
     encoder: Encoder<'a>,
     /// For each DISTINCT column, the hashes of its hot values.
     hot: Vec<HashSet<u64>>,
@@ -57,22 +57,21 @@ struct Mapper<'a> {
 }
 
 impl<'a> Mapper<'a> {
-    fn new(attempt: &'a Attempt, shares: Shares) -> Self {
+    fn new(attempt: &'a Attempt, shares: Shares) -> Result<Self, TaskError> {
         let job @ Job { program, .. } = attempt.job;
         let hot = |route: &Route| match route {
             Route::ByValue { hot } => hot.iter().copied().collect(),
             Route::ByPair => HashSet::new(),
         };
         let columns = program.query.keys().len() + program.query.aggregates().len();
-        Self {
-            job,
-
+        Ok(Self {
+            attempt,
             encoder: Encoder::new(&job.grouping, Shares::record(program)),
             hot: program.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
-            outlet: Outlet::new(attempt, 0, 0, None, shares),
+            outlet: Outlet::new(attempt, 0, 0, None, shares)?,
             stats: TaskStats::default(),
-        }
+        })
     }
 
     fn map(&mut self, evaluator: &RowEvaluator, input: &RecordBatch) -> Result<(), TaskError> {
@@ -80,6 +79,7 @@ impl<'a> Mapper<'a> {
         for start in (0..input.num_rows()).step_by(self.step_rows) {
             for rows in evaluator.slices(&input.slice(start, self.step_rows.min(input.num_rows() - start))) {
                 self.encode(&rows?)?;
+                self.attempt.report_progress();
             }
         }
         Ok(())
@@ -99,7 +99,7 @@ impl<'a> Mapper<'a> {
     }
 
     fn route(&mut self, encoded: &Encoded) -> Result<(), TaskError> {
-        let Job { program, grouping, .. } = self.job;
+        let Job { program, grouping, .. } = self.attempt.job;
         if program.carrier.is_none() {
             for set in 0..grouping.sets() {
                 self.outlet.add(Stream::Partials { set }, &encoded.partials(set))?;
@@ -122,7 +122,7 @@ impl<'a> Mapper<'a> {
     /// Divides rows into those that go by their value, those that go as pairs, and those whose value is
     /// NULL. It depends on the value and the plan alone, so a value never goes both ways.
     fn divide(&self, column: usize, route: &Route, encoded: &Encoded, rows: Batch) -> [Batch; 3] {
-        let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.job.grouping);
+        let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.attempt.job.grouping);
         let usual = usize::from(matches!(route, Route::ByPair));
         if hot.is_empty() && nulls.is_none() {
             let mut ways = std::array::from_fn(|_| Batch { rows: 0, lanes: Vec::new() });
@@ -132,7 +132,7 @@ impl<'a> Mapper<'a> {
         let mut hashes = Vec::new();
         if !hot.is_empty() {
             let values = grouping.routing_lanes(grouping.id(Stream::Rows { column }), &rows);
-            hash_lanes(values, rows.rows, self.job.program.hot_seed(), &mut hashes);
+            hash_lanes(values, rows.rows, self.attempt.job.program.hot_seed(), &mut hashes);
         }
         let mut ways = [const { Vec::new() }; 3];
         for row in 0..rows.rows {

@@ -7,19 +7,20 @@ use tidewater_aggregate::{Batch, StreamId};
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_plan::Shares;
 
-use crate::attempt::{Attempt, Made};
+use crate::attempt::Attempt;
+use crate::input::ExchangeReader;
 use crate::outlet::Outlet;
 
-pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<Made, TaskError> {
+pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
     let shares = Shares::merge(&job.program, job.program.exchanges[exchange].0);
-    let survey = attempt.survey(exchange, level)?;
-    let spans = [survey.buckets.clone()];
-    let mut reader = survey.read(&spans, shares.input, job.longest_block);
+    let spans = [attempt.input_stats(exchange, level)?.buckets];
+    let mut reader = ExchangeReader::new(attempt, exchange, &spans, shares.input)?;
 
-    let mut outlet = Outlet::new(attempt, exchange, level + 1, Some(attempt.task.ranges), shares);
-    let mut pass_on = |id: StreamId, batch: Batch| outlet.add(job.grouping.stream(id), &batch);
-    let mut stats = TaskStats::default();
-    attempt.read_batches(exchange, &mut reader, &spans[0], &mut stats, &mut pass_on)?;
-    Ok(Made { covers: survey.covers(), run: Some(outlet.finish()?), files: Vec::new(), stats })
+    let mut outlet = Outlet::new(attempt, exchange, level + 1, Some(attempt.task.ranges), shares)?;
+    reader.read_span(&spans[0], &mut |id: StreamId, batch: Batch| {
+        outlet.add(job.grouping.stream(id), &batch)
+    })?;
+    outlet.finish()?;
+    Ok(TaskStats::default())
 }

@@ -3,38 +3,91 @@
 use tidewater_aggregate::{Batch, Combiner, Lane, Stream, StreamId, hash_lanes};
 use tidewater_model::{Ranges, TaskError};
 use tidewater_plan::Shares;
-use tidewater_run::{Buckets, Partitioner, Run, RunWriter};
+use tidewater_run::{Buckets, Partitioner, Run, RunBuilder, RunWriter, SpillSink};
 
-use crate::attempt::Attempt;
+use crate::attempt::{Attempt, OutputSink};
 
 /// Hashes records, sorts them into buckets, and spills when its buffer is full.
-pub struct Spool<'a> {
+pub struct Spool<'a, S> {
     attempt: &'a Attempt<'a>,
     pub buffer: Partitioner,
-    writer: RunWriter<'a>,
+    writer: RunWriter<'a, S>,
     exchange: usize,
     depth: u32,
     hashes: Vec<u64>,
 }
 
-impl<'a> Spool<'a> {
-    /// See [`tidewater_plan::Program::seed`] for `exchange` and `depth`.
-    pub fn new(attempt: &'a Attempt, exchange: usize, depth: u32, buckets: Buckets, memory: usize) -> Self {
-        let buffer = Partitioner::new(buckets.clone(), memory);
-        let writer =
-            match (attempt.start_run(buckets), (exchange, depth) == (0, 0) && attempt.job.program.compresses)
-            {
-                (writer, true) => writer.compressing(&attempt.job.codes[exchange]),
-                (writer, false) => writer,
-            };
-        Self { attempt, buffer, writer, exchange, depth, hashes: Vec::new() }
+impl<'a> Spool<'a, OutputSink<'a>> {
+    /// For the run that the attempt seals, which is input to `exchange`.
+    pub fn output(
+        attempt: &'a Attempt,
+        exchange: usize,
+        buckets: Buckets,
+        memory: usize,
+    ) -> Result<Self, TaskError> {
+        let mut writer = attempt.start_output_run(buckets.clone())?;
+        if exchange == 0 && attempt.job.program.compresses {
+            writer = writer.compressing(&attempt.job.codes[exchange]);
+        }
+        let buffer = Partitioner::new(buckets, memory);
+        Ok(Self { attempt, buffer, writer, exchange, depth: 0, hashes: Vec::new() })
     }
 
+    pub fn finish(mut self) -> Result<(), TaskError> {
+        self.spill_rest()
+    }
+}
+
+impl<'a> Spool<'a, RunBuilder> {
+    /// For records that the attempt partitions again. See [`tidewater_plan::Program::seed`] for `exchange` and `depth`.
+    pub fn temporary(
+        attempt: &'a Attempt,
+        exchange: usize,
+        depth: u32,
+        buckets: Buckets,
+        memory: usize,
+    ) -> Self {
+        let writer = attempt.start_temporary_run(buckets.clone());
+        Self {
+            attempt,
+            buffer: Partitioner::new(buckets, memory),
+            writer,
+            exchange,
+            depth,
+            hashes: Vec::new(),
+        }
+    }
+
+    pub fn finish(mut self) -> Result<Run, TaskError> {
+        self.spill_rest()?;
+        Ok(self.writer.finish())
+    }
+
+    /// If anything has been spilled, spills the rest too and gives the run. If not, the records are
+    /// all still in the buffer.
+    pub fn take_spilled(&mut self) -> Result<Option<Run>, TaskError> {
+        if !self.writer.has_spilled() {
+            return Ok(None);
+        }
+        self.spill_rest()?;
+        let next = self.attempt.start_temporary_run(self.buffer.buckets().clone());
+        Ok(Some(std::mem::replace(&mut self.writer, next).finish()))
+    }
+
+    /// Empties it, for other records in other buckets.
+    pub fn restart(&mut self, buckets: Buckets) {
+        self.buffer.reset(buckets.clone());
+        self.writer = self.attempt.start_temporary_run(buckets);
+    }
+}
+
+impl<S: SpillSink> Spool<'_, S> {
     pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
         self.push_by(self.attempt.job.grouping.routing_lanes(stream, batch), stream, batch)
     }
 
     pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+        self.attempt.report_progress();
         let seed = self.attempt.job.program.seed(self.exchange, self.depth, stream);
         hash_lanes(routing, batch.rows, seed, &mut self.hashes);
         if self.depth == 0 && !routing.is_empty() {
@@ -55,32 +108,18 @@ impl<'a> Spool<'a> {
         self.writer.add(&mut self.buffer, stream, batch, &self.hashes)
     }
 
-    pub fn finish(mut self) -> Result<Run, TaskError> {
-        self.attempt.finish_run(self.writer, &mut self.buffer)
-    }
-
-    /// If anything has been spilled, spills the rest too and gives the run. If not, the records are
-    /// all still in the buffer.
-    pub fn take_spilled(&mut self) -> Result<Option<Run>, TaskError> {
-        if !self.writer.has_spilled() {
-            return Ok(None);
-        }
-        let writer =
-            std::mem::replace(&mut self.writer, self.attempt.start_run(self.buffer.buckets().clone()));
-        self.attempt.finish_run(writer, &mut self.buffer).map(Some)
-    }
-
-    /// Empties it, for other records in other buckets.
-    pub fn restart(&mut self, buckets: Buckets) {
-        self.buffer.reset(buckets.clone());
-        self.writer = self.attempt.start_run(buckets);
+    /// Ends the run with what is left in the buffer.
+    fn spill_rest(&mut self) -> Result<(), TaskError> {
+        self.writer.spill(&mut self.buffer)?;
+        self.attempt.count_spill(self.writer.file_bytes());
+        Ok(())
     }
 }
 
 /// A task's output: combines what can be combined, and spools it for the next level.
 pub struct Outlet<'a> {
     pub combiner: Combiner,
-    pub spool: Spool<'a>,
+    pub spool: Spool<'a, OutputSink<'a>>,
 }
 
 impl<'a> Outlet<'a> {
@@ -91,12 +130,12 @@ impl<'a> Outlet<'a> {
         level: usize,
         ranges: Option<Ranges>,
         shares: Shares,
-    ) -> Self {
+    ) -> Result<Self, TaskError> {
         let job = attempt.job;
-        Self {
+        Ok(Self {
             combiner: Combiner::new(&job.grouping, shares.combiner, job.program.hot_share),
-            spool: Spool::new(attempt, exchange, 0, job.buckets(exchange, level, ranges), shares.buffer),
-        }
+            spool: Spool::output(attempt, exchange, job.buckets(exchange, level, ranges), shares.buffer)?,
+        })
     }
 
     pub fn add(&mut self, stream: Stream, batch: &Batch) -> Result<(), TaskError> {
@@ -118,7 +157,7 @@ impl<'a> Outlet<'a> {
         })
     }
 
-    pub fn finish(mut self) -> Result<Run, TaskError> {
+    pub fn finish(mut self) -> Result<(), TaskError> {
         self.combiner.flush(&mut |id, batch| self.spool.push(id, &batch))?;
         self.spool.finish()
     }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_format::{Paths, cut, pin, sample, scan};
-use tidewater_machine::process::{resident, tame_allocator};
+use tidewater_machine::process::{Resident, configure_allocator};
 use tidewater_model::{ByteCount, Splits};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    tame_allocator(1, 0);
+    configure_allocator(1, 4 << 20);
     let path = std::env::args().nth(1).ok_or("give a Parquet or CSV file, a folder or a glob")?;
     let memory: ByteCount = std::env::args().nth(2).as_deref().unwrap_or("11MiB").parse()?;
 
@@ -29,12 +29,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (wall, cpu) =
         (started.elapsed().as_nanos() as f64 / rows as f64, (cpu_ns()? - cpu_before_ns) / rows as f64);
-    let peak = ByteCount(resident().peak_bytes);
+    let peak = ByteCount(Resident::of(std::process::id()).peak);
     println!("scanned {rows} rows: {wall:.1} ns a row, {cpu:.1} of them decoding; peak {peak} resident");
 
     let started = Instant::now();
     let rows = sample(&source, &source.schema, 250_000, &Paths)?.estimated_rows;
-    let peak = ByteCount(resident().peak_bytes);
+    let peak = ByteCount(Resident::of(std::process::id()).peak);
     println!("sampled in {:.1?}, estimating {rows} rows; peak {peak} resident", started.elapsed());
     Ok(())
 }

@@ -10,6 +10,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{self, Component, Path, PathBuf};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidewater_model::{Failure, InputFile, Location, TaskError};
 
 use crate::open::{open_pinned, unreadable};
@@ -17,14 +18,14 @@ use crate::{Open, ReadAt};
 
 const S3: &str = "s3://";
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Allowed {
     /// With none, anything goes that is not `barred`.
     prefixes: Option<Vec<Prefix>>,
     barred: Vec<PathBuf>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Prefix {
     Folder(PathBuf),
     /// A bucket, and perhaps the first segments of a key.

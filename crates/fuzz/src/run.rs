@@ -39,7 +39,7 @@ impl Codebook for Codes {
 pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     let buckets = Buckets::all(BUCKETS);
     let mut buffer = Partitioner::new(buckets.clone(), 64 << 10);
-    let mut writer = RunWriter::new(path.into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(memory));
+    let mut writer = RunWriter::local(path.into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(memory));
     let strings = Lane::strings((0..rows as usize).map(|row| &b"Larkspur"[..row % 9]));
     for (stream, step, last) in
         [(0, 1, Lane::ZERO), (0, 1000, strings), (1, i64::MAX / 999, Lane::Constant(5))]
@@ -64,7 +64,7 @@ fn write_compressed(is_hashed: bool) -> Run {
     let (coded, plain) = (lane(|row| if row % 5 == 0 { row << 9 | 1 } else { 0 }), lane(|row| row % 3));
     let lanes = vec![words, coded, plain.clone(), lane(|row| row % 7 * 1000), plain, Lane::Constant(5)];
     let mut buffer = Partitioner::new(buckets.clone(), 64 << 10);
-    let writer = RunWriter::new("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
+    let writer = RunWriter::local("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
     let (mut writer, batch) = (writer.compressing(&*CODES), Batch { rows: COMPRESSED_ROWS, lanes });
     writer.add(&mut buffer, StreamId(0), &batch, &[0; COMPRESSED_ROWS]).expect("in memory");
     writer.spill(&mut buffer).expect("in memory");

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use tempfile::TempDir;
 use tidewater_model::{ByteCount, Coverage, FileId, StageId};
 use tidewater_net::{Arrival, Credentials, Dialer, Identity, Listener, Service, credentials};
-use tidewater_shuffle::{HeldRun, Holdings};
+use tidewater_shuffle::{HeldRun, RunStore};
 use tidewater_store::{Store, StoreConfig};
 use tokio::runtime::Runtime;
 
@@ -35,9 +35,9 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("threads");
     let (folder, dialer) = (tempfile::tempdir().expect("a folder"), Dialer::new(Identity::UNKNOWN, None));
-    let holdings = Holdings::new(1 << 20);
+    let runs = RunStore::new(1 << 20);
     let run = run::write(Path::new(""), 1 << 20, 40);
-    holdings.insert(JOB, ATTEMPT, HeldRun { run, stage: StageId(0), covers: Coverage::one(0) });
+    runs.insert(JOB, ATTEMPT, HeldRun { run, stage: StageId(0), covers: Coverage::one(0) });
     let store = Store::new(StoreConfig {
         folder: folder.path().join("files"),
         memory: ByteCount::mib(1),
@@ -49,10 +49,9 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     credentials::make(&folder.path().join("keys"), &[]).expect("credentials");
     let listen = |dialer| {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).expect("a port");
-        let (address, holdings, store) =
-            (listener.address().expect("a port"), holdings.clone(), store.clone());
+        let (address, runs, store) = (listener.address().expect("a port"), runs.clone(), store.clone());
         runtime.spawn(
-            listener.serve(dialer, move |it| drop(tokio::spawn(serve(it, holdings.clone(), store.clone())))),
+            listener.serve(dialer, move |it| drop(tokio::spawn(serve(it, runs.clone(), store.clone())))),
         );
         address
     };
@@ -65,10 +64,10 @@ fn secured(folder: &TempDir) -> Dialer {
     Dialer::secured(Identity::UNKNOWN, None, Some(credentials))
 }
 
-async fn serve(arrival: Arrival, holdings: Arc<Holdings>, store: Arc<Store>) {
+async fn serve(arrival: Arrival, runs: Arc<RunStore>, store: Arc<Store>) {
     let Ok(mut connection) = arrival.open() else { return };
     match connection.service() {
-        Service::Shuffle => holdings.serve(connection).await,
+        Service::Shuffle => runs.serve(connection).await,
         Service::Store => store.serve(connection).await,
         Service::Control | Service::Client => while connection.receive(1 << 20).await.is_ok() {},
     }

@@ -11,6 +11,7 @@ mod file;
 mod pages;
 pub mod process;
 mod ring;
+mod shared;
 mod spare;
 
 pub use allowance::{Allowance, Reservation};
@@ -18,4 +19,5 @@ pub use cancel::Cancel;
 pub use file::{ALIGN, DirectFile, Disk, align_down, align_up, measure_disk};
 pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
 pub use ring::{Read, check_io_uring, read_together};
+pub use shared::{SharedMemory, SharedSlice};
 pub use spare::{keep_spare_pages, release_spare_pages};

@@ -50,15 +50,12 @@ unsafe impl Send for Mapping {}
 
 impl Mapping {
     fn new(len: usize, is_huge: bool) -> Self {
-        let (slack, flags) = (
-            if is_huge { HUGE_PAGE } else { 0 },
-            libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE,
-        );
+        const WRITABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
+        const FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        // The slack for alignment is never writable, so it does not count against `RLIMIT_DATA`.
+        let (slack, access) = if is_huge { (HUGE_PAGE, libc::PROT_NONE) } else { (0, WRITABLE) };
         // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
-        let first = unsafe {
-            libc::mmap(ptr::null_mut(), len + slack, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0)
-        };
-        let first = mapped(first, len);
+        let first = mapped(unsafe { libc::mmap(ptr::null_mut(), len + slack, access, FLAGS, -1, 0) }, len);
         if !is_huge {
             return Self { start: first, len, is_huge };
         }
@@ -69,6 +66,9 @@ impl Mapping {
             let start = first.add(before);
             libc::munmap(first.as_ptr().cast(), before);
             libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
+            if libc::mprotect(start.as_ptr().cast(), len, WRITABLE) != 0 {
+                out_of_memory(len);
+            }
             libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
             Self { start, len, is_huge }
         }
@@ -184,9 +184,13 @@ impl Slab {
 
 fn mapped(start: *mut libc::c_void, len: usize) -> NonNull<u8> {
     if start == libc::MAP_FAILED {
-        handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits"));
+        out_of_memory(len);
     }
     NonNull::new(start.cast()).expect("the kernel maps nothing at null")
+}
+
+fn out_of_memory(len: usize) -> ! {
+    handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits"))
 }
 
 /// Starts to bring `items[index]` into the cache. An index out of bounds is harmless.

@@ -1,22 +1,19 @@
 //! The process as the kernel sees it.
 
-/// Sets the allocator up for a worker. Call it before any thread is started.
+use std::io;
+use std::time::Duration;
+
+/// Configures the C allocator. Call it before any thread is started.
 ///
 /// Left alone, glibc keeps freed memory in an arena per thread, and raises its thresholds as it goes.
-/// It may keep an eighth of a task's memory in each. Giving pages back interrupts every core that the
-/// process runs on, so a large worker should do it seldom.
-pub fn tame_allocator(slots: u32, task_bytes: usize) {
-    let kept = (task_bytes / 8).clamp(4 << 20, 64 << 20) as i32;
+/// This allows it `arenas` of them, each of which may keep `retained_bytes` of free memory at its top.
+pub fn configure_allocator(arenas: u32, retained_bytes: usize) {
     #[cfg(target_env = "gnu")]
     // SAFETY: `mallopt` only sets parameters.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, slots as i32);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, kept / 2);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, kept);
-        if slots > 1 {
-            // Or an arena grows a few pages at a time, and each time stops every task that maps memory.
-            libc::mallopt(libc::M_TOP_PAD, kept / 2);
-        }
+        libc::mallopt(libc::M_ARENA_MAX, arenas as i32);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, (retained_bytes / 2) as i32);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, retained_bytes as i32);
     }
 }
 
@@ -48,19 +45,99 @@ pub fn take_precedence() {
     }
 }
 
-/// The memory that this process has resident, and the most that it has had.
+/// What a process has resident, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Resident {
-    pub now_bytes: u64,
-    pub peak_bytes: u64,
+    /// Heap, stacks and other private memory.
+    pub anonymous: u64,
+    /// Pages of [`crate::SharedMemory`].
+    pub shared: u64,
+    /// Program text and constants.
+    pub file: u64,
+    /// The most that the three have ever added up to.
+    pub peak: u64,
 }
 
-pub fn resident() -> Resident {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let bytes = |name| {
-        let line = status.lines().find_map(|line| line.strip_prefix(name));
-        line.and_then(|line| line.trim().trim_end_matches(" kB").parse::<u64>().ok()).unwrap_or(0) << 10
+impl Resident {
+    /// All zeros if the process has ended.
+    pub fn of(pid: u32) -> Self {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let bytes = |name| {
+            let line = status.lines().find_map(|line| line.strip_prefix(name));
+            line.and_then(|line| line.trim().trim_end_matches(" kB").parse::<u64>().ok()).unwrap_or(0) << 10
+        };
+        Self {
+            anonymous: bytes("RssAnon:"),
+            shared: bytes("RssShmem:"),
+            file: bytes("RssFile:"),
+            peak: bytes("VmHWM:"),
+        }
+    }
+
+    pub fn total(&self) -> u64 {
+        self.anonymous + self.shared + self.file
+    }
+}
+
+/// The processor time that all threads of a process have used.
+pub fn cpu_time(pid: u32) -> io::Result<Duration> {
+    let mut clock = 0;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: both calls are given pointers to live values of the right types.
+    unsafe {
+        match libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) {
+            0 if libc::clock_gettime(clock, &mut time) == 0 => {}
+            0 => return Err(io::Error::last_os_error()),
+            code => return Err(io::Error::from_raw_os_error(code)),
+        }
+    }
+    Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Limits this process's private, writable mappings: its heap, its threads' stacks and its
+/// [`crate::Pages`]. An allocation that would pass the limit fails, so the kernel enforces it on C code
+/// and on a fragmented heap alike. Pages count from when they are mapped, touched or not.
+pub fn limit_private_memory(bytes: u64) -> io::Result<()> {
+    set_soft_limit(libc::RLIMIT_DATA as _, bytes)
+}
+
+/// Limits the main thread's stack, which [`limit_private_memory`] leaves out.
+pub fn limit_main_stack(bytes: u64) -> io::Result<()> {
+    set_soft_limit(libc::RLIMIT_STACK as _, bytes)
+}
+
+/// An operator's hard limit is never raised.
+fn set_soft_limit(resource: i32, value: u64) -> io::Result<()> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls are given a pointer to a live `rlimit`.
+    let failed = unsafe {
+        libc::getrlimit(resource as _, &mut limit) != 0 || {
+            limit.rlim_cur = value.min(limit.rlim_max);
+            libc::setrlimit(resource as _, &limit) != 0
+        }
     };
-    Resident { now_bytes: bytes("VmRSS:"), peak_bytes: bytes("VmHWM:") }
+    if failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+}
+
+/// Makes this process one that its parent alone manages, and that is cheap to lose.
+///
+/// It is killed when the thread that started it ends, and is the first choice of the kernel's
+/// out-of-memory killer. It dumps no core. It ignores the signals that ask a whole process group to stop,
+/// because the parent may need it to finish its work first.
+pub fn become_disposable(name: &std::ffi::CStr) -> io::Result<()> {
+    // SAFETY: plain system calls on the calling process, and `name` is a valid C string.
+    unsafe {
+        if libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        libc::prctl(libc::PR_SET_NAME, name.as_ptr());
+        for signal in [libc::SIGINT, libc::SIGTERM, libc::SIGHUP] {
+            libc::signal(signal, libc::SIG_IGN);
+        }
+    }
+    // Some sandboxes refuse this, and the limits that matter do not depend on it.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    set_soft_limit(libc::RLIMIT_CORE as _, 0)
 }
 
 /// Raises the limit on open files as far as is allowed. A leader has two sockets for each worker.

@@ -1,9 +1,8 @@
 //! Mappings that tasks have finished with, kept for the next task.
 //!
-//! A process has one lock on its address space, and unmapping holds it while every core that the process
-//! runs on is interrupted. With many slots, tasks that map their buffers afresh mostly wait for each
-//! other. The tasks of a stage ask for the same sizes, so a mapping is reused only at its exact size,
-//! and never holds more memory than its user counted on.
+//! A fresh mapping costs a page fault for each page, and the kernel must clear them all. The tasks of a
+//! stage ask for the same sizes, so a mapping is reused only at its exact size, and never holds more memory
+//! than its user counted on.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;

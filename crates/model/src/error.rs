@@ -74,4 +74,7 @@ pub enum TaskError {
     /// S3 gave no sound answer in time. That is likely to be so for every worker, and to pass.
     #[error("{0}")]
     Outage(String),
+    /// The task's process died. That is the task's fault if it happens on other machines too.
+    #[error(transparent)]
+    Crashed(Failure),
 }

@@ -72,6 +72,26 @@ impl MemoryPlan {
         self.taking(if is_encrypted { 4 << 20 } else { 0 })
     }
 
+    /// The most that a task's process may allocate, with the buffers that the worker holds for it.
+    pub fn executor_limit(&self) -> ByteCount {
+        ByteCount(self.task.0 + self.spare.0 / u64::from(self.slots))
+    }
+
+    /// The buffer through which a task passes data to and from its worker.
+    pub fn staging(&self) -> ByteCount {
+        ByteCount((self.task.0 / 160).clamp(256 << 10, 4 << 20))
+    }
+
+    /// The free memory that a task's heap may keep. Returning pages to the kernel and faulting them in again is slow.
+    pub fn retained_heap(&self) -> ByteCount {
+        ByteCount((self.task.0 / 16).clamp(4 << 20, 64 << 20))
+    }
+
+    /// Whether a task's memory is too small to leave free pages in its heap between tasks.
+    pub fn is_tight(&self) -> bool {
+        self.task < ByteCount::mib(100)
+    }
+
     fn taking(self, bytes: u64) -> Self {
         let taken = (bytes / u64::from(self.slots)).min(self.task.0 / 3 * 2);
         let process = ByteCount(self.process.0 + taken * u64::from(self.slots));

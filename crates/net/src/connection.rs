@@ -162,24 +162,32 @@ impl Connection {
         let size: usize = parts.iter().map(|part| part.len()).sum();
         let oversize = |_| Trouble::Oversize { size, limit: u32::MAX as usize }.with(self.peer());
         let length = u32::try_from(size).map_err(oversize)?.to_le_bytes();
-        let mut slices: Vec<_> = [&length[..]].iter().chain(parts).map(|part| IoSlice::new(part)).collect();
-        let (mut slices, mut left) = (&mut slices[..], length.len() + size);
+        let framed: Vec<_> = [&length[..]].into_iter().chain(parts.iter().copied()).collect();
         self.torn = true;
         self.watchdog.rewind();
-        while left > 0 {
-            let allowed = self.watchdog.allow(&mut self.sent, left).await;
-            let moved = if allowed == left {
+        self.write_all(&framed, &mut 0).await?;
+        self.torn = false;
+        Ok(())
+    }
+
+    /// Counts the bytes that the stream has taken in `sent`, whether or not it takes them all.
+    async fn write_all(&mut self, parts: &[&[u8]], sent: &mut usize) -> Result<(), NetError> {
+        let size: usize = parts.iter().map(|part| part.len()).sum();
+        let mut slices: Vec<_> =
+            parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut slices = &mut slices[..];
+        while *sent < size {
+            let allowed = self.watchdog.allow(&mut self.sent, size - *sent).await;
+            let moved = if allowed == size - *sent {
                 self.watchdog.step(&mut self.sent, self.stream.write(slices)).await?
             } else {
                 let first = [IoSlice::new(&slices[0][..allowed.min(slices[0].len())])];
                 self.watchdog.step(&mut self.sent, self.stream.write(&first)).await?
             };
             IoSlice::advance_slices(&mut slices, moved);
-            left -= moved;
+            *sent += moved;
         }
-        self.watchdog.guard(self.stream.flush()).await?;
-        self.torn = false;
-        Ok(())
+        self.watchdog.guard(self.stream.flush()).await
     }
 
     pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), NetError> {
@@ -205,14 +213,6 @@ impl Connection {
         };
         self.torn = false;
         Ok(frame)
-    }
-
-    /// Receives one frame into the start of the buffer, and gives its size.
-    pub async fn receive_into(&mut self, buffer: impl BufMut) -> Result<usize, NetError> {
-        let size = self.receive_length(buffer.remaining_mut()).await?;
-        self.fill(&mut buffer.limit(size)).await?;
-        self.torn = false;
-        Ok(size)
     }
 
     pub async fn receive_message<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, NetError> {
@@ -295,18 +295,15 @@ impl Connection {
     /// Sends unframed bytes until they are gone or the peer stalls for `stall`, and says how many went.
     /// After a stall, the last of those may leave only with the next call that sends or waits to.
     pub async fn send_some(&mut self, bytes: &[u8], stall: Duration) -> Result<usize, NetError> {
-        let mut rest = bytes;
+        self.send_some_vectored(&[bytes], stall).await
+    }
+
+    /// As [`Connection::send_some`], for bytes that are in several parts.
+    pub async fn send_some_vectored(&mut self, parts: &[&[u8]], stall: Duration) -> Result<usize, NetError> {
+        let mut sent = 0;
         let patience = self.hurry(stall);
-        let sending = async {
-            while !rest.is_empty() {
-                let allowed = self.watchdog.allow(&mut self.sent, rest.len()).await;
-                let slice = [IoSlice::new(&rest[..allowed])];
-                rest = &rest[self.watchdog.step(&mut self.sent, self.stream.write(&slice)).await?..];
-            }
-            self.watchdog.guard(self.stream.flush()).await
-        };
-        let outcome = sending.await;
-        self.relax(patience, outcome).map(|()| bytes.len() - rest.len())
+        let outcome = self.write_all(parts, &mut sent).await;
+        self.relax(patience, outcome).map(|()| sent)
     }
 
     /// Receives unframed bytes until the buffer is full or the peer stalls for `stall`, and says how

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
-use tidewater_engine::Engine;
+use tidewater_executor::Executors;
 use tidewater_machine::process;
 use tidewater_model::{ByteCount, Failure, MemoryPlan, TOO_MUCH, decode_untrusted};
 use tidewater_net::{
@@ -41,7 +41,7 @@ pub(crate) enum Call {
 
 pub(crate) struct Callers {
     calls: mpsc::Sender<Box<Call>>,
-    engine: Arc<Engine>,
+    executors: Arc<Executors>,
     store: Arc<Store>,
     data_runtime: Handle,
     /// Each kind of connection has its own, so that none can crowd another out.
@@ -63,7 +63,7 @@ impl Callers {
     /// It lasts as long as the process.
     pub fn new(
         cap: ByteCount,
-        engine: Arc<Engine>,
+        executors: Arc<Executors>,
         store: Arc<Store>,
         data_runtime: Handle,
         task_turns: Arc<Semaphore>,
@@ -73,7 +73,7 @@ impl Callers {
         let seats = |at_64_mib: u64| Seats::new((at_64_mib * (cap.0 >> 20) / 64).min(4096) as usize);
         let callers = Self {
             calls,
-            engine,
+            executors,
             store,
             data_runtime,
             peer_seats: seats(1280),
@@ -101,7 +101,7 @@ impl Callers {
         match arrival.service() {
             Service::Control => self.peer_seats.admit(arrival, here, |it| warn(self.hear_peer(it))),
             Service::Client => self.client_seats.admit(arrival, here, |it| warn(self.serve_client(it))),
-            Service::Shuffle => data_seats.admit(arrival, data, |it| self.engine.serve(it)),
+            Service::Shuffle => data_seats.admit(arrival, data, |it| self.executors.serve(it)),
             Service::Store => data_seats.admit(arrival, data, |it| self.store.serve(it)),
         }
     }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_consensus::Write;
 use tidewater_control::{Event, Vitals};
-use tidewater_engine::Engine;
+use tidewater_executor::{Executors, Slot};
 use tidewater_machine::{Cancel, process};
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, StoredFile, Task, TaskError};
 use tidewater_store::Store;
@@ -26,8 +26,6 @@ use crate::log_file::LogFile;
 
 const VITALS_EVERY: Duration = Duration::from_secs(1);
 const LOG_RETRY: Duration = Duration::from_millis(200);
-/// Expressions are decoded and evaluated by recursion. Only the pages that are touched count.
-const TASK_STACK_BYTES: usize = 16 << 20;
 
 pub(crate) type Events = UnboundedSender<Box<Event>>;
 
@@ -50,7 +48,7 @@ struct Attempt {
 }
 
 struct Shared {
-    engine: Arc<Engine>,
+    executors: Arc<Executors>,
     store: Arc<Store>,
     events: Events,
     running: Mutex<HashMap<(JobId, AttemptId), Cancel>>,
@@ -60,7 +58,7 @@ struct Shared {
 
 pub(crate) struct Hands {
     shared: Arc<Shared>,
-    attempts: Sender<Attempt>,
+    attempts: crossbeam_channel::Sender<Attempt>,
     chores: Sender<Chore>,
     writes: Sender<Write>,
     data_runtime: Handle,
@@ -69,24 +67,22 @@ pub(crate) struct Hands {
 impl Hands {
     pub fn start(
         slots: u32,
-        engine: Arc<Engine>,
+        executors: Arc<Executors>,
         store: Arc<Store>,
         log: LogFile,
         data_runtime: Handle,
         events: Events,
     ) -> io::Result<Self> {
         let task_turns = Arc::new(Semaphore::new(slots as usize));
-        let shared = Arc::new(Shared { engine, store, events, running: Mutex::default(), task_turns });
+        let shared = Arc::new(Shared { executors, store, events, running: Mutex::default(), task_turns });
         shared.tell_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
-        let (attempts, waiting) = mpsc::channel();
-        let waiting = Arc::new(Mutex::new(waiting));
-        for _ in 0..slots {
+        let (attempts, waiting) = crossbeam_channel::unbounded();
+        for number in 0..slots {
+            let slot = Slot::new(shared.executors.clone(), number);
             let (shared, waiting, runtime) = (shared.clone(), waiting.clone(), data_runtime.clone());
-            named("task")
-                .stack_size(TASK_STACK_BYTES)
-                .spawn(move || shared.run_attempts(&waiting, &runtime))?;
+            named("slot").spawn(move || shared.run_attempts(slot, &waiting, &runtime))?;
         }
 
         let ((chores, waiting), doer) = (mpsc::channel(), shared.clone());
@@ -136,17 +132,18 @@ impl Hands {
 }
 
 impl Shared {
-    fn run_attempts(&self, waiting: &Mutex<Receiver<Attempt>>, runtime: &Handle) {
+    fn run_attempts(&self, mut slot: Slot, waiting: &crossbeam_channel::Receiver<Attempt>, runtime: &Handle) {
+        // The executor inherits this priority.
         process::yield_to_control();
-        let mut last_stage = None;
-        let next = || waiting.lock().recv();
-        while let Ok(Attempt { plan, plans, task, cancel }) = next() {
+        loop {
+            let next = waiting.recv_timeout(Slot::IDLE_TIMEOUT).or_else(|_| {
+                slot.stop_executor();
+                waiting.recv()
+            });
+            let Ok(Attempt { plan, plans, task, cancel }) = next else { return };
             let _turn = runtime.block_on(self.task_turns.acquire());
             let (job, attempt, started) = (task.job, task.attempt, Instant::now());
-            if last_stage.replace((job, task.stage)) != Some((job, task.stage)) {
-                process::release_program_text();
-            }
-            let result = self.engine.run(&plan, plans, &task, &cancel);
+            let result = slot.run(&plan, plans, &task, &cancel);
             match &result {
                 Ok(_) => {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")
@@ -177,10 +174,9 @@ impl Shared {
 
     fn do_chore(&self, chore: Chore) {
         match chore {
-            Chore::DropRun(job, attempt) => self.engine.drop_run(job, attempt),
+            Chore::DropRun(job, attempt) => self.executors.drop_run(job, attempt),
             Chore::DropJob(job) => {
-                self.engine.drop_job(job);
-                tidewater_machine::release_spare_pages();
+                self.executors.drop_job(job);
                 process::release_free_memory();
             }
             Chore::DeleteFiles(files) => {
@@ -195,13 +191,14 @@ impl Shared {
 
     /// A disk that cannot say how much room it has is taken to have none.
     fn tell_vitals(&self) {
-        let (disk, resident) = (self.store.disk().unwrap_or_default(), process::resident());
+        let disk = self.store.disk().unwrap_or_default();
+        let memory = self.executors.memory_usage();
         let vitals = Vitals {
             device: self.store.device().unwrap_or_default(),
             free_disk: ByteCount(disk.free_bytes),
             disk_size: ByteCount(disk.size_bytes),
-            rss: ByteCount(resident.now_bytes),
-            peak_rss: ByteCount(resident.peak_bytes),
+            rss: memory.now,
+            peak_rss: memory.peak,
         };
         tell(&self.events, Event::Vitals(vitals));
     }

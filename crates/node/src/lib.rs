@@ -8,7 +8,7 @@
 //! | `log`        | the replicated log's writes                               | the disk         |
 //! | `chores`     | removing runs and files, measuring free disk              | the disk         |
 //! | `data`       | serving runs and files, with a small pool for disk calls  | nothing          |
-//! | `task`       | one attempt at a time for each slot, at a lower priority  | disk and network |
+//! | `slot`       | supervises one executor process, and answers its calls    | disk and network |
 //! | `stderr`     | log lines                                                 | their reader     |
 //!
 //! So a worker that is busy, or whose disk is slow, still sends its heartbeats on time.
@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_control::{Control, Event};
-use tidewater_engine::{Engine, EngineConfig};
+use tidewater_executor::{Executors, ExecutorsConfig};
 use tidewater_machine::process;
 use tidewater_model::{Member, MemoryPlan};
 use tidewater_net::{Dialer, Identity, Listener};
@@ -54,6 +54,8 @@ pub use crate::stderr::QueuedStderr;
 
 /// One data thread moves about as much as this many tasks make and read.
 const SLOTS_PER_DATA_THREAD: u32 = 4;
+/// The worker's own heap is small, since tasks have theirs in other processes.
+const RETAINED_HEAP_BYTES: usize = 1 << 20;
 const DISK_THREADS_PER_SLOT: usize = 8;
 /// The control thread's pool only looks up host names.
 const LOOKUP_THREADS: usize = 4;
@@ -71,8 +73,7 @@ const LAST_MESSAGES: Duration = Duration::from_millis(20);
 pub fn run(config: Config) -> Result<(), NodeError> {
     MemoryPlan::check_cap(config.memory)?;
     let memory = MemoryPlan::divide(config.memory, config.cores);
-    process::tame_allocator(memory.slots, memory.task.as_usize());
-    tidewater_machine::keep_spare_pages(memory.spare.as_usize());
+    process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
     process::raise_open_file_limit();
     abort_on_panic();
 
@@ -145,18 +146,26 @@ async fn live(
     let (events, told) = mpsc::unbounded_channel();
     let unusable = |source| folder.unusable(source);
 
-    // The store and the engine clear away what a crash left, which on a full disk the log needs.
+    // The store and the executors clear away what a crash left, which on a full disk the log needs.
     let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
     let (runs, runtime, allowed) = (folder.runs(), data.clone(), config.allowed.clone());
-    let engine =
-        EngineConfig { folder: runs, memory, store: store.clone(), allowed, dialer: dialer.clone(), runtime };
-    let engine = Engine::new(engine).map_err(unusable)?;
+    let executors = ExecutorsConfig {
+        folder: runs,
+        memory,
+        store: store.clone(),
+        allowed,
+        dialer: dialer.clone(),
+        runtime,
+    };
+    let executors = Executors::new(executors).map_err(unusable)?;
     let mut seat = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
     seat.trust_disk = config.trust_disk;
     let (log, saved) = startup::open_log(&folder.layout, &mut seat).map_err(unusable)?;
 
-    let hands = Hands::start(memory.slots, engine.clone(), store.clone(), log, data.clone(), events.clone())?;
-    let (callers, calls) = Callers::new(me.memory, engine, store.clone(), data.clone(), hands.task_turns());
+    let hands =
+        Hands::start(memory.slots, executors.clone(), store.clone(), log, data.clone(), events.clone())?;
+    let (callers, calls) =
+        Callers::new(me.memory, executors, store.clone(), data.clone(), hands.task_turns());
     if let Some(address) = config.health {
         let unbound = |source| NodeError::Listen { address, source };
         let listener = once_free(|| std::net::TcpListener::bind(address).map_err(unbound))?;
@@ -166,6 +175,8 @@ async fn live(
     data.spawn(async move { scrubbed.scrub().await });
     let driver = Driver::new(Control::new(seat, saved, Duration::ZERO), dialer.clone(), store, hands);
 
+    // Starting up runs several megabytes of code that a worker never needs again.
+    process::release_program_text();
     let listening = tokio::spawn(listener.serve(dialer, move |arrival| callers.admit(arrival)));
     tokio::select! {
         ending = driver.run(told, calls) => {

@@ -6,6 +6,8 @@ use crate::row::Row;
 
 /// The index may be copied as it doubles, so each entry is charged three times over.
 const ENTRY_BYTES: usize = 3 * size_of::<Entry>();
+/// How rows and index will divide the memory is not known in advance, so the rows' part grows in steps.
+const GROWTH_STEPS: usize = 32;
 /// How far into the keys to look for bytes that all share.
 const SEARCHED_BYTES: usize = 64;
 
@@ -14,6 +16,8 @@ pub struct Buffer {
     filled: usize,
     /// The most that was ever filled, and so is resident.
     touched: usize,
+    /// For `bytes` and `entries` together.
+    memory: usize,
     entries: Vec<Entry>,
     most_entries: usize,
 }
@@ -27,7 +31,7 @@ struct Entry {
 
 impl Buffer {
     pub fn new(memory: usize) -> Self {
-        Self { bytes: Pages::sparse(memory), filled: 0, touched: 0, entries: Vec::new(), most_entries: 0 }
+        Self { bytes: Pages::empty(), filled: 0, touched: 0, memory, entries: Vec::new(), most_entries: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -40,11 +44,15 @@ impl Buffer {
 
     pub fn has_room_for(&self, row: Row) -> bool {
         let index_bytes = self.most_entries.max(self.len() + 1) * ENTRY_BYTES;
-        self.touched.max(self.filled + row.bytes()) + index_bytes <= self.bytes.len()
+        self.touched.max(self.filled + row.bytes()) + index_bytes <= self.memory
     }
 
     /// There must be room.
     pub fn push(&mut self, row: Row) {
+        let end = self.filled + row.bytes();
+        if end > self.bytes.len() {
+            self.bytes.resize(end.next_multiple_of((self.memory / GROWTH_STEPS).max(1)));
+        }
         self.entries.push(Entry { prefix: 0, offset: self.filled });
         for part in [&row.header(), row.key, row.payload] {
             self.bytes[self.filled..][..part.len()].copy_from_slice(part);

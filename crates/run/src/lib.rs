@@ -12,10 +12,11 @@
 //! block  = length, layout, rows, checksum  whole in itself, so blocks of many runs can be mixed
 //! ```
 //!
-//! [`Partitioner`] is the buffer, [`RunWriter`] takes its spills, [`Run`] finds a range's blocks, and
-//! [`Unpacker`] turns them back into batches.
+//! [`Partitioner`] is the buffer, [`RunWriter`] writes its spills, [`RunBuilder`] collects them into a
+//! [`Run`], which finds a range's blocks, and [`Unpacker`] turns them back into batches.
 
 mod block;
+mod builder;
 mod compress;
 mod layout;
 mod pack;
@@ -25,9 +26,10 @@ mod unpack;
 mod write;
 
 pub use block::{Block, BlockReader, Corrupt, Seal};
+pub use builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};
 pub use compress::Codebook;
 pub use pack::packed_bytes;
 pub use partition::{Buckets, Partitioner};
 pub use run::{Run, Stretch, spans};
 pub use unpack::Unpacker;
-pub use write::{RunMemory, RunWriter};
+pub use write::RunWriter;

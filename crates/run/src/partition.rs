@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Batch, Lane, StreamId};
 use tidewater_machine::{Pages, prefetch};
 
@@ -24,7 +25,7 @@ const LEAST_LAYOUT_BYTES: usize = 256 << 10;
 const NONE: u32 = u32::MAX;
 
 /// Some consecutive buckets of a hash space that is cut into `of` equal ones.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Buckets {
     pub span: Range<u32>,
     pub of: u32,

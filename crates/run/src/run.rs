@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidewater_machine::{DirectFile, Pages, Read, Reservation, align_down, read_together};
 use tidewater_model::TaskError;
@@ -42,19 +42,27 @@ pub(crate) enum Data {
 #[derive(Debug)]
 pub(crate) enum Index {
     Held(Box<[u32]>, #[expect(dead_code, reason = "held until dropped")] Reservation),
-    /// After the blocks, with a checksum, when there was no room for it in memory.
+    /// There was no room for it in memory, so the copy after the blocks is read each time.
     Stored,
 }
 
 #[derive(Debug)]
 pub(crate) struct RunFile {
-    pub direct: DirectFile,
     path: PathBuf,
+    /// Empty until the writer has created the file.
+    opened: OnceLock<DirectFile>,
 }
 
 impl RunFile {
-    pub fn create(path: PathBuf) -> io::Result<Self> {
-        Ok(Self { direct: DirectFile::create(&path)?, path })
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, opened: OnceLock::new() }
+    }
+
+    pub fn open(&self) -> io::Result<()> {
+        if self.opened.get().is_none() {
+            let _ = self.opened.set(DirectFile::open(&self.path)?);
+        }
+        Ok(())
     }
 }
 
@@ -186,6 +194,14 @@ impl Stretch {
         self.bytes.end - self.bytes.start
     }
 
+    /// Its bytes, if they need not be read from the disk.
+    pub fn in_memory(&self) -> Option<&[u8]> {
+        match &self.data {
+            Data::Memory(held) => Some(&held.0[self.bytes.start as usize..self.bytes.end as usize]),
+            Data::File(..) => None,
+        }
+    }
+
     /// The buffer that reading it in one go takes.
     pub fn room(&self) -> usize {
         DirectFile::room_for(&self.bytes)
@@ -227,7 +243,7 @@ impl Stretch {
                 }
                 Data::File(file, offset) => {
                     reads.push(Read {
-                        file: &file.direct,
+                        file: file.opened.get().expect("a spill is added only once its file is open"),
                         bytes: offset + bytes.start..offset + bytes.end,
                         buffer: room,
                     });

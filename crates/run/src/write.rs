@@ -2,17 +2,16 @@
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use tidewater_aggregate::{BATCH_ROWS, Batch, StreamId};
-use tidewater_machine::{ALIGN, Allowance, HUGE_PAGE, Pages, align_down, align_up};
+use tidewater_machine::{ALIGN, DirectFile, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_model::{ByteCount, Failure, TaskError};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
+use crate::builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};
 use crate::compress::{Codebook, compress};
-
 use crate::partition::{Buckets, Partitioner};
-use crate::run::{Data, Index, Run, RunFile, Spill};
+use crate::run::Run;
 
 /// A block is closed at this size, so that it stays in the processor's cache and a reader needs little room.
 const BLOCK_BYTES: usize = 64 << 10;
@@ -20,51 +19,41 @@ const BLOCK_ROWS: usize = 4096;
 /// With the block that passes it, a write stays within one huge page.
 const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
 
-/// The memory that a worker's runs share. What does not fit goes to the disk.
-#[derive(Clone, Debug)]
-pub struct RunMemory {
-    indexes: Allowance,
-    data: Allowance,
-}
-
-impl RunMemory {
-    pub fn new(bytes: usize) -> Self {
-        let indexes = (bytes / 2).min((16 << 20) + bytes / 32);
-        Self { indexes: Allowance::new(indexes), data: Allowance::new(bytes - indexes) }
-    }
-}
-
-pub struct RunWriter<'a> {
-    run: Run,
+/// Turns a [`Partitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
+pub struct RunWriter<'a, S> {
+    seal: Seal,
     /// With none, blocks are not compressed.
     codebook: Option<&'a dyn Codebook>,
+    output: Output<S>,
+    has_spilled: bool,
+}
+
+struct Output<S> {
+    sink: S,
     path: PathBuf,
-    memory: RunMemory,
-    /// Made at the first spill that does not fit in memory.
-    file: Option<Arc<RunFile>>,
+    /// Created at the first spill that does not fit in memory.
+    file: Option<DirectFile>,
     file_bytes: u64,
 }
 
-/// The bytes of a spill that have been put together and not yet written.
-struct Staging {
+/// The bytes of a spill that have been put together and not yet passed on.
+struct Staging<'s, S> {
     seal: Seal,
     bytes: Pages,
     filled: usize,
     /// Bytes of the spill that came before these.
     written: u64,
-    /// With none, the whole spill stays here.
-    file: Option<(Arc<RunFile>, u64)>,
+    output: &'s mut Output<S>,
+    is_in_memory: bool,
 }
 
-impl<'a> RunWriter<'a> {
-    pub fn new(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
+impl<'a, S: SpillSink> RunWriter<'a, S> {
+    pub fn new(path: PathBuf, seal: Seal, sink: S) -> Self {
         Self {
-            run: Run { seal, buckets, rows: 0, packed_bytes: 0, spills: Vec::new() },
+            seal,
             codebook: None,
-            path,
-            memory,
-            file: None,
-            file_bytes: 0,
+            output: Output { sink, path, file: None, file_bytes: 0 },
+            has_spilled: false,
         }
     }
 
@@ -74,11 +63,11 @@ impl<'a> RunWriter<'a> {
 
     /// What has gone to the disk.
     pub fn file_bytes(&self) -> u64 {
-        self.file_bytes
+        self.output.file_bytes
     }
 
     pub fn has_spilled(&self) -> bool {
-        !self.run.spills.is_empty()
+        self.has_spilled
     }
 
     /// Adds records to the buffer, each in the bucket of its hash, and spills whenever it fills.
@@ -110,68 +99,74 @@ impl<'a> RunWriter<'a> {
 
     /// Moves everything in the buffer to the run.
     pub fn spill(&mut self, buffer: &mut Partitioner) -> Result<(), TaskError> {
-        let spilled = if buffer.rows() > 0 { self.write_spill(buffer) } else { Ok(()) };
-        spilled.map_err(|error| TaskError::Local(format!("could not write {}: {error}", self.path.display())))
-    }
-
-    fn write_spill(&mut self, buffer: &mut Partitioner) -> io::Result<()> {
-        let layouts = buffer.written_layouts();
-        let extents = self.run.buckets.span.clone().flat_map(|bucket| buffer.extents(bucket));
-        let most_bytes: usize = extents
-            .map(|(layout, rows)| HEADER_BYTES + layouts[layout as usize].len() + rows.padded.len())
-            .sum();
-        let index_bytes = 4 * self.run.buckets.span.len();
-        let kept = self.memory.data.try_reserve(align_up(most_bytes as u64) as usize);
-        let file = if kept.is_some() { None } else { Some((self.file()?, self.file_bytes)) };
-        // Only the pages that are touched count, and when writing that is about `WRITE_BYTES`.
-        let room = most_bytes + index_bytes + CHECKSUM_BYTES;
-        let fills_a_page = file.is_some() && room > HUGE_PAGE / 2;
-        let bytes = Pages::sparse_huge(if fills_a_page { room.max(HUGE_PAGE) } else { room });
-        let mut staging = Staging { seal: self.run.seal, bytes, filled: 0, written: 0, file };
-
-        let mut ends = Vec::with_capacity(self.run.buckets.span.len());
-        for bucket in self.run.buckets.span.clone() {
-            self.run.packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, self.codebook)?;
-            ends.push(staging.position() as u32);
+        if buffer.rows() == 0 {
+            return Ok(());
         }
-        let size = staging.position();
-        let index = match self.memory.indexes.try_reserve(index_bytes + size_of::<Spill>()) {
-            Some(reservation) => Index::Held(ends.into(), reservation),
-            None => staging.add_index(&ends),
-        };
-        let data = match kept {
-            Some(mut reservation) => {
-                let page = if room >= HUGE_PAGE { HUGE_PAGE } else { ALIGN };
-                reservation.shrink_to(staging.filled.next_multiple_of(page));
-                Data::Memory(Arc::new((staging.bytes, reservation)))
-            }
-            None => {
-                staging.write(align_up(staging.filled as u64) as usize)?;
-                let data = Data::File(self.file()?, self.file_bytes);
-                self.file_bytes += staging.written;
-                data
-            }
-        };
-        self.run.spills.push(Spill { data, index, size });
-        self.run.rows += buffer.rows();
+        let layouts = buffer.written_layouts();
+        let buckets = buffer.buckets().span.clone();
+        let extents = buckets.clone().flat_map(|bucket| buffer.extents(bucket));
+        let sizes =
+            extents.map(|(layout, rows)| HEADER_BYTES + layouts[layout as usize].len() + rows.padded.len());
+        let (all_extents, largest_extent) =
+            sizes.fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
+        let index_bytes = size_of::<u32>() * buckets.len() + CHECKSUM_BYTES;
+        let max_bytes = all_extents + index_bytes;
+
+        let is_in_memory = self.output.sink.reserve_memory(max_bytes)?;
+        let file_offset = (!is_in_memory).then_some(self.output.file_bytes);
+        // The last block before a write starts under `WRITE_BYTES`, and ends with an extent of any size.
+        let room = max_bytes.min(WRITE_BYTES + BLOCK_BYTES + 2 * largest_extent + index_bytes);
+        let bytes = Pages::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
+        let output = &mut self.output;
+        let mut staging = Staging { seal: self.seal, bytes, filled: 0, written: 0, output, is_in_memory };
+
+        let mut bucket_ends = Vec::with_capacity(buckets.len());
+        let mut packed_bytes = 0;
+        for bucket in buckets {
+            packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, self.codebook)?;
+            bucket_ends.push(staging.position() as u32);
+        }
+        staging.finish(&bucket_ends)?;
+        self.output.sink.finish_spill(SpillSummary {
+            file_offset,
+            bucket_ends,
+            rows: buffer.rows(),
+            packed_bytes,
+        })?;
+        self.has_spilled = true;
         buffer.clear();
         Ok(())
     }
 
-    fn file(&mut self) -> io::Result<Arc<RunFile>> {
-        if self.file.is_none() {
-            self.file = Some(Arc::new(RunFile::create(self.path.clone())?));
-        }
-        Ok(self.file.clone().expect("just made"))
-    }
-
-    /// Runs are not fsynced: one that is lost is made again.
-    pub fn finish(self) -> Run {
-        self.run
+    pub fn into_sink(self) -> S {
+        self.output.sink
     }
 }
 
-impl Staging {
+impl RunWriter<'_, RunBuilder> {
+    /// A writer for a run that is read in the same process.
+    pub fn local(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
+        Self::new(path.clone(), seal, RunBuilder::new(path, seal, buckets, memory))
+    }
+
+    pub fn finish(self) -> Run {
+        self.into_sink().finish()
+    }
+}
+
+impl<S> Output<S> {
+    fn append_to_file(&mut self, pages: &[u8]) -> io::Result<()> {
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(DirectFile::create(&self.path)?),
+        };
+        file.write(self.file_bytes, pages)?;
+        self.file_bytes += pages.len() as u64;
+        Ok(())
+    }
+}
+
+impl<S: SpillSink> Staging<'_, S> {
     fn position(&self) -> u64 {
         self.written + self.filled as u64
     }
@@ -187,7 +182,7 @@ impl Staging {
         extents: impl Iterator<Item = (u32, Block<'a>)>,
         layouts: &[Vec<u8>],
         codebook: Option<&dyn Codebook>,
-    ) -> io::Result<u64> {
+    ) -> Result<u64, TaskError> {
         let (mut extents, mut packed) = (extents.peekable(), 0);
         while let Some(&(layout, first)) = extents.peek() {
             let (start, layout_bytes) = (self.filled, &layouts[layout as usize]);
@@ -215,20 +210,29 @@ impl Staging {
         Ok(packed)
     }
 
-    fn add_index(&mut self, ends: &[u32]) -> Index {
+    /// Adds the index after the last block, and passes on all that is left.
+    fn finish(mut self, bucket_ends: &[u32]) -> Result<(), TaskError> {
         let start = self.filled;
-        ends.iter().for_each(|end| self.add(&end.to_le_bytes()));
+        bucket_ends.iter().for_each(|end| self.add(&end.to_le_bytes()));
         self.add(&self.seal.checksum(&self.bytes[start..self.filled]));
-        Index::Stored
+        let end = align_up(self.filled as u64) as usize;
+        self.bytes[self.filled..end].fill(0);
+        self.write(end)
     }
 
-    /// Writes the first `bytes`, which are whole pages, if there is a file to write them to.
-    fn write(&mut self, bytes: usize) -> io::Result<()> {
-        let Some((file, start)) = &self.file else { return Ok(()) };
-        file.direct.write(start + self.written, &self.bytes[..bytes])?;
+    /// Passes on the first `bytes`, which are whole pages.
+    fn write(&mut self, bytes: usize) -> Result<(), TaskError> {
+        debug_assert!(bytes.is_multiple_of(ALIGN));
+        let pages = &self.bytes[..bytes];
+        if self.is_in_memory {
+            self.output.sink.append(pages)?;
+        } else if let Err(error) = self.output.append_to_file(pages) {
+            return Err(TaskError::Local(format!("could not write {}: {error}", self.output.path.display())));
+        }
         let rest = bytes.min(self.filled)..self.filled;
         self.bytes.copy_within(rest.clone(), 0);
-        (self.filled, self.written) = (rest.len(), self.written + bytes as u64);
+        self.filled = rest.len();
+        self.written += bytes as u64;
         Ok(())
     }
 }

@@ -82,7 +82,7 @@ fn write(
     compresses: bool,
 ) -> (Run, BTreeMap<u32, Vec<Record>>) {
     let mut buffer = Partitioner::new(buckets.clone(), 32 << 10);
-    let mut writer = RunWriter::new(
+    let mut writer = RunWriter::local(
         folder.join("run"),
         Seal::of(JobId(1), ATTEMPT),
         buckets.clone(),
@@ -173,7 +173,7 @@ fn wide_records_that_pack_small_do_not_come_back_in_huge_batches() {
     let (folder, batch) = (tempfile::tempdir().unwrap(), Batch { rows: 4000, lanes });
     let mut buffer = Partitioner::new(Buckets::all(1), 1 << 20);
     let (path, seal) = (folder.path().join("run"), Seal::of(JobId(1), ATTEMPT));
-    let mut writer = RunWriter::new(path, seal, Buckets::all(1), RunMemory::new(0)).compressing(&*CODES);
+    let mut writer = RunWriter::local(path, seal, Buckets::all(1), RunMemory::new(0)).compressing(&*CODES);
     writer.add(&mut buffer, StreamId(0), &batch, &[0; 4000]).unwrap();
     writer.spill(&mut buffer).unwrap();
     let visit = |block: Block| {

@@ -55,6 +55,7 @@ pub struct Mishap {
     worker: Who,
     peer: Option<Who>,
     timed_out: bool,
+    crashed: bool,
 }
 
 impl Record {
@@ -91,9 +92,10 @@ impl Schedule {
         overrun: Duration,
         now: Duration,
     ) {
-        let mishap = |peer| Mishap { worker: who, peer, timed_out: false };
+        let mishap = |peer| Mishap { worker: who, peer, timed_out: false, crashed: false };
         match &error {
             TaskError::Fatal(failure) => self.fail(failure.clone()),
+            TaskError::Crashed(failure) => self.handle_crash(task, who, failure, now),
             TaskError::Cancelled => self.restart_if_stopped(task, now),
             TaskError::RunLost { holder, run, .. } => match self.find_run(task, *holder, *run) {
                 Some((input, holder)) => {
@@ -123,9 +125,23 @@ impl Schedule {
         }
     }
 
+    /// One crash may be the machine's fault, for example bad memory. A crash on a second machine is the task's.
+    fn handle_crash(&mut self, task: TaskId, who: Who, failure: &Failure, now: Duration) {
+        let mut crashes = self.mishaps.get(&task).into_iter().flatten().filter(|mishap| mishap.crashed);
+        let is_only_worker = self.workers.usable().all(|other| other == who);
+        if crashes.any(|earlier| earlier.worker != who || is_only_worker) {
+            let message = format!("{} failed twice, because {failure}", self.describe(task));
+            return self.fail(Failure::new(failure.kind, message));
+        }
+        let mishap = Mishap { worker: who, peer: None, timed_out: false, crashed: true };
+        self.rest(who, now);
+        self.retry(task, mishap, &TaskError::Crashed(failure.clone()), now);
+        self.complain(who, now);
+    }
+
     pub(crate) fn time_out(&mut self, task: TaskId, who: Who, elapsed: Duration, now: Duration) {
         let error = TaskError::Local(format!("it had not ended after {} s", elapsed.as_secs()));
-        self.retry(task, Mishap { worker: who, peer: None, timed_out: true }, &error, now);
+        self.retry(task, Mishap { worker: who, peer: None, timed_out: true, crashed: false }, &error, now);
         self.complain(who, now);
     }
 

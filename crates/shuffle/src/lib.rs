@@ -1,17 +1,21 @@
-//! Moving ranges of runs between workers.
+//! The shuffle service: it holds a worker's runs, serves them to other workers, and fetches its own tasks'
+//! input. It moves opaque blocks, and knows nothing about what is in them.
 //!
-//! Readers pull. A task first *surveys* its sources, which say what their runs cover and how large
-//! each bucket is. If the coverage adds up, it asks for *transfers* of about a mebibyte, each gathered
-//! from all the runs that one worker holds. A request is the reader's credit: nothing is sent that
-//! there is no room for, so a slow reader costs its sources no memory.
+//! Readers pull. A task first asks its sources what their runs cover and how large each bucket is
+//! ([`MapOutputStats`]). If the coverage adds up, a [`Fetcher`] requests *transfers* of about a mebibyte,
+//! each gathered from all the runs that one worker holds. A transfer is requested only when there is a
+//! buffer for it, which gives backpressure: a slow reader costs its sources no memory.
 //!
 //! A task's own worker is a source like any other, without the socket.
 
-mod holdings;
+mod buffers;
+mod fetch;
 mod protocol;
-mod reader;
 mod serve;
-mod survey;
+mod stats;
+mod store;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,45 +25,46 @@ use tidewater_machine::Cancel;
 use tidewater_model::{JobId, TaskError};
 use tidewater_net::{Dialer, PATIENCE};
 use tokio::runtime::Handle;
-use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-pub use holdings::{HeldRun, Holdings};
-pub use reader::Reader;
-pub use survey::Survey;
+pub use fetch::{Fetcher, Transfer};
+pub use protocol::Piece;
+pub use stats::MapOutputStats;
+pub use store::{HeldRun, RunStore};
 
-/// That one task has under way.
-const MOST_REQUESTS: usize = 16;
-/// How often a task that is waiting looks whether it has been called off.
-const CANCEL_CHECK: Duration = Duration::from_millis(20);
+/// The most requests that one task has in flight.
+const MAX_REQUESTS_IN_FLIGHT: usize = 16;
+/// How often a waiting task checks whether it has been cancelled.
+const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A worker's way to runs, its own and others'.
+/// A worker's access to runs, its own and other workers'.
 #[derive(Clone)]
 pub struct Shuffle {
-    pub holdings: Arc<Holdings>,
+    pub runs: Arc<RunStore>,
     dialer: Dialer,
     runtime: Handle,
-    /// From the last survey that asked about more than its own task's buckets.
-    latest: Arc<Mutex<Option<Arc<survey::Answers>>>>,
+    /// The latest sizes that were requested for more buckets than one task needed.
+    cached_sizes: Arc<Mutex<Option<Arc<stats::SourceSizes>>>>,
 }
 
 impl Shuffle {
-    pub fn new(holdings: Arc<Holdings>, dialer: Dialer, runtime: Handle) -> Self {
-        Self { holdings, dialer, runtime, latest: Arc::default() }
+    pub fn new(runs: Arc<RunStore>, dialer: Dialer, runtime: Handle) -> Self {
+        Self { runs, dialer, runtime, cached_sizes: Arc::default() }
     }
 
-    /// Forgets all of a job, and removes its runs. It blocks.
+    /// Forgets a job, and removes its runs. It blocks.
     pub fn drop_job(&self, job: JobId) {
-        self.latest.lock().take_if(|answers| answers.job == job);
-        self.holdings.remove(job, |_| true);
+        self.cached_sizes.lock().take_if(|sizes| sizes.job == job);
+        self.runs.remove(job, |_| true);
     }
 
-    /// Blocks the task's thread. Every request has a deadline of its own.
-    fn wait<T>(&self, mut request: Spawned<T>, cancel: &Cancel) -> Result<T, TaskError> {
+    /// Blocks the calling thread until `work` ends or the task is cancelled. Every request has its own timeout.
+    pub fn block_on<T>(&self, work: impl Future<Output = T>, cancel: &Cancel) -> Result<T, TaskError> {
         self.runtime.block_on(async {
+            let mut work = std::pin::pin!(work);
             while !cancel.is_cancelled() {
-                if let Ok(outcome) = timeout(CANCEL_CHECK, &mut request.0).await {
-                    return outcome.unwrap_or(Err(TaskError::Cancelled));
+                if let Ok(outcome) = timeout(CANCEL_CHECK_INTERVAL, &mut work).await {
+                    return Ok(outcome);
                 }
             }
             Err(TaskError::Cancelled)
@@ -67,16 +72,7 @@ impl Shuffle {
     }
 }
 
-async fn own_disk<T>(reading: impl Future<Output = T>) -> Result<T, TaskError> {
+async fn with_disk_timeout<T>(reading: impl Future<Output = T>) -> Result<T, TaskError> {
     let hung = |_| TaskError::Local(format!("this worker's disk gave no run in {PATIENCE:?}"));
     timeout(PATIENCE, reading).await.map_err(hung)
-}
-
-/// A request under way, which stops when this is dropped.
-struct Spawned<T>(JoinHandle<Result<T, TaskError>>);
-
-impl<T> Drop for Spawned<T> {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
 }

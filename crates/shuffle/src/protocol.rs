@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{AttemptId, Coverage, JobId, StageId, TaskError, WorkerId};
 
 /// On any message. The longest name some thousands of runs or buckets.
-pub const MESSAGE_BYTES: usize = 1 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -14,8 +14,8 @@ pub enum Request {
     Describe(Selection),
     /// Some of the selection's bytes, taken run by run and spill by spill.
     ///
-    /// Answered by a `Result<Vec<Piece>, Lost>`, and then the bytes, in frames. An empty frame says
-    /// that the rest could not be read, and is followed by a [`Lost`].
+    /// Answered by a `Result<Vec<Piece>, Lost>`, then the bytes without frames, and then a
+    /// `Result<(), Lost>` that says whether they could all be read.
     Transfer(Selection, Range<u64>),
 }
 

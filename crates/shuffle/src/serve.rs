@@ -1,68 +1,106 @@
 //! Answering readers on other workers.
+//!
+//! All readers share a few buffers, so one that stops reading must not keep its buffer. A transfer's bytes
+//! are sent without frames. When the reader stalls, the buffer is released, and the unsent bytes are read
+//! again once the socket has room.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_net::{Connection, NetError, PATIENCE};
 use tokio::time::timeout;
 
-use crate::Holdings;
-use crate::protocol::{Lost, MESSAGE_BYTES, Piece, Request, Selection};
+use crate::RunStore;
+use crate::protocol::{Lost, MAX_MESSAGE_BYTES, Piece, Request, Selection};
+use crate::store::Unread;
 
-impl Holdings {
+/// How long a buffer is kept for a reader that takes nothing.
+const STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Debug, thiserror::Error)]
+enum ServeError {
+    #[error(transparent)]
+    Net(#[from] NetError),
+    /// The reader has given up by then too, so it is not told.
+    #[error("the disk did not answer in time")]
+    DiskTimeout(#[from] tokio::time::error::Elapsed),
+}
+
+impl RunStore {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
-        while let Ok(Some(request)) = connection.next_request(MESSAGE_BYTES, &self.request_room).await {
+        while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_room).await {
             let (Request::Describe(Selection { job, .. }) | Request::Transfer(Selection { job, .. }, _)) =
                 request;
-            // When a wait for the disk runs out, the reader has given up too, so we just hang up.
-            let answered = match request {
-                Request::Describe(selection) => {
-                    match timeout(PATIENCE, self.clone().describe(selection)).await {
-                        Ok(description) => connection.send_message(&description).await.map(|()| true),
-                        Err(_) => Ok(false),
-                    }
-                }
-                Request::Transfer(selection, bytes) => {
-                    // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
-                    connection.gather_packets(true);
-                    let sent = self.send_transfer(&mut connection, selection, bytes).await;
-                    connection.gather_packets(false);
-                    sent
-                }
-            };
-            if !answered
-                .inspect_err(|error| tracing::debug!(%job, %error, "a reader of runs went away"))
-                .unwrap_or(false)
-            {
-                return;
+            // Boxed, so that an idle connection does not carry the state of a transfer.
+            if let Err(error) = Box::pin(self.answer(&mut connection, request)).await {
+                return tracing::debug!(%job, %error, "gave up on a reader of runs");
             }
         }
     }
 
-    /// Whether the connection is fit for another request.
+    async fn answer(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        request: Request,
+    ) -> Result<(), ServeError> {
+        match request {
+            Request::Describe(selection) => {
+                let description = timeout(PATIENCE, self.clone().describe(selection)).await?;
+                Ok(connection.send_message(&description).await?)
+            }
+            Request::Transfer(selection, bytes) => {
+                // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
+                connection.gather_packets(true);
+                let sent = self.send_transfer(connection, selection, bytes).await;
+                connection.gather_packets(false);
+                sent
+            }
+        }
+    }
+
     async fn send_transfer(
         self: &Arc<Self>,
         connection: &mut Connection,
         selection: Selection,
         bytes: Range<u64>,
-    ) -> Result<bool, NetError> {
-        let Ok(located) = timeout(PATIENCE, self.clone().locate(selection, bytes)).await else {
-            return Ok(false);
-        };
-        let answer: Result<&[Piece], &Lost> = located.as_ref().map(|(pieces, _)| &pieces[..]);
-        connection.send_message(&answer).await?;
-        let Ok((_, mut unread)) = located else { return Ok(true) };
-        while !unread.is_empty() {
-            match timeout(PATIENCE, self.read(&mut unread)).await {
-                Ok(Ok(chunk)) => connection.send(&chunk.parts()).await?,
-                Ok(Err(lost)) => {
-                    connection.send(&[]).await?;
-                    return connection.send_message(&lost).await.map(|()| true);
-                }
-                Err(_) => return Ok(false),
-            }
-        }
-        Ok(true)
+    ) -> Result<(), ServeError> {
+        let located = timeout(PATIENCE, self.clone().locate(selection, bytes)).await?;
+        let header: Result<&[Piece], &Lost> = located.as_ref().map(|(pieces, _)| &pieces[..]);
+        connection.send_message(&header).await?;
+        let Ok((_, mut unread)) = located else { return Ok(()) };
+        let outcome = self.send_bytes(connection, &mut unread).await?;
+        send_padding(connection, unread.bytes()).await?;
+        Ok(connection.send_message(&outcome).await?)
     }
+
+    /// Stops early only if a run cannot be read.
+    async fn send_bytes(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        unread: &mut Unread,
+    ) -> Result<Result<(), Lost>, ServeError> {
+        while !unread.is_empty() {
+            connection.writable().await?;
+            let chunk = match timeout(PATIENCE, self.read_front(unread)).await? {
+                Ok(chunk) => chunk,
+                Err(lost) => return Ok(Err(lost)),
+            };
+            let sent = connection.send_some_vectored(&chunk.parts(), STALL_TIMEOUT).await?;
+            unread.advance(sent as u64);
+        }
+        Ok(Ok(()))
+    }
+}
+
+/// Stands in for bytes that were announced and could not be read, so that the reader gets to the reason.
+async fn send_padding(connection: &mut Connection, mut bytes: u64) -> Result<(), NetError> {
+    static ZEROS: [u8; 4096] = [0; 4096];
+    while bytes > 0 {
+        connection.writable().await?;
+        let padding = &ZEROS[..bytes.min(ZEROS.len() as u64) as usize];
+        bytes -= connection.send_some(padding, STALL_TIMEOUT).await? as u64;
+    }
+    Ok(())
 }

@@ -16,6 +16,8 @@ macro_rules! functions {
         &[
             $($((stringify!($name), |_| $module::$name()),)*)*
             $((stringify!($configured), datetime::$configured),)*
+            #[cfg(feature = "fault-injection")]
+            ("misbehave", |_| crate::misbehave::misbehave()),
         ]
     };
 }

@@ -16,6 +16,8 @@ mod check;
 mod compile;
 mod evaluate;
 mod functions;
+#[cfg(feature = "fault-injection")]
+mod misbehave;
 mod plan;
 mod query;
 mod room;

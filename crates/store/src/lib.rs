@@ -12,6 +12,7 @@
 
 mod buffers;
 mod copy;
+mod local;
 mod offline;
 mod put;
 mod remote;
@@ -20,6 +21,7 @@ mod store;
 mod transfer;
 mod writer;
 
+pub use local::{LocalReplica, ReplicaReader};
 pub use offline::{CopyName, OfflineCopy, list_copies};
 pub use remote::Remote;
 pub use shelf::{Change, Held, Tag};

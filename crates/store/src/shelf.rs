@@ -17,7 +17,8 @@ use tidewater_machine::DirectFile;
 use tidewater_model::{ByteCount, FileId, JobId};
 use tidewater_net::{ClusterId, Dialer};
 
-use crate::copy::{CopyReader, CopyWriter};
+use crate::copy::CopyWriter;
+use crate::local::{LocalReplica, ReplicaReader};
 use crate::offline::CopyName;
 
 /// What every copy of a file carries.
@@ -129,11 +130,15 @@ impl Shelf {
         Ok((Draft { shelf: self.clone(), path, file: file.clone() }, CopyWriter::new(file, id)))
     }
 
-    /// See [`CopyReader::new`] for `cached`.
+    /// The reader keeps up to `cached` pages of checksums.
     pub fn read(self: &Arc<Self>, tag: Tag, cached: usize) -> io::Result<Shelved> {
-        let file = DirectFile::open(&self.path_of(tag));
-        let file = file.inspect_err(|error| self.suspect(tag.id, error))?;
-        Ok(Shelved { shelf: self.clone(), tag, reader: CopyReader::new(Arc::new(file), tag.id, cached) })
+        let reader =
+            self.locate(tag).open_caching(cached).inspect_err(|error| self.suspect(tag.id, error))?;
+        Ok(Shelved { shelf: self.clone(), reader })
+    }
+
+    pub fn locate(&self, tag: Tag) -> LocalReplica {
+        LocalReplica { path: self.path_of(tag), file: tag.id, size: tag.size }
     }
 
     fn suspect(&self, id: FileId, error: &io::Error) {
@@ -183,16 +188,11 @@ impl Drop for Draft {
 /// A listed copy, open for reading. Damage that a read finds is reported.
 pub(crate) struct Shelved {
     shelf: Arc<Shelf>,
-    tag: Tag,
-    reader: CopyReader,
+    reader: ReplicaReader,
 }
 
 impl Shelved {
     pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        if bytes.start > bytes.end || bytes.end > self.tag.size.0 {
-            let complaint = format!("bytes {bytes:?} are not within a file of {}", self.tag.size.0);
-            return Err(io::Error::new(ErrorKind::InvalidInput, complaint));
-        }
-        self.reader.read(bytes, buffer).inspect_err(|error| self.shelf.suspect(self.tag.id, error))
+        self.reader.read(bytes, buffer).inspect_err(|error| self.shelf.suspect(self.reader.file, error))
     }
 }

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::buffers::{Buffers, on_disk};
 use crate::copy::CopyWriter;
+use crate::local::{LocalReplica, SUMS_CACHED_FOR_SCANS};
 use crate::remote::{Candidates, Remote};
 use crate::shelf::{Change, Draft, Held, Shelf, Shelved, Tag};
 use crate::transfer::{Answer, MESSAGE_BYTES, Request, Section, TransferError, send_body, take_body};
@@ -27,9 +28,6 @@ use crate::writer::FileWriter;
 
 /// What a transfer holds between blocks: a page of checksums, and less than a page of data.
 const TRANSFER_BYTES: usize = 2 * ALIGN;
-
-/// A scan jumps between the columns of a row group, which may span a few segments.
-const SUMS_CACHED_FOR_SCANS: usize = 4;
 
 const SCRUB_BYTES_PER_S: f64 = (4 << 20) as f64;
 /// Damage seldom comes alone, so a disk that has shown some is read this fast until a whole pass finds none.
@@ -78,6 +76,11 @@ impl Store {
     /// Every durable copy, in order of id. It does not touch the disk.
     pub fn inventory(&self) -> Vec<Held> {
         self.shelf.inventory()
+    }
+
+    /// Where this worker's replica of a file is, if it has one. It does not touch the disk.
+    pub fn local_replica(&self, id: FileId) -> Option<LocalReplica> {
+        self.shelf.find(id).map(|held| self.shelf.locate(held.tag))
     }
 
     /// Removes a copy if there is one. Reads that have begun go on. It blocks.

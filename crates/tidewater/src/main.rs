@@ -23,6 +23,9 @@ use crate::error::Result;
 const CLIENT_THREADS: usize = 4;
 
 fn main() -> ExitCode {
+    if std::env::args_os().skip(1).eq([tidewater_executor::ARGUMENT]) {
+        return tidewater_executor::main();
+    }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
     outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
 }

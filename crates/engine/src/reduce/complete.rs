@@ -6,7 +6,7 @@
 use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, Combiner, Emit, StreamId};
 use tidewater_model::{Failure, TaskError};
 use tidewater_plan::Shares;
-use tidewater_run::{Buckets, Unpacker};
+use tidewater_run::{Buckets, RunBuilder, Unpacker};
 
 use super::Reduce;
 use crate::outlet::Spool;
@@ -27,7 +27,7 @@ pub struct Completer<'a> {
 struct Overflow<'a> {
     reduce: Reduce<'a>,
     pass: u32,
-    spool: Option<Spool<'a>>,
+    spool: Option<Spool<'a, RunBuilder>>,
     /// The streams that have overflowed in this pass. The others' keys are complete in the table.
     streams: Vec<bool>,
     /// What the records that overflowed would take in the table.
@@ -42,7 +42,7 @@ impl Overflow<'_> {
         self.table_bytes += (batch.group_bytes() * batch.rows) as u64;
         let Reduce { attempt, exchange, shares, .. } = self.reduce;
         let buckets = Buckets::all((shares.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
-        let start = || Spool::new(attempt, exchange, FIRST_DEPTH + self.pass, buckets, shares.overflow);
+        let start = || Spool::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, shares.overflow);
         let spool = self.spool.get_or_insert_with(start);
         // Every part of the keys has some of every stream. So where the streams alone would crowd the
         // table, as those of a large CUBE do, the first pass parts them and not the keys.
@@ -92,7 +92,7 @@ impl<'a> Completer<'a> {
         let share = 0.6 / f64::from(1 << (overflow.pass - 1));
         let fitting = run.bytes() as f64 * share * shares.table as f64 / table_bytes as f64;
         for span in run.spans(fitting as u64)? {
-            attempt.check()?;
+            attempt.report_progress();
             let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
             let mut add = |stream, batch: Batch| self.add(stream, &batch);
             run.read(&span, |block| unpacker.feed(block, &mut add))?;

@@ -14,7 +14,6 @@ use tidewater_run::{Block, Buckets, Partitioner, Run, Unpacker};
 
 use super::Reduce;
 use super::complete::Completer;
-use crate::attempt::Made;
 use crate::outlet::{Outlet, Spool};
 
 const SHEAF_ROWS: u64 = 4 << 10;
@@ -24,34 +23,28 @@ const LARGEST_SHEAF_BYTES: usize = 6 * BATCH_BYTES;
 /// A sheaf's share of the buffer. With less, spills would be mostly headers.
 const LEAST_BYTES_PER_SHEAF: usize = 4 << 10;
 
-pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
-    let Reduce { attempt, exchange, shares, survey } = reduce;
+pub fn run(reduce: Reduce) -> Result<(), TaskError> {
+    let Reduce { attempt, exchange, shares, input } = reduce;
     let grouping = &attempt.job.grouping;
     let spans = reduce.spans(if shares.rows > 0 { shares.rows / 10 * 9 } else { shares.table / 8 });
-    let mut reader = reduce.read(&spans);
-    let mut rows = Spool::new(attempt, exchange, 1, Buckets::all(1), shares.rows);
+    let mut reader = reduce.read(&spans)?;
+    let mut rows = Spool::temporary(attempt, exchange, 1, Buckets::all(1), shares.rows);
     let mut counter = Counter {
         reduce,
         grouping,
         values: DistinctCounter::new(grouping),
         pairs: Completer::new(reduce),
         unpacker: Unpacker::new(LARGEST_SHEAF_ROWS, LARGEST_SHEAF_BYTES),
-        outlet: Outlet::new(attempt, exchange + 1, 0, None, shares),
+        outlet: Outlet::new(attempt, exchange + 1, 0, None, shares)?,
     };
     for span in &spans {
-        let sheaves = sheaves_for(survey.bytes_in(span), reduce);
+        let sheaves = sheaves_for(input.bytes_in(span), reduce);
         rows.restart(sheaves.clone());
-        attempt.read_batches(
-            exchange,
-            &mut reader,
-            span,
-            &mut made.stats,
-            &mut |id, batch| match grouping.stream(id) {
-                Stream::Rows { .. } => rows.push(id, &batch),
-                Stream::Pairs { .. } => counter.pairs.add(id, &batch),
-                partials @ Stream::Partials { .. } => counter.outlet.add(partials, &batch),
-            },
-        )?;
+        reader.read_span(span, &mut |id, batch| match grouping.stream(id) {
+            Stream::Rows { .. } => rows.push(id, &batch),
+            Stream::Pairs { .. } => counter.pairs.add(id, &batch),
+            partials @ Stream::Partials { .. } => counter.outlet.add(partials, &batch),
+        })?;
         match rows.take_spilled()? {
             None => counter.count_sheaves(&rows.buffer, sheaves.span)?,
             Some(run) => counter.count_spilled(&run, &mut rows.buffer)?,
@@ -59,12 +52,12 @@ pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
         counter.count_pairs()?;
     }
     drop(rows);
-    made.run = Some(counter.outlet.finish()?);
-    Ok(())
+    counter.outlet.finish()
 }
 
-fn sheaves_for(bytes: u64, Reduce { survey, shares, .. }: Reduce) -> Buckets {
-    let rows = (survey.rows as f64 * bytes as f64 / survey.bytes().max(1) as f64) as u64;
+fn sheaves_for(bytes: u64, Reduce { input, shares, .. }: Reduce) -> Buckets {
+    let rows =
+        (input.estimated_rows as f64 * bytes as f64 / input.bytes_in(&input.buckets).max(1) as f64) as u64;
     let wanted = (rows / SHEAF_ROWS).max(bytes / SHEAF_BYTES);
     Buckets::all(wanted.min((shares.rows / LEAST_BYTES_PER_SHEAF) as u64).max(1) as u32)
 }
@@ -84,7 +77,7 @@ impl Counter<'_> {
         let size = |block: Block| block.size_at_least((SHEAF_BYTES / SHEAF_ROWS) as usize) as u64;
         let sizes: Vec<u64> = sheaves.clone().map(|sheaf| buffer.blocks(sheaf).map(size).sum()).collect();
         for joined in tidewater_run::spans(sheaves.start, &sizes, SHEAF_BYTES) {
-            self.reduce.attempt.check()?;
+            self.reduce.attempt.report_progress();
             let mut blocks: Vec<_> = joined.flat_map(|sheaf| buffer.blocks(sheaf)).collect();
             blocks.sort_by_key(|block| block.stream.0);
             let mut blocks = blocks.into_iter().peekable();
@@ -127,8 +120,7 @@ impl Counter<'_> {
                 continue;
             }
             let mut unpacker = Unpacker::new(SHEAF_ROWS as usize, BATCH_BYTES);
-            let mut make_pairs =
-                |id, rows: Batch| self.reduce.attempt.check().and_then(|()| self.make_pairs(id, &rows));
+            let mut make_pairs = |id, rows: Batch| self.make_pairs(id, &rows);
             run.read(&sheaves, |block| unpacker.feed(block, &mut make_pairs))?;
             unpacker.flush(&mut make_pairs)?;
         }
@@ -137,6 +129,7 @@ impl Counter<'_> {
 
     fn make_pairs(&mut self, id: StreamId, rows: &Batch) -> Result<(), TaskError> {
         let (grouping, column) = (self.grouping, self.column_of(id));
+        self.reduce.attempt.report_progress();
         self.outlet.add_measures(column, rows)?;
         (0..grouping.sets()).try_for_each(|set| {
             self.pairs.add(grouping.id(Stream::Pairs { column, set }), &grouping.pairs_of(column, set, rows))

@@ -11,23 +11,22 @@ use std::ops::Range;
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_plan::{Purpose, Shares};
 
-use tidewater_shuffle::{Reader, Survey};
+use crate::attempt::Attempt;
+use crate::input::ExchangeReader;
+use crate::services::InputStats;
 
-use crate::attempt::{Attempt, Made};
-
-pub fn run(attempt: &Attempt, exchange: usize) -> Result<Made, TaskError> {
+pub fn run(attempt: &Attempt, exchange: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
     let purpose = job.program.exchanges[exchange].0;
-    let survey = attempt.survey(exchange, job.plan.exchanges[exchange].merges.len())?;
-    let reduce = Reduce { attempt, exchange, shares: Shares::reduce(&job.program, purpose), survey: &survey };
-    let mut made =
-        Made { covers: survey.covers(), run: None, files: Vec::new(), stats: TaskStats::default() };
+    let input = attempt.input_stats(exchange, job.plan.exchanges[exchange].merges.len())?;
+    let reduce = Reduce { attempt, exchange, shares: Shares::reduce(&job.program, purpose), input: &input };
+    let mut stats = TaskStats::default();
     match purpose {
-        Purpose::Distinct => distinct::run(reduce, &mut made),
-        Purpose::Group => group::run(reduce, &mut made),
-        Purpose::Order => order::run(reduce, &mut made),
+        Purpose::Distinct => distinct::run(reduce),
+        Purpose::Group => group::run(reduce, &mut stats),
+        Purpose::Order => order::run(reduce),
     }?;
-    Ok(made)
+    Ok(stats)
 }
 
 #[derive(Clone, Copy)]
@@ -35,16 +34,16 @@ struct Reduce<'a> {
     attempt: &'a Attempt<'a>,
     exchange: usize,
     shares: Shares,
-    survey: &'a Survey,
+    input: &'a InputStats,
 }
 
-impl Reduce<'_> {
+impl<'a> Reduce<'a> {
     /// The range's buckets, joined into spans of up to `bytes`. Each span is finished before the next.
     fn spans(&self, bytes: usize) -> Vec<Range<u32>> {
-        tidewater_run::spans(self.survey.buckets.start, &self.survey.sizes, bytes as u64)
+        tidewater_run::spans(self.input.buckets.start, &self.input.packed_sizes, bytes as u64)
     }
 
-    fn read<'s>(&'s self, spans: &'s [Range<u32>]) -> Reader<'s> {
-        self.survey.read(spans, self.shares.input, self.attempt.job.longest_block)
+    fn read(&self, spans: &[Range<u32>]) -> Result<ExchangeReader<'a>, TaskError> {
+        ExchangeReader::new(self.attempt, self.exchange, spans, self.shares.input)
     }
 }

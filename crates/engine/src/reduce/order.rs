@@ -6,18 +6,17 @@ use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{Batch, Lane, StreamId};
 use tidewater_model::{Failure, TaskError};
 use tidewater_order::Sorter;
-use tidewater_run::Run;
 use tidewater_sql::Finished;
 
 use super::Reduce;
 use super::result::ResultFiles;
-use crate::attempt::Made;
+use crate::attempt::OutputSink;
 use crate::outlet::Spool;
 
 /// Keeps the rows that OFFSET and LIMIT reach.
 fn sorter(reduce: Reduce, memory: usize) -> Sorter {
     let query = &reduce.attempt.job.program.query;
-    Sorter::new(query.limit().map(|limit| limit + query.offset()), memory, &reduce.attempt.engine.folder)
+    Sorter::new(query.limit().map(|limit| limit + query.offset()), memory, reduce.attempt.scratch)
 }
 
 /// Visits a sorter's rows in order.
@@ -28,7 +27,7 @@ fn drain(
 ) -> Result<(), TaskError> {
     let mut sorted = sorter.finish()?;
     for rows in &mut sorted {
-        reduce.attempt.check()?;
+        reduce.attempt.report_progress();
         let (keys, payloads) = rows?;
         visit(keys, payloads)?;
     }
@@ -41,19 +40,16 @@ pub struct Contenders<'a> {
     reduce: Reduce<'a>,
     /// Without a limit every row is one, and sorting them here would gain nothing.
     first: Option<Sorter>,
-    spool: Spool<'a>,
+    spool: Spool<'a, OutputSink<'a>>,
 }
 
 impl<'a> Contenders<'a> {
-    pub fn new(reduce: Reduce<'a>) -> Self {
+    pub fn new(reduce: Reduce<'a>) -> Result<Self, TaskError> {
         let Reduce { attempt, exchange, shares, .. } = reduce;
         let spool =
-            Spool::new(attempt, exchange + 1, 0, attempt.job.buckets(exchange + 1, 0, None), shares.buffer);
-        Self {
-            reduce,
-            first: attempt.job.program.query.limit().map(|_| sorter(reduce, shares.result)),
-            spool,
-        }
+            Spool::output(attempt, exchange + 1, attempt.job.buckets(exchange + 1, 0, None), shares.buffer)?;
+        let first = attempt.job.program.query.limit().map(|_| sorter(reduce, shares.result));
+        Ok(Self { reduce, first, spool })
     }
 
     pub fn add(&mut self, finished: &Finished) -> Result<(), TaskError> {
@@ -69,7 +65,7 @@ impl<'a> Contenders<'a> {
         }
     }
 
-    pub fn finish(mut self) -> Result<Run, TaskError> {
+    pub fn finish(mut self) -> Result<(), TaskError> {
         if let Some(sorter) = self.first {
             drain(self.reduce, sorter, |keys, payloads| send(self.reduce, &mut self.spool, keys, payloads))?;
         }
@@ -79,7 +75,7 @@ impl<'a> Contenders<'a> {
 
 fn send(
     reduce: Reduce,
-    spool: &mut Spool,
+    spool: &mut Spool<OutputSink>,
     keys: BinaryArray,
     payloads: BinaryArray,
 ) -> Result<(), TaskError> {
@@ -89,20 +85,14 @@ fn send(
     spool.push_to((0..rows.rows).map(range), StreamId(0), &rows)
 }
 
-pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
+pub fn run(reduce: Reduce) -> Result<(), TaskError> {
     let query = &reduce.attempt.job.program.query;
     let mut sorter = sorter(reduce, reduce.shares.table);
-    let spans = [reduce.survey.buckets.clone()];
-    reduce.attempt.read_batches(
-        reduce.exchange,
-        &mut reduce.read(&spans),
-        &spans[0],
-        &mut made.stats,
-        &mut |_, rows| match &rows.lanes[..] {
-            [Lane::Bytes(keys), Lane::Bytes(payloads)] => sorter.push(keys, payloads),
-            _ => unreachable!("rows are sent as two lanes of strings"),
-        },
-    )?;
+    let spans = [reduce.input.buckets.clone()];
+    reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| match &rows.lanes[..] {
+        [Lane::Bytes(keys), Lane::Bytes(payloads)] => sorter.push(keys, payloads),
+        _ => unreachable!("rows are sent as two lanes of strings"),
+    })?;
     let (mut files, mut to_skip) = (ResultFiles::new(reduce), query.offset());
     drain(reduce, sorter, |_, payloads| {
         let skipped = to_skip.min(payloads.len() as u64) as usize;
@@ -112,6 +102,5 @@ pub fn run(reduce: Reduce, made: &mut Made) -> Result<(), TaskError> {
             &payloads.slice(skipped, payloads.len() - skipped),
         )?)
     })?;
-    made.files = files.finish()?;
-    Ok(())
+    files.finish()
 }

@@ -2,10 +2,10 @@
 
 use arrow::array::RecordBatch;
 use tidewater_format::ResultWriter;
-use tidewater_model::{StoredFile, TaskError};
-use tidewater_store::FileWriter;
+use tidewater_model::TaskError;
 
 use super::Reduce;
+use crate::services::ResultFile;
 
 /// A writer holds its file's footer, which grows with every row group, so a file has only so many.
 const ROW_GROUPS_PER_FILE: usize = 64;
@@ -13,18 +13,17 @@ const ROW_GROUPS_PER_FILE: usize = 64;
 pub struct ResultFiles<'a> {
     reduce: Reduce<'a>,
     open: Option<OpenFile>,
-    saved: Vec<StoredFile>,
 }
 
 struct OpenFile {
-    writer: ResultWriter<FileWriter>,
+    writer: ResultWriter<Box<dyn ResultFile>>,
     rows: u64,
     bytes: usize,
 }
 
 impl<'a> ResultFiles<'a> {
     pub fn new(reduce: Reduce<'a>) -> Self {
-        Self { reduce, open: None, saved: Vec::new() }
+        Self { reduce, open: None }
     }
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<(), TaskError> {
@@ -36,8 +35,7 @@ impl<'a> ResultFiles<'a> {
             _ if rows.num_rows() == 0 => return Ok(()),
             Some(file) => file,
             None => {
-                let task = attempt.task;
-                let file = attempt.engine.store.create(task.job, &task.copies, leaving, attempt.cancel)?;
+                let file = attempt.services.create_result_file(leaving)?;
                 let writer = ResultWriter::new(file, rows.schema(), encoding)?;
                 self.open.insert(OpenFile { writer, rows: 0, bytes: 0 })
             }
@@ -50,12 +48,10 @@ impl<'a> ResultFiles<'a> {
 
     fn save(&mut self) -> Result<(), TaskError> {
         let Some(OpenFile { writer, rows, .. }) = self.open.take() else { return Ok(()) };
-        self.saved.push(writer.finish()?.save(rows)?);
-        Ok(())
+        writer.finish()?.save(rows)
     }
 
-    pub fn finish(mut self) -> Result<Vec<StoredFile>, TaskError> {
-        self.save()?;
-        Ok(self.saved)
+    pub fn finish(mut self) -> Result<(), TaskError> {
+        self.save()
     }
 }

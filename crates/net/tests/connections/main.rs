@@ -58,9 +58,7 @@ async fn check_frames(mut connection: Connection) {
     for size in [0, 1, 123, 124, 125, 2044, 2045, 4096, 16_380, 16_381, 300_000, 5_000_000] {
         let frame: Vec<u8> = (0..size).map(|n| (n % 251) as u8).collect();
         connection.send(&[&frame]).await.unwrap();
-        let mut buffer = vec![0; size + 10];
-        assert_eq!(connection.receive_into(&mut buffer[..]).await.unwrap(), size);
-        assert_eq!(buffer[..size], frame);
+        assert_eq!(connection.receive(size + 10).await.unwrap(), frame);
     }
     for number in 0..100u32 {
         connection.send_message(&number).await.unwrap();

@@ -21,6 +21,8 @@ pub struct Worker {
     /// None when its process is not running.
     pub pid: Option<u32>,
     pub data_dir: PathBuf,
+    /// With its executors, as it measures them itself.
+    pub peak_rss_bytes: Option<u64>,
 }
 
 impl Worker {
@@ -159,5 +161,9 @@ pub fn check_workers(cluster: &Cluster) {
     for worker in cluster.workers() {
         let peak_kib = worker.peak_kib();
         assert!(peak_kib <= CAP_KIB, "{worker:?} reached {peak_kib} KiB");
+        assert!(
+            worker.peak_rss_bytes.unwrap_or(0) <= CAP_KIB << 10,
+            "{worker:?} went over with its executors"
+        );
     }
 }

@@ -10,7 +10,7 @@ use tidewater_model::{AttemptId, Coverage, JobId, StageId};
 use tidewater_run::{Run, Stretch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::protocol::{Description, Lost, MESSAGE_BYTES, Piece, Selection};
+use crate::protocol::{Description, Lost, MAX_MESSAGE_BYTES, Piece, Selection};
 
 const CHUNK_BYTES: usize = 384 << 10;
 
@@ -21,7 +21,7 @@ pub struct HeldRun {
     pub covers: Coverage,
 }
 
-pub struct Holdings {
+pub struct RunStore {
     runs: Mutex<BTreeMap<(JobId, AttemptId), Arc<HeldRun>>>,
     /// However many readers ask at once, they take turns with these buffers.
     turns: Arc<Semaphore>,
@@ -32,11 +32,43 @@ pub struct Holdings {
 }
 
 /// What is left to read of a transfer.
-pub(crate) type Unread = VecDeque<(AttemptId, Stretch)>;
+#[derive(Default)]
+pub(crate) struct Unread(VecDeque<(AttemptId, Stretch)>);
+
+impl Unread {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|(_, stretch)| stretch.bytes()).sum()
+    }
+
+    pub fn advance(&mut self, mut bytes: u64) {
+        while let Some((_, whole)) = self.0.pop_front_if(|(_, stretch)| stretch.bytes() <= bytes) {
+            bytes -= whole.bytes();
+        }
+        if let Some((_, stretch)) = self.0.front_mut() {
+            stretch.narrow(bytes..stretch.bytes());
+        }
+    }
+
+    /// As much from the front as fits one chunk. A stretch that would fit the next chunk whole is not cut.
+    fn front(&self) -> (Vec<AttemptId>, Vec<Stretch>) {
+        let mut room = CHUNK_BYTES;
+        let fitting = self.0.iter().enumerate().map_while(|(position, (run, stretch))| {
+            let front =
+                (position == 0 || stretch.room() <= room).then(|| stretch.clone().split_front(room))?;
+            room -= front.room();
+            Some((*run, front))
+        });
+        fitting.unzip()
+    }
+}
 
 /// Some bytes of a transfer, in a borrowed buffer.
 pub(crate) struct Chunk {
-    holdings: Arc<Holdings>,
+    store: Arc<RunStore>,
     buffer: Option<Pages>,
     filled: Vec<Range<usize>>,
     _turn: OwnedSemaphorePermit,
@@ -48,32 +80,21 @@ impl Chunk {
         self.filled.iter().map(|part| &buffer[part.clone()]).collect()
     }
 
-    fn fill(&mut self, unread: &mut Unread) -> Result<(), Lost> {
-        let (mut runs, mut stretches, mut room) = (Vec::new(), Vec::new(), CHUNK_BYTES);
-        // A stretch that would fit the next chunk whole is not cut into two reads.
-        while let Some((run, stretch)) =
-            unread.front_mut().filter(|(_, next)| runs.is_empty() || next.room() <= room)
-        {
-            let front = stretch.split_front(room);
-            room -= front.room();
-            runs.push(*run);
-            stretches.push(front);
-            unread.pop_front_if(|(_, rest)| rest.bytes() == 0);
-        }
+    fn fill(&mut self, runs: &[AttemptId], stretches: &[Stretch]) -> Result<(), Lost> {
         let buffer = self.buffer.as_mut().expect("held until dropped");
         self.filled =
-            Stretch::read_all(&stretches, buffer).map_err(|(at, error)| Lost::new(runs[at], error))?;
+            Stretch::read_all(stretches, buffer).map_err(|(at, error)| Lost::new(runs[at], error))?;
         Ok(())
     }
 }
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        self.holdings.spare.lock().extend(self.buffer.take());
+        self.store.spare.lock().extend(self.buffer.take());
     }
 }
 
-impl Holdings {
+impl RunStore {
     /// Serves in `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
         let turns = Arc::new(Semaphore::new((memory / CHUNK_BYTES).max(2)));
@@ -82,7 +103,7 @@ impl Holdings {
             turns,
             spare: Mutex::default(),
             slab: Slab::new(memory),
-            request_room: Semaphore::new(MESSAGE_BYTES),
+            request_room: Semaphore::new(MAX_MESSAGE_BYTES),
         })
     }
 
@@ -144,7 +165,7 @@ impl Holdings {
         wanted: Range<u64>,
     ) -> Result<(Vec<Piece>, Unread), Lost> {
         on_disk_thread(move || {
-            let (mut pieces, mut unread, mut position) = (Vec::<Piece>::new(), Unread::new(), 0);
+            let (mut pieces, mut unread, mut position) = (Vec::<Piece>::new(), Unread::default(), 0);
             for (run, held) in self.select(&selection)? {
                 for mut stretch in
                     held.run.stretches(&selection.buckets).map_err(|error| Lost::new(run, error))?
@@ -157,7 +178,7 @@ impl Holdings {
                             Some(piece) if piece.run == run => piece.bytes += stretch.bytes(),
                             _ => pieces.push(Piece { run, bytes: stretch.bytes() }),
                         }
-                        unread.push_back((run, stretch));
+                        unread.0.push_back((run, stretch));
                     }
                 }
             }
@@ -166,8 +187,28 @@ impl Holdings {
         .await
     }
 
+    /// Reads a transfer for a task on this worker. What is in memory is copied just once.
+    pub(crate) async fn read_into(
+        self: &Arc<Self>,
+        mut unread: Unread,
+        mut buffer: &mut [u8],
+    ) -> Result<(), Lost> {
+        let mut copy = |bytes: &[u8]| {
+            buffer.split_off_mut(..bytes.len()).expect("no more than was requested").copy_from_slice(bytes);
+            bytes.len() as u64
+        };
+        while let Some((_, stretch)) = unread.0.front() {
+            let copied = match stretch.in_memory() {
+                Some(bytes) => copy(bytes),
+                None => self.read_front(&unread).await?.parts().into_iter().map(&mut copy).sum(),
+            };
+            unread.advance(copied);
+        }
+        Ok(())
+    }
+
     /// Reads the next bytes of a transfer, once a buffer is free.
-    pub(crate) async fn read(self: &Arc<Self>, unread: &mut Unread) -> Result<Chunk, Lost> {
+    pub(crate) async fn read_front(self: &Arc<Self>, unread: &Unread) -> Result<Chunk, Lost> {
         let turn = self.turns.clone().acquire_owned().await.expect("never closed");
         let buffer = self
             .spare
@@ -175,11 +216,9 @@ impl Holdings {
             .pop()
             .or_else(|| self.slab.cut(CHUNK_BYTES))
             .unwrap_or_else(|| Pages::new(CHUNK_BYTES));
-        let mut chunk =
-            Chunk { holdings: self.clone(), buffer: Some(buffer), filled: Vec::new(), _turn: turn };
-        let mut rest = std::mem::take(unread);
-        (chunk, *unread) = on_disk_thread(move || chunk.fill(&mut rest).map(|()| (chunk, rest))).await?;
-        Ok(chunk)
+        let mut chunk = Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _turn: turn };
+        let (runs, stretches) = unread.front();
+        on_disk_thread(move || chunk.fill(&runs, &stretches).map(|()| chunk)).await
     }
 }
 

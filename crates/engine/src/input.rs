@@ -1,0 +1,54 @@
+//! Turning the bytes that the shuffle delivers into batches of records.
+
+use std::ops::Range;
+
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Emit};
+use tidewater_model::TaskError;
+use tidewater_run::{BlockReader, Corrupt, Seal, Unpacker};
+
+use crate::attempt::Attempt;
+use crate::services::ShuffleInput;
+
+/// Reads a task's part of one exchange, one span of buckets at a time.
+pub struct ExchangeReader<'a> {
+    attempt: &'a Attempt<'a>,
+    exchange: usize,
+    transfers: Box<dyn ShuffleInput + 'a>,
+    blocks: BlockReader,
+}
+
+impl<'a> ExchangeReader<'a> {
+    pub fn new(
+        attempt: &'a Attempt<'a>,
+        exchange: usize,
+        spans: &[Range<u32>],
+        memory: usize,
+    ) -> Result<Self, TaskError> {
+        let transfers = attempt.services.fetch(spans, memory)?;
+        Ok(Self { attempt, exchange, transfers, blocks: BlockReader::new(attempt.job.longest_block) })
+    }
+
+    /// Emits the records of the next span. Every block is first checked against its run's checksum seed.
+    pub fn read_span(&mut self, span: &Range<u32>, emit: Emit) -> Result<(), TaskError> {
+        let codes = &self.attempt.job.codes[self.exchange];
+        let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
+        while let Some(transfer) = self.transfers.next_transfer()? {
+            let holder = transfer.holder;
+            for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
+                let lost = |corrupt: Corrupt| TaskError::RunLost { holder, run, detail: corrupt.to_string() };
+                let seal = Seal::of(self.attempt.task.job, run);
+                while let Some(block) = self.blocks.next(&mut bytes, seal, span).map_err(lost)? {
+                    self.attempt.report_progress();
+                    match block.is_compressed() {
+                        true => emit(block.stream, block.expand(codes)?)?,
+                        false => unpacker.feed(block, emit)?,
+                    }
+                }
+                if number < transfer.pieces.len() || transfer.is_last_of_source {
+                    self.blocks.end().map_err(lost)?;
+                }
+            }
+        }
+        unpacker.flush(emit)
+    }
+}

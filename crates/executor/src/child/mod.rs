@@ -1,0 +1,94 @@
+//! The executor's main loop.
+//!
+//! Its standard input is the socket to the worker, and its standard output is the shared memory's file.
+//! The worker reads its standard error to learn why it died.
+
+mod channel;
+mod services;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use tidewater_engine::PreparedJob;
+use tidewater_machine::{SharedMemory, process};
+use tidewater_model::{ByteCount, JobPlan, MemoryPlan, TaskError};
+
+use self::channel::Channel;
+use self::services::{RemoteServices, TableFiles};
+use crate::protocol::{self, Call, Launch, Layout, Setup};
+
+/// Runs attempts until the worker hangs up. Call it before any thread is started.
+pub fn main() -> ExitCode {
+    match serve() {
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+            eprintln!("{error}. Only a worker can start an executor.");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+fn serve() -> io::Result<()> {
+    process::become_disposable(c"tidewater-task")?;
+    // A backtrace would load the program's symbols, for which there is no memory.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::abort();
+    }));
+
+    let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
+    let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let Setup { memory, allowed, scratch } = protocol::receive(&mut socket, usize::MAX)?;
+    process::configure_allocator(1, memory.retained_heap().as_usize());
+    tidewater_machine::keep_spare_pages(memory.spare.as_usize() / memory.slots as usize);
+
+    let channel = Arc::new(Channel::new(socket, shared, Layout::new(&memory)));
+    let services = RemoteServices::new(channel.clone(), allowed.guard(Arc::new(TableFiles(channel.clone()))));
+    let mut job = None;
+    let mut last_stage = None;
+    let mut socket = channel.lock();
+    loop {
+        let Launch { task, is_new_plan, budget, limit } = protocol::receive(&mut *socket, usize::MAX)?;
+        if last_stage.replace((task.job, task.stage)) != Some((task.job, task.stage)) {
+            process::release_program_text();
+        }
+        if is_new_plan {
+            // The old one goes first, so that two are never held at once.
+            drop(job.take());
+            job = Some(CachedJob {
+                plan: Arc::new(protocol::receive(&mut *socket, usize::MAX)?),
+                prepared: None,
+            });
+        }
+        drop(socket);
+        process::limit_private_memory(limit.0)?;
+        let job = job.as_mut().expect("the first attempt comes with its plan");
+        let outcome = job.prepare(&memory, budget).and_then(|job| job.run(&task, &services, &scratch));
+        socket = channel.lock();
+        protocol::send(&mut *socket, &Call::Finished(outcome))?;
+        // The next task may need in one piece what this one left in the heap.
+        if memory.is_tight() {
+            process::release_free_memory();
+        }
+    }
+}
+
+/// The latest job's plan, prepared once for all of its tasks that have the same budget.
+struct CachedJob {
+    plan: Arc<JobPlan>,
+    prepared: Option<(ByteCount, PreparedJob)>,
+}
+
+impl CachedJob {
+    fn prepare(&mut self, memory: &MemoryPlan, budget: ByteCount) -> Result<&PreparedJob, TaskError> {
+        let prepared = match self.prepared.take().filter(|(prepared_for, _)| *prepared_for == budget) {
+            Some((_, prepared)) => prepared,
+            None => PreparedJob::new(self.plan.clone(), *memory, budget)?,
+        };
+        Ok(&self.prepared.insert((budget, prepared)).1)
+    }
+}

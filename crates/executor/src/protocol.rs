@@ -1,0 +1,123 @@
+//! The messages between a worker and one of its executors, and the layout of the memory that they share.
+//!
+//! The worker sends a [`Setup`] once, and a [`Launch`] for each attempt. The executor then sends
+//! [`Call`]s, one at a time, and ends with [`Call::Finished`]. Both ends are the same program.
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_format::Allowed;
+use tidewater_machine::ALIGN;
+use tidewater_model::{ByteCount, FileId, InputFile, MemoryPlan, Task, TaskError, TaskStats, WorkerId};
+use tidewater_run::{Buckets, SpillSummary};
+use tidewater_shuffle::Piece;
+
+#[derive(Serialize, Deserialize)]
+pub struct Setup {
+    /// The worker's memory plan when it holds no job's plan.
+    pub memory: MemoryPlan,
+    pub allowed: Allowed,
+    /// A folder for temporary files, which the worker removes when the executor ends.
+    pub scratch: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Launch {
+    pub task: Task,
+    /// If so, the job's plan follows as a message of its own. If not, it is the last attempt's.
+    pub is_new_plan: bool,
+    /// What the task divides among its buffers.
+    pub budget: ByteCount,
+    /// What the executor may allocate in all.
+    pub limit: ByteCount,
+}
+
+/// Each is answered with a `Result<T, TaskError>`, where `T` is given here, unless it says otherwise.
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// Has no answer. Any other call is a sign of progress too.
+    Progress,
+    /// `(Vec<u64>, u64)`: each bucket's packed size, and the number of rows.
+    InputStats { buckets: Range<u32>, ahead: u32 },
+    /// `()`. The worker uses the first `memory` bytes of [`Layout::transfers`].
+    StartFetch { spans: Vec<Range<u32>>, memory: usize },
+    /// `Option<Delivery>`. It gives the last delivery's bytes back to the worker.
+    NextTransfer,
+    /// `PathBuf`: the run's file.
+    CreateRun(Buckets),
+    /// `bool`.
+    ReserveSpillMemory(usize),
+    /// `()`. This many bytes are in [`Layout::staging`].
+    AppendSpill(usize),
+    /// `()`.
+    FinishSpill(SpillSummary),
+    /// `Option<LocalReplica>`.
+    FindReplica(FileId),
+    /// `Range<usize>`: where in [`Layout::staging`] the bytes are.
+    ReadTableFile { file: InputFile, bytes: Range<u64> },
+    /// `()`.
+    CreateResultFile { memory: usize },
+    /// `()`. This many bytes are in [`Layout::staging`].
+    WriteResultFile(usize),
+    /// `()`.
+    SaveResultFile { rows: u64 },
+    /// Has no answer.
+    Finished(Result<TaskStats, TaskError>),
+}
+
+/// A transfer that is now the executor's to read.
+#[derive(Serialize, Deserialize)]
+pub struct Delivery {
+    pub holder: WorkerId,
+    pub pieces: Vec<Piece>,
+    /// In the shared memory.
+    pub buffer: Range<usize>,
+    pub is_last_of_source: bool,
+}
+
+/// The two parts of the shared memory.
+pub struct Layout {
+    /// For the data of one call. It belongs to the worker from when a call is sent until it is answered,
+    /// and to the executor otherwise.
+    pub staging: Range<usize>,
+    /// For shuffle transfers. It belongs to the worker, except for the latest [`Delivery`].
+    pub transfers: Range<usize>,
+}
+
+impl Layout {
+    pub fn new(memory: &MemoryPlan) -> Self {
+        let staging = memory.staging().as_usize().next_multiple_of(ALIGN);
+        // Only the part that a task asks for is ever touched.
+        Self { staging: 0..staging, transfers: staging..staging + memory.task.as_usize() }
+    }
+}
+
+/// Bounds what a broken executor can make its worker allocate. The largest calls list a task's buckets.
+pub fn max_call_bytes(memory: &MemoryPlan) -> usize {
+    memory.task.as_usize() / 8
+}
+
+pub fn send<T: Serialize + ?Sized>(socket: &mut impl Write, message: &T) -> io::Result<()> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
+    let length = u32::try_from(frame.len() - 4).map_err(io::Error::other)?;
+    frame[..4].copy_from_slice(&length.to_le_bytes());
+    socket.write_all(&frame)
+}
+
+pub fn receive<T: DeserializeOwned>(socket: &mut impl Read, max_bytes: usize) -> io::Result<T> {
+    let mut length = [0; 4];
+    socket.read_exact(&mut length)?;
+    let length = u32::from_le_bytes(length) as usize;
+    if length > max_bytes {
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("a message of {length} bytes is too long"),
+        ));
+    }
+    let mut frame = vec![0; length];
+    socket.read_exact(&mut frame)?;
+    postcard::from_bytes(&frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}

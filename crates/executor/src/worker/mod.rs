@@ -1,0 +1,228 @@
+//! The worker's side: starting executors, running attempts in them, and keeping the runs that they seal.
+
+mod memory;
+mod process;
+mod session;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_format::Allowed;
+use tidewater_machine::Cancel;
+use tidewater_model::{
+    AttemptId, ByteCount, Coverage, Failure, JobId, JobPlan, MemoryPlan, Sealed, Stage, Task, TaskError,
+};
+use tidewater_net::{Connection, Dialer};
+use tidewater_run::RunMemory;
+use tidewater_shuffle::{HeldRun, RunStore, Shuffle};
+use tidewater_store::Store;
+use tokio::runtime::Handle;
+
+use self::memory::MemoryMonitor;
+pub use self::memory::MemoryUsage;
+use self::process::{Death, Executor};
+use self::session::{Output, Session};
+use crate::protocol::Setup;
+
+/// Expressions are decoded and evaluated by recursion, on an executor's main thread.
+const MAX_STACK_BYTES: u64 = 4 << 20;
+
+pub struct ExecutorsConfig {
+    /// Where runs go. Whatever is there is removed, since runs do not outlive their worker's process.
+    pub folder: PathBuf,
+    pub memory: MemoryPlan,
+    pub store: Arc<Store>,
+    /// What plans may read besides the store.
+    pub allowed: Allowed,
+    pub dialer: Dialer,
+    /// The runtime that carries data.
+    pub runtime: Handle,
+}
+
+/// What all of a worker's slots share.
+pub struct Executors {
+    folder: PathBuf,
+    memory: MemoryPlan,
+    run_memory: RunMemory,
+    store: Arc<Store>,
+    allowed: Allowed,
+    shuffle: Shuffle,
+    runtime: Handle,
+    monitor: Arc<MemoryMonitor>,
+    /// Held while a run is added or a job is dropped. A job's attempts are cancelled before it is dropped,
+    /// so none of them can add a run afterwards.
+    sealing: Mutex<()>,
+}
+
+impl Executors {
+    pub fn new(config: ExecutorsConfig) -> io::Result<Arc<Self>> {
+        let ExecutorsConfig { folder, memory, store, allowed, dialer, runtime } = config;
+        // Executors inherit this. If they set it themselves, the runtime would not recognise a stack overflow.
+        tidewater_machine::process::limit_main_stack(MAX_STACK_BYTES)?;
+        if folder.exists() {
+            std::fs::remove_dir_all(&folder)?;
+        }
+        std::fs::create_dir_all(&folder)?;
+        Ok(Arc::new(Self {
+            memory,
+            run_memory: RunMemory::new(memory.runs.as_usize()),
+            store,
+            allowed: allowed.except(&folder),
+            shuffle: Shuffle::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
+            runtime,
+            folder,
+            monitor: Arc::default(),
+            sealing: Mutex::default(),
+        }))
+    }
+
+    /// Answers a connection for [`tidewater_net::Service::Shuffle`] until it ends.
+    pub async fn serve(&self, connection: Connection) {
+        self.shuffle.runs.serve(connection).await;
+    }
+
+    /// It blocks.
+    pub fn drop_run(&self, job: JobId, attempt: AttemptId) {
+        self.shuffle.runs.remove(job, |held| held == attempt);
+    }
+
+    /// Cancel the job's attempts first. It blocks.
+    pub fn drop_job(&self, job: JobId) {
+        drop(self.sealing.lock());
+        self.shuffle.drop_job(job);
+    }
+
+    /// The memory of the worker and its executors together.
+    pub fn memory_usage(&self) -> MemoryUsage {
+        self.monitor.measure()
+    }
+}
+
+/// Runs one attempt at a time. Its executor is started on demand, and dies with the thread that started it.
+pub struct Slot {
+    worker: Arc<Executors>,
+    number: u32,
+    executor: Option<Executor>,
+}
+
+impl Slot {
+    /// Starting an executor takes milliseconds, so an idle one is not worth its memory for longer.
+    pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+    pub fn new(worker: Arc<Executors>, number: u32) -> Self {
+        Self { worker, number, executor: None }
+    }
+
+    pub fn stop_executor(&mut self) {
+        self.executor = None;
+    }
+
+    /// Runs one attempt. Its run is served from then on, until it is dropped. `plans` is the size of all
+    /// the plans that this worker holds.
+    pub fn run(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        plans: ByteCount,
+        task: &Task,
+        cancel: &Cancel,
+    ) -> Result<Sealed, TaskError> {
+        let memory = self.worker.memory.beside_plans(plans);
+        let limit = memory.executor_limit();
+        let mut outcome = self.launch(plan, task, memory.task, limit, cancel);
+        if let Err(Death::OutOfMemory) = outcome {
+            // The planner's estimates were too low, or an earlier task left something in the executor.
+            let Task { job, attempt, .. } = task;
+            tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
+            outcome = self.launch(plan, task, ByteCount(memory.task.0 / 2), limit, cancel);
+        }
+        let output = outcome.map_err(|death| explain(death, limit))??;
+        self.seal(plan, task, output, cancel)
+    }
+
+    fn launch(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        task: &Task,
+        budget: ByteCount,
+        limit: ByteCount,
+        cancel: &Cancel,
+    ) -> Result<Result<Output, TaskError>, Death> {
+        if cancel.is_cancelled() {
+            return Err(Death::Cancelled);
+        }
+        let worker = &*self.worker;
+        let mut executor = match self.executor.take().and_then(Executor::if_alive) {
+            Some(executor) => executor,
+            None => {
+                let scratch = worker.folder.join(format!("slot-{}", self.number));
+                let setup = Setup { memory: worker.memory, allowed: worker.allowed.clone(), scratch };
+                Executor::start(&setup, worker.monitor.clone()).map_err(Death::NotStarted)?
+            }
+        };
+        let mut session = Session::new(worker, task, cancel, executor.shared_memory().clone());
+        match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
+            Ok(finished) => {
+                let output = session.finish(finished);
+                // After a failure, one of the task's threads may still be making calls.
+                self.executor = output.is_ok().then_some(executor);
+                Ok(output)
+            }
+            Err(death) => {
+                // The executor goes first, so that it cannot create the run's file after the session removes it.
+                drop(executor);
+                Err(death)
+            }
+        }
+    }
+
+    fn seal(
+        &self,
+        plan: &JobPlan,
+        task: &Task,
+        output: Output,
+        cancel: &Cancel,
+    ) -> Result<Sealed, TaskError> {
+        let Output { covers, run, files, mut stats } = output;
+        if let Some(run) = run {
+            stats.run_bytes = ByteCount(run.bytes());
+            let is_reduce = matches!(plan.stage(task.stage), Stage::Reduce { .. });
+            let covers = if is_reduce { Coverage::span(task.ranges.iter()) } else { covers.clone() };
+            let _sealing = self.worker.sealing.lock();
+            if cancel.is_cancelled() {
+                return Err(TaskError::Cancelled);
+            }
+            self.worker.shuffle.runs.insert(
+                task.job,
+                task.attempt,
+                HeldRun { run, stage: task.stage, covers },
+            );
+        }
+        Ok(Sealed { attempt: task.attempt, stage: task.stage, ranges: task.ranges, covers, files, stats })
+    }
+}
+
+/// Says whose fault a death may be: the task's, or this machine's.
+fn explain(death: Death, limit: ByteCount) -> TaskError {
+    match death {
+        Death::Cancelled => TaskError::Cancelled,
+        Death::NotStarted(error) => {
+            TaskError::Local(format!("could not start a process for the task: {error}"))
+        }
+        Death::Killed => {
+            TaskError::Local("the task's process was killed by the system or an operator".into())
+        }
+        Death::OutOfMemory => TaskError::Crashed(Failure::data(format!(
+            "it needs more than the {limit} of memory that a task may use: give the workers more memory, \
+             or simplify the query"
+        ))),
+        Death::Crashed(cause) => TaskError::Crashed(Failure::internal(format!("it crashed: {cause}"))),
+        Death::Stuck(cpu_time) => TaskError::Fatal(Failure::data(format!(
+            "a task computed for {} s without finishing one batch of rows, and was stopped: an expression \
+             in the query is too slow on these values",
+            cpu_time.as_secs()
+        ))),
+    }
+}

@@ -1,0 +1,223 @@
+//! One executor's process: starting it, talking to it, watching it, and telling why it died.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use tidewater_machine::{Cancel, SharedMemory, process};
+use tidewater_model::{ByteCount, JobPlan, MemoryPlan, StageId, Task, TaskError, TaskStats};
+
+use super::memory::MemoryMonitor;
+use crate::protocol::{self, Call, Launch, Layout, Setup};
+
+/// How often a wait for the executor is interrupted to check on it.
+const WATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// The processor time that a task may use between two signs of progress. Time spent waiting, paused or
+/// preempted does not count, so a slow disk or a busy machine never trips this.
+const MAX_CPU_WITHOUT_PROGRESS: Duration = Duration::from_secs(30);
+/// Sorting a full buffer is one step, so a task gets another second for each so many bytes of its memory.
+const SORTED_BYTES_PER_SECOND: u64 = 16 << 20;
+/// How long an executor that has closed its socket is given to finish dying.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The threads that read input need little stack, and all of it counts against the executor's limit.
+const THREAD_STACK_BYTES: usize = 256 << 10;
+const MAX_CAUSE_BYTES: u64 = 1000;
+const SIGKILL: i32 = 9;
+
+/// Why an executor did not finish its attempt.
+#[derive(Debug)]
+pub enum Death {
+    NotStarted(io::Error),
+    Cancelled,
+    /// It used this much processor time without progress.
+    Stuck(Duration),
+    OutOfMemory,
+    Crashed(String),
+    /// By someone other than its worker.
+    Killed,
+}
+
+/// Dropping it kills the process, and waits until its memory is free.
+pub struct Executor {
+    child: Child,
+    socket: UnixStream,
+    stderr: UnixStream,
+    shared: SharedMemory,
+    memory: MemoryPlan,
+    scratch: PathBuf,
+    monitor: Arc<MemoryMonitor>,
+    /// The plan that the executor holds, and the stage of its latest attempt.
+    latest: Option<(Weak<JobPlan>, StageId)>,
+}
+
+impl Executor {
+    pub fn start(setup: &Setup, monitor: Arc<MemoryMonitor>) -> io::Result<Self> {
+        std::fs::create_dir_all(&setup.scratch)?;
+        let shared = SharedMemory::create(Layout::new(&setup.memory).transfers.end)?;
+        let (socket, its_socket) = UnixStream::pair()?;
+        socket.set_read_timeout(Some(WATCH_INTERVAL))?;
+        socket.set_write_timeout(Some(WATCH_INTERVAL))?;
+        // Nobody reads this until the executor has died, so writing to it must never block.
+        let (stderr, its_stderr) = UnixStream::pair()?;
+        stderr.set_nonblocking(true)?;
+        its_stderr.set_nonblocking(true)?;
+        // This path is the running program, even if its file has been replaced by another version.
+        let child = Command::new("/proc/self/exe")
+            .arg0("tidewater")
+            .arg(crate::ARGUMENT)
+            .env("RUST_MIN_STACK", THREAD_STACK_BYTES.to_string())
+            .env("RUST_BACKTRACE", "0")
+            .stdin(OwnedFd::from(its_socket))
+            .stdout(shared.file().try_clone()?)
+            .stderr(OwnedFd::from(its_stderr))
+            .spawn()?;
+        monitor.add(child.id());
+        let scratch = setup.scratch.clone();
+        let executor =
+            Self { child, socket, stderr, shared, memory: setup.memory, scratch, monitor, latest: None };
+        protocol::send(&mut &executor.socket, setup)?;
+        Ok(executor)
+    }
+
+    pub fn if_alive(mut self) -> Option<Self> {
+        matches!(self.child.try_wait(), Ok(None)).then_some(self)
+    }
+
+    pub fn shared_memory(&self) -> &SharedMemory {
+        &self.shared
+    }
+
+    /// Runs an attempt, and has `answer` encode the answer to each of its calls.
+    pub fn run(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        task: &Task,
+        budget: ByteCount,
+        limit: ByteCount,
+        cancel: &Cancel,
+        mut answer: impl FnMut(Call) -> Vec<u8>,
+    ) -> Result<Result<TaskStats, TaskError>, Death> {
+        let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
+        let is_new_plan = previous.as_ref().is_none_or(|(held, _)| held.as_ptr() != Arc::as_ptr(plan));
+        if previous.is_some_and(|(_, stage)| is_new_plan || stage != task.stage) {
+            // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
+            unsafe { self.shared.release_from(Layout::new(&self.memory).transfers.start) };
+        }
+        let max_call_bytes = protocol::max_call_bytes(&self.memory);
+        let mut socket = WatchedSocket {
+            socket: &self.socket,
+            cancel,
+            pid: self.child.id(),
+            max_cpu: MAX_CPU_WITHOUT_PROGRESS + Duration::from_secs(budget.0 / SORTED_BYTES_PER_SECOND),
+            cpu_at_silence: None,
+            verdict: None,
+        };
+        let mut converse = || -> io::Result<_> {
+            protocol::send(&mut socket, &Launch { task: task.clone(), is_new_plan, budget, limit })?;
+            if is_new_plan {
+                protocol::send(&mut socket, plan)?;
+            }
+            loop {
+                match protocol::receive(&mut socket, max_call_bytes)? {
+                    Call::Progress => {}
+                    Call::Finished(outcome) => return Ok(outcome),
+                    call => socket.write_all(&answer(call))?,
+                }
+            }
+        };
+        let outcome = converse();
+        let verdict = socket.verdict;
+        self.monitor.record_peak_of(self.child.id());
+        outcome.map_err(|error| verdict.unwrap_or_else(|| self.cause_of_death(&error)))
+    }
+
+    fn cause_of_death(&mut self, error: &io::Error) -> Death {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        let mut status = None;
+        while error.kind() != ErrorKind::InvalidData && status.is_none() && Instant::now() < deadline {
+            status = self.child.try_wait().ok().flatten();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let mut stderr = Vec::new();
+        let _ = (&self.stderr).take(MAX_CAUSE_BYTES).read_to_end(&mut stderr);
+        let stderr = String::from_utf8_lossy(&stderr).split_whitespace().collect::<Vec<_>>().join(" ");
+        match status {
+            // The standard library prints this when an allocation fails, and then aborts.
+            _ if stderr.starts_with("memory allocation of") => Death::OutOfMemory,
+            _ if !stderr.is_empty() => Death::Crashed(stderr),
+            Some(status) if status.signal() == Some(SIGKILL) => Death::Killed,
+            Some(status) => Death::Crashed(status.to_string()),
+            None => Death::Crashed(error.to_string()),
+        }
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        // Before it is reaped, after which its id may be reused.
+        self.monitor.remove(self.child.id());
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        let _ = std::fs::remove_dir_all(&self.scratch);
+    }
+}
+
+/// A socket whose calls fail when the attempt is cancelled, or when the executor computes for too long.
+struct WatchedSocket<'a> {
+    socket: &'a UnixStream,
+    cancel: &'a Cancel,
+    pid: u32,
+    max_cpu: Duration,
+    /// The executor's processor time when it was first found silent, since it last said anything.
+    cpu_at_silence: Option<Duration>,
+    verdict: Option<Death>,
+}
+
+impl WatchedSocket<'_> {
+    fn watch(&mut self, mut io: impl FnMut(&UnixStream) -> io::Result<usize>) -> io::Result<usize> {
+        while self.verdict.is_none() {
+            if self.cancel.is_cancelled() {
+                self.verdict = Some(Death::Cancelled);
+                break;
+            }
+            match io(self.socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.check_cpu_time(),
+                outcome => {
+                    self.cpu_at_silence = None;
+                    return outcome;
+                }
+            }
+        }
+        Err(ErrorKind::ConnectionAborted.into())
+    }
+
+    fn check_cpu_time(&mut self) {
+        // If the process has ended, the socket is about to say so.
+        let Ok(cpu) = process::cpu_time(self.pid) else { return };
+        let silent_cpu = cpu.saturating_sub(*self.cpu_at_silence.get_or_insert(cpu));
+        if silent_cpu > self.max_cpu {
+            self.verdict = Some(Death::Stuck(silent_cpu));
+        }
+    }
+}
+
+impl Read for WatchedSocket<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.watch(|mut socket| socket.read(buffer))
+    }
+}
+
+impl Write for WatchedSocket<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.watch(|mut socket| socket.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

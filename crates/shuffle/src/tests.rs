@@ -1,0 +1,157 @@
+//! Workers that serve and fetch runs over loopback.
+
+use std::collections::BTreeMap;
+
+use tidewater_machine::SharedMemory;
+use tidewater_model::{AttemptId, Coverage, FailureKind, Ranges, Source, StageId, Task, TaskStats, WorkerId};
+use tidewater_net::{ClusterId, Identity, Listener, Service};
+use tidewater_run::{Buckets, RunBuilder, RunMemory, Seal, SpillSink, SpillSummary};
+use tokio::runtime::Runtime;
+
+use super::*;
+use crate::protocol::{Request, Selection};
+
+const JOB: JobId = JobId(1);
+const BUCKETS: u32 = 4;
+/// Room for two serving buffers.
+const SERVING_BYTES: usize = 768 << 10;
+
+struct Cluster {
+    runtime: Runtime,
+    /// Worker `n` is at position `n - 1`.
+    workers: Vec<Shuffle>,
+    sources: Vec<Source>,
+    /// What each run holds of each bucket.
+    contents: BTreeMap<(AttemptId, u32), Vec<u8>>,
+}
+
+impl Cluster {
+    fn start(workers: u64) -> Self {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let mut addresses = Vec::new();
+        let start = |worker| {
+            let dialer = Dialer::new(Identity { cluster: ClusterId(1), worker }, None);
+            let runs = RunStore::new(SERVING_BYTES);
+            let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+            addresses.push((worker, listener.address().unwrap().to_string()));
+            let served = runs.clone();
+            runtime.spawn(listener.serve(dialer.clone(), move |arrival| {
+                let runs = served.clone();
+                tokio::spawn(async move { runs.serve(arrival.open().unwrap()).await });
+            }));
+            Shuffle::new(runs, dialer, runtime.handle().clone())
+        };
+        let workers: Vec<_> = (1..=workers).map(WorkerId).map(start).collect();
+        for shuffle in &workers {
+            addresses.iter().for_each(|(worker, address)| shuffle.dialer.set_address(*worker, address));
+        }
+        Self { runtime, workers, sources: Vec::new(), contents: BTreeMap::new() }
+    }
+
+    /// The shuffle does not look inside blocks, so any bytes will do.
+    fn add_run(&mut self, holder: u64, split: u32, bucket_bytes: usize) -> AttemptId {
+        let attempt = AttemptId { term: 1, serial: self.contents.len() as u32 };
+        let mut run = RunBuilder::new(
+            "".into(),
+            Seal::of(JOB, attempt),
+            Buckets::all(BUCKETS),
+            RunMemory::new(1 << 30),
+        );
+        assert!(run.reserve_memory(BUCKETS as usize * bucket_bytes).unwrap());
+        for bucket in 0..BUCKETS {
+            let bytes: Vec<u8> =
+                (0..bucket_bytes as u32).map(|at| (at % 251 + split + 7 * bucket) as u8).collect();
+            run.append(&bytes).unwrap();
+            self.contents.insert((attempt, bucket), bytes);
+        }
+        let bucket_ends = (1..=BUCKETS).map(|count| count * bucket_bytes as u32).collect();
+        run.finish_spill(SpillSummary { file_offset: None, bucket_ends, rows: 1, packed_bytes: 1 }).unwrap();
+        let held = HeldRun { run: run.finish(), stage: StageId(0), covers: Coverage::one(split) };
+        self.workers[holder as usize - 1].runs.insert(JOB, attempt, held);
+        match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
+            Some(source) => source.runs.push(attempt),
+            None => self.sources.push(Source { holder: WorkerId(holder), runs: vec![attempt] }),
+        }
+        attempt
+    }
+
+    /// Fetches every bucket as a span of its own, on the first worker.
+    fn fetch(&self, splits: u32, memory: usize) -> Result<BTreeMap<(AttemptId, u32), Vec<u8>>, TaskError> {
+        let task = Task {
+            job: JOB,
+            attempt: AttemptId { term: 2, serial: 1 },
+            stage: StageId(1),
+            ranges: Ranges { start: 0, end: 1 },
+            covers: Coverage::all(splits),
+            sources: self.sources.clone(),
+            copies: Vec::new(),
+        };
+        let cancel = Cancel::default();
+        let stats = Arc::new(self.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, &cancel)?);
+        // SAFETY: nothing else uses this memory.
+        let buffers = unsafe { SharedMemory::create(memory).unwrap().slice(0..memory) };
+        let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
+        let mut fetcher = self.workers[0].fetch(stats, spans, buffers, &cancel);
+        let mut fetched = BTreeMap::<_, Vec<u8>>::new();
+        for bucket in 0..BUCKETS {
+            let mut unfinished_source = None;
+            while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
+                assert!(unfinished_source.is_none_or(|holder| holder == transfer.holder));
+                unfinished_source = (!transfer.is_last_of_source).then_some(transfer.holder);
+                let mut bytes = &transfer.data[..];
+                for piece in &transfer.pieces {
+                    let bytes = bytes.split_off(..piece.bytes as usize).unwrap();
+                    fetched.entry((piece.run, bucket)).or_default().extend(bytes);
+                }
+            }
+        }
+        Ok(fetched)
+    }
+}
+
+#[test]
+fn every_byte_arrives_once_and_in_its_span_whatever_the_memory() {
+    let mut cluster = Cluster::start(5);
+    for split in 0..20 {
+        cluster.add_run(u64::from(split % 5 + 1), split, [1, 700, 30_000, 500_000][split as usize % 4]);
+    }
+    for memory in [20_000, 300_001, 16 << 20] {
+        assert!(cluster.fetch(20, memory).unwrap() == cluster.contents, "in {memory} bytes");
+    }
+}
+
+#[test]
+fn sources_that_overlap_or_leave_a_gap_are_refused() {
+    for (splits, wanted) in [([0, 0], "overlap"), ([0, 2], "and not")] {
+        let mut cluster = Cluster::start(2);
+        cluster.add_run(1, splits[0], 10);
+        cluster.add_run(2, splits[1], 10);
+        let Err(TaskError::Fatal(failure)) = cluster.fetch(2, 4096) else {
+            panic!("{splits:?} was accepted")
+        };
+        assert!(failure.kind == FailureKind::Internal && failure.message.contains(wanted), "{failure}");
+    }
+}
+
+#[test]
+fn a_run_that_is_gone_is_named() {
+    let mut cluster = Cluster::start(2);
+    cluster.add_run(2, 0, 10);
+    let gone = cluster.add_run(2, 1, 10);
+    cluster.workers[1].runs.remove(JOB, |run| run == gone);
+    assert!(matches!(cluster.fetch(2, 4096), Err(TaskError::RunLost { run, .. }) if run == gone));
+}
+
+/// If each of them kept a buffer until its timeout, the healthy reader's request would time out first.
+#[test]
+fn readers_that_stall_do_not_starve_a_healthy_one() {
+    let mut cluster = Cluster::start(2);
+    let run = cluster.add_run(2, 0, 8 << 20);
+    let selection = Selection { job: JOB, stage: StageId(0), runs: vec![run], buckets: 0..BUCKETS };
+    let request = Request::Transfer(selection, 0..32 << 20);
+    let stall =
+        |_| cluster.runtime.block_on(cluster.workers[0].dialer.call(WorkerId(2), Service::Shuffle, &request));
+    let _stalled: Vec<_> = (0..12).map(stall).map(Result::unwrap).collect();
+    assert!(cluster.fetch(1, 4 << 20).unwrap() == cluster.contents);
+}
