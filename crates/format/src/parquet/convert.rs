@@ -67,13 +67,12 @@ pub(super) fn decimal_from_bytes(bytes: &[u8]) -> Result<i128> {
 /// Refuses decimals with more digits than their type declares. The engine and the result writer choose
 /// the width of a decimal by its precision, and would cut such a value short.
 pub(super) fn check_precision(array: &ArrayRef) -> Result<()> {
-    fn fits<T: DecimalType>(array: &ArrayRef, precision: u8) -> bool {
-        // The slots of NULLs hold zero.
-        array
-            .as_primitive::<T>()
-            .values()
-            .iter()
-            .all(|&value| T::is_valid_decimal_precision(value, precision))
+    fn fits<T: DecimalType<Native: Ord>>(array: &ArrayRef, precision: u8) -> bool {
+        // The slots of NULLs hold zero. Finding the extremes vectorizes, and a test of each value would not.
+        let values = array.as_primitive::<T>().values().iter();
+        let zero = T::Native::default();
+        let extremes = values.fold([zero; 2], |[min, max], &value| [min.min(value), max.max(value)]);
+        extremes.into_iter().all(|value| T::is_valid_decimal_precision(value, precision))
     }
     let (precision, all_fit) = match *array.data_type() {
         DataType::Decimal32(precision, _) => (precision, fits::<Decimal32Type>(array, precision)),
