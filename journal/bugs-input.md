@@ -12,6 +12,9 @@
 | The same | A Parquet file could have two columns of one name, of which a scan finds only the first. `day=1` and `Day=2` made two half-NULL columns | Names were never checked for collisions | `ambiguous_column_names_are_refused` |
 | Reading the CSV parser | `"5" disk` became `5 disk`, and quotes escaped with a backslash were garbled | `csv-core` accepts any input. Text after a closing quote is now an error | `text_after_a_closing_quote_is_an_error` |
 | Comparing the S3 listing with the local one | An empty `.parquet` object was skipped, though it is a truncated file | Every empty object was taken for a folder marker | `an_object_that_may_hold_rows_is_never_skipped_or_misread` |
+| Reading the code | A short read, which network and FUSE file systems may give, failed the task with "the file ends too soon" | Any read that ended within a page was taken for the end of the file | `a_short_read_is_not_the_end_of_the_file` |
+| Reading the code | A truncated Parquet page could give zeros for its missing values | A short group of packed bits was padded, and the padding was decoded | `a_group_that_is_cut_short_gives_only_the_numbers_that_are_there` |
+| Reading the code | Pages after a row group's last row were ignored | Nothing checked that the chunk had ended | `a_chunk_with_more_pages_than_its_row_group_has_rows_is_refused` |
 
 ## A changed fixture, reviewed
 

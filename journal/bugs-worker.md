@@ -11,6 +11,7 @@
 | A pivot: 365 sums of doubles, each with a FILTER | A worker capped at 64 MiB reached 93 MiB, and 359 MiB with 1,000 sums, ROLLUP and DISTINCT | A sum of doubles has 48 lanes, and each takes room in every batch and layout even while it is zero. Most batches needed a new layout, and the run buffer kept them all uncounted. It now spills for them too, the plan takes the lanes' room from the task, and a query too wide for that is refused. The same pivot peaks at 43 MiB. The price is a smaller scan: in one query of 250 such sums it had room for 183 columns, and now for about 130 | `a_pivot_of_a_year_stays_within_the_cap_and_a_far_wider_one_is_refused` |
 | Looking for more of the same | The largest CUBE with 4 sums of doubles reached 81 MiB, and with 20, 299 MiB | Each grouping set has a packer and a layout of its own, at about 75 bytes a lane. That is counted now too, so at 64 MiB such a CUBE may have one sum of doubles. Naming only the lanes in use would lift the limit | `a_large_cube_of_many_sums_of_doubles_is_refused` |
 | Review | A compressed block of 1,000 constant lanes came back as one batch of 2,048 rows, 16 MB as groups | Only its rows were limited. Now its words are, by writer and reader alike. No fuzz target had reached that reader, and `blocks` now does | `wide_records_that_pack_small_do_not_come_back_in_huge_batches` |
+| A seccomp filter that denied only `io_uring_enter` | Every worker aborted in its first job that spilled | Only a failure to set up a ring led to the fallback. A ring that accepts no operation is now dropped too, and the worker logs it once | `workers_that_are_denied_io_uring_finish_a_job_that_spills_and_log_it_once` |
 
 **A large plan.** Those frames were limited, but nothing was set aside for them or for what they become. A job over
 21,000 files with paths of about 170 bytes raised the peak of a follower from 43 to 55 MiB, and of the leader to 60 MiB,

@@ -19,7 +19,7 @@ row groups, and a cluster's tables are pruned as well. The price is that `EXPLAI
 
 **What is believed** is listed in [`statistics.rs`](../crates/format/src/parquet/statistics.rs). The footer names its sort order and
 its writer only after the row groups, and is read as a stream. So a scan prunes on trust, and in the rare case that the end
-disappoints, reads the footer again and prunes nothing.
+disappoints, reads the footer again and prunes only by the columns that [can be trusted](trusting-parquet-files.md).
 
 **Typing folders.** CSV's rules would have been the least code, but they make `country=NO` false, and `version=1.10` equal to
 `version=1.1`. Spark's make `007` seven. A folder's value is typed only where that loses nothing.
