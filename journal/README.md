@@ -38,6 +38,8 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [Streaming Parquet pages](streaming-parquet-pages.md) | A decoder of our own, since one page can outgrow the cap | `7a74232` |
+| [How far to trust a Parquet file](trusting-parquet-files.md) | Statistics only from listed writers, and no value is cut to fit | `6529ba9` |
+| [Large compressed pages](large-compressed-pages.md) | Stream LZ4, and start a row group again when a window does not fit | |
 | [Cutting one huge CSV file](cutting-csv.md) | Follow its quotes from the start, in the client | `7a74232` |
 | [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type, used for inference and for the scan | |
 | [Input that cannot be read correctly](refusing-input.md) | Refuse table formats, other file formats and unknown files before the job | |

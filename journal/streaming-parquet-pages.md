@@ -44,9 +44,9 @@ the codecs. `cargo run --release --example scan -- PATH` measures it.
   read gave the figure above. That was wrong too: [many are read at random](cliffs.md).
 - That giving stashes a fixed two fifths of the memory left enough for the rest. See [bugs-input.md](bugs-input.md).
 
-**Left.** An LZ4 page must fit in memory beside its compressed form, and so must a window of zstd's
-highest levels (8 MiB). Each column needs up to 88 KiB, so a worker of 64 MiB reads about a hundred
-at once. Each of these is refused by name. One row group is never shared between tasks.
+**Left.** Large LZ4 pages and zstd windows were refused at first, and [are now read](large-compressed-pages.md).
+Each column needs up to 88 KiB, so a worker of 64 MiB reads about a hundred
+at once. More are refused by name. One row group is never shared between tasks.
 
 **Spark's files** were first checked by hand: those from PySpark 4.3 (Snappy, zstd, LZ4 and version 2 pages,
 with INT96 timestamps, beside nested columns) gave DuckDB's rows. Spark is now in the tests, and its INT96

@@ -28,6 +28,8 @@ pub(crate) struct Budget {
     /// What each column may decode beyond its batch, if its dictionary is on disk. It too is set aside.
     pub decode_ahead: usize,
     total: usize,
+    /// The part of `all` that is never given to things that could be on disk instead.
+    headroom: usize,
     all: Allowance,
     /// The part of `all` that may go to things that could be on disk instead.
     optional: Allowance,
@@ -49,6 +51,7 @@ impl Budget {
             batch,
             decode_ahead: 0,
             total,
+            headroom: total / 4,
             all: Allowance::new(total - batch),
             optional: Allowance::new(total / 2),
             stashes: Allowance::new(total / 4),
@@ -97,6 +100,14 @@ impl Budget {
         }
     }
 
+    /// The same memory, with more of it kept free for a reservation of `bytes` that was refused. Less is
+    /// read ahead and more goes to disk, so a scan is slower. Returns `None` if that cannot help.
+    pub fn with_headroom_for(&self, bytes: usize) -> Option<Self> {
+        let steps = [(self.total / 2, self.total / 8), (self.total - self.batch, 0)];
+        let (headroom, read_ahead) = steps.into_iter().find(|&(step, _)| step > self.headroom.max(bytes))?;
+        Some(Self { headroom, read_ahead, ..self.clone() })
+    }
+
     /// A buffer for reading the input into.
     pub fn buffer(&self, bytes: usize) -> Result<(Pages, Option<Reservation>)> {
         match self.slab.as_ref().and_then(|(slab, _)| slab.cut(bytes)) {
@@ -115,10 +126,10 @@ impl Budget {
         Trouble::TooLarge { what, size: ByteCount(bytes as u64), room: ByteCount(self.total as u64) }
     }
 
-    /// For something that can be put on disk if the answer is no. A quarter of the memory is never
-    /// given this way, but kept for what cannot: a decompressor's window, or one long value.
+    /// For something that can be put on disk if the answer is no. The headroom, at first a quarter of the
+    /// memory, is never given this way, but kept for what cannot: a decompressor's window, or one long value.
     pub fn ask(&self, bytes: usize) -> Option<Granted> {
-        let _kept = self.all.try_reserve(self.total / 4)?;
+        let _kept = self.all.try_reserve(self.headroom)?;
         Some([self.optional.try_reserve(bytes)?, self.all.try_reserve(bytes)?])
     }
 

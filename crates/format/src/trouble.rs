@@ -43,6 +43,15 @@ impl Trouble {
         }
     }
 
+    /// The bytes that were refused, if this is a failure to reserve them for `purpose`.
+    pub fn bytes_refused_for(&self, purpose: &str) -> Option<usize> {
+        match self {
+            Self::InColumn(_, trouble) => trouble.bytes_refused_for(purpose),
+            Self::TooLarge { what, size, .. } if *what == purpose => Some(size.as_usize()),
+            _ => None,
+        }
+    }
+
     pub fn in_column(self, name: &str) -> Self {
         match self {
             Self::Task(_) => self,

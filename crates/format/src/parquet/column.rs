@@ -23,7 +23,7 @@ use crate::trouble::{Result, Trouble, corrupt};
 pub(super) struct Column {
     leaf: Leaf,
     logical: DataType,
-    chunks: std::vec::IntoIter<Chunk>,
+    chunks: Box<dyn Iterator<Item = Chunk> + Send>,
     /// What is left of the current chunk, after the current page.
     chunk: Chunk,
     /// Whether the file's writer compressed version 2 pages whatever their headers say.
@@ -47,7 +47,7 @@ impl Column {
     pub fn new(
         leaf: Leaf,
         logical: &DataType,
-        chunks: Vec<Chunk>,
+        chunks: impl Iterator<Item = Chunk> + Clone + Send + 'static,
         always_compressed: bool,
         lane: Lane,
         share: usize,
@@ -55,12 +55,12 @@ impl Column {
     ) -> Result<Self> {
         // The window is taken now, before any column's dictionary can have the memory.
         let mut page = Page::new(lane, budget.clone());
-        page.make_room(chunks.iter().map(|chunk| chunk.inflated_size).max().unwrap_or(0))?;
+        page.make_room(chunks.clone().map(|chunk| chunk.inflated_size).max().unwrap_or(0))?;
         Ok(Self {
             values: values_for(&leaf, &stored_type(logical), share, budget)?,
             leaf,
             logical: logical.clone(),
-            chunks: chunks.into_iter(),
+            chunks: Box::new(chunks),
             chunk: Chunk { bytes: 0..0, codec: Codec::None, inflated_size: 0, dictionary_size: 0, rows: 0 },
             always_compressed,
             page,

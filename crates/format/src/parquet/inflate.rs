@@ -9,12 +9,16 @@ use std::ops::Range;
 
 use tidewater_machine::Reservation;
 
+use super::lz4;
 use super::snappy::{self, BLOCK};
 use crate::budget::Budget;
 use crate::lane::Lane;
 use crate::stash::Stash;
 use crate::stream::{LOOK_AHEAD, Stream};
 use crate::trouble::{Result, Trouble, corrupt};
+
+/// What a decompressor's history is called where it is reserved, and in the error if it cannot be.
+pub(super) const WINDOW_MEMORY: &str = "a compressed page's window";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Codec {
@@ -102,7 +106,7 @@ impl Page {
             Codec::Snappy if self.lane.varint()? == size as u64 => Origin::Snappy(self.lane.rest()),
             Codec::Snappy => return Err(wrong_size()),
             Codec::Lz4 | Codec::Lz4Hadoop => {
-                Origin::Stashed(inflate_lz4(&mut self.lane, codec, size, &self.budget)?)
+                Origin::Stashed(lz4::inflate(&mut self.lane, codec == Codec::Lz4Hadoop, size, &self.budget)?)
             }
             Codec::Gzip | Codec::Brotli | Codec::Zstd => Origin::Stashed(self.inflate_stream(codec)?),
         };
@@ -147,7 +151,7 @@ impl Page {
     fn inflate_stream(&mut self, codec: Codec) -> Result<Stash> {
         let mut stash = Stash::new(self.size, &self.budget)?;
         let history = history_bytes(codec, self.lane.fill(6)?).min(self.size.next_power_of_two());
-        let _reserved = self.budget.reserve(history + (384 << 10), "a compressed page's window")?;
+        let _reserved = self.budget.reserve(history + (384 << 10), WINDOW_MEMORY)?;
         let mut input = Reader { lane: &mut self.lane, trouble: None };
         let mut decoder: Box<dyn Read> = match codec {
             Codec::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(&mut input)),
@@ -196,34 +200,8 @@ fn history_bytes(codec: Codec, start: &[u8]) -> usize {
     }
 }
 
-fn inflate_lz4(lane: &mut Lane, codec: Codec, size: usize, budget: &Budget) -> Result<Stash> {
-    let length = (lane.rest().end - lane.rest().start) as usize;
-    let _reserved = budget.reserve(length, "an LZ4 page")?;
-    let mut packed = Vec::with_capacity(length);
-    lane.append_to(&mut packed, length)?;
-    inflate_at_once(size, budget, |out| {
-        // Under Hadoop's number, some writers left out Hadoop's frames.
-        Ok(codec == Codec::Lz4Hadoop && inflate_hadoop_frames(&packed, out).is_some()
-            || lz4_flex::block::decompress_into(&packed, out).is_ok_and(|count| count == size))
-    })
-}
-
-/// Each frame has its inflated size, and then blocks that each have their length before them.
-fn inflate_hadoop_frames(mut packed: &[u8], mut out: &mut [u8]) -> Option<()> {
-    let number = |packed: &mut &[u8]| packed.array().ok().map(|bytes| u32::from_be_bytes(bytes) as usize);
-    while !out.is_empty() {
-        let mut frame = out.split_off_mut(..number(&mut packed)?)?;
-        while !frame.is_empty() {
-            let length = number(&mut packed)?;
-            let count = lz4_flex::block::decompress_into(packed.split_off(..length)?, frame).ok()?;
-            frame = &mut frame[count..];
-        }
-    }
-    Some(())
-}
-
 /// For a codec that needs all of its output in memory. `fill` says whether it made sense of the page.
-fn inflate_at_once(
+pub(super) fn inflate_at_once(
     size: usize,
     budget: &Budget,
     fill: impl FnOnce(&mut [u8]) -> Result<bool>,
@@ -265,22 +243,5 @@ impl Read for Reader<'_> {
         let count = self.fill_buf()?.read(out)?;
         self.lane.consume(count);
         Ok(count)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_hadoop_frame_may_hold_several_blocks() {
-        let block = |text: &[u8]| {
-            let packed = lz4_flex::block::compress(text);
-            [&(packed.len() as u32).to_be_bytes()[..], &packed].concat()
-        };
-        let packed =
-            [vec![0, 0, 0, 7], block(b"tide"), block(b"wat"), vec![0, 0, 0, 2], block(b"er")].concat();
-        let mut out = [0; 9];
-        assert_eq!((inflate_hadoop_frames(&packed, &mut out), &out), (Some(()), b"tidewater"));
     }
 }

@@ -15,12 +15,14 @@ mod encodings;
 mod footer;
 mod hybrid;
 mod inflate;
+mod lz4;
 mod snappy;
 mod statistics;
 mod thrift;
 mod values;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::{DataType, Field, SchemaRef};
@@ -28,7 +30,7 @@ use arrow::datatypes::{DataType, Field, SchemaRef};
 use self::column::Column;
 use self::footer::{Chunk, FileColumn, Layout, Leaf};
 pub(crate) use self::footer::{Footer, MAGIC};
-use self::inflate::Codec;
+use self::inflate::{Codec, WINDOW_MEMORY};
 use self::statistics::Statistics;
 use crate::budget::{BATCH_ROWS, Budget};
 use crate::lane::OpenFile;
@@ -41,14 +43,20 @@ use crate::trouble::{Result, Trouble, corrupt};
 /// Every column reads them in the footer's order, which keeps the values of a row together. A lane only
 /// moves forward, so where a column's next chunk lies earlier in the file, all columns are opened again
 /// for another *pass*. Nearly every file takes one pass.
+///
+/// Only a page itself says how large a window its decompressor needs. If dictionaries and other pages
+/// have taken that memory by then, a new pass with more headroom starts at the current row group.
 pub(crate) struct ParquetSlice {
     file: OpenFile,
     budget: Budget,
     wanted: SchemaRef,
     /// Absent where this file's column is of the type that holds only NULLs.
     leaves: Vec<Option<Leaf>>,
-    /// For each leaf that is present, the chunks of the passes that have not begun.
-    later_chunks: Vec<std::vec::IntoIter<Chunk>>,
+    /// For each leaf that is present, its chunk in each row group.
+    chunks: Vec<Arc<[Chunk]>>,
+    /// The row group that is being read, and how many of its rows have been returned.
+    row_group: usize,
+    row_in_group: u64,
     always_compressed: bool,
     /// The current pass's reader for each of `leaves`.
     columns: Vec<Option<Column>>,
@@ -78,7 +86,9 @@ impl ParquetSlice {
             budget: budget.clone(),
             wanted: wanted.clone(),
             leaves,
-            later_chunks: layout.chunks.into_iter().map(Vec::into_iter).collect(),
+            chunks: layout.chunks.into_iter().map(Arc::from).collect(),
+            row_group: 0,
+            row_in_group: 0,
             always_compressed: layout.created_by.always_compresses_pages(),
             columns: Vec::new(),
             rows_left: layout.rows,
@@ -95,23 +105,24 @@ impl ParquetSlice {
         })
     }
 
-    /// Takes the next row groups for as long as every column's chunks follow each other in the file.
-    fn take_pass(&mut self) -> Vec<Vec<Chunk>> {
-        let ascending = |chunks: &std::vec::IntoIter<Chunk>| {
-            let pairs = chunks.as_slice().windows(2);
+    /// The next row groups, for as long as every column's chunks follow each other in the file.
+    fn next_pass(&self) -> Range<usize> {
+        let ascending = |chunks: &Arc<[Chunk]>| {
+            let pairs = chunks[self.row_group..].windows(2);
             1 + pairs.take_while(|pair| pair[0].bytes.end <= pair[1].bytes.start).count()
         };
-        let row_groups = self.later_chunks.iter().map(ascending).min().unwrap_or(0);
-        self.later_chunks.iter_mut().map(|chunks| chunks.take(row_groups).collect()).collect()
+        self.row_group..self.row_group + self.chunks.iter().map(ascending).min().unwrap_or(0)
     }
 
+    /// Opens every column at the start of the current row group.
     fn start_pass(&mut self) -> Result<()> {
         // The last pass's memory is released before the next one reserves its own.
         self.density = self.density();
         self.columns.clear();
-        let pass = self.take_pass();
-        let rows = |chunks: &Vec<Chunk>| chunks.iter().map(|chunk| chunk.rows).fold(0, u64::saturating_add);
-        self.rows_left_in_pass = pass.first().map_or(self.rows_left, rows);
+        let row_groups = self.next_pass();
+        let pass = Vec::from_iter(self.chunks.iter().map(|chunks| &chunks[row_groups.clone()]));
+        let rows = |chunks: &&[Chunk]| chunks.iter().map(|chunk| chunk.rows).fold(0, u64::saturating_add);
+        self.rows_left_in_pass = pass.first().map_or(self.rows_left, rows) - self.row_in_group;
         assert!(
             (1..=self.rows_left).contains(&self.rows_left_in_pass),
             "a pass has some of the slice's rows"
@@ -127,11 +138,13 @@ impl ParquetSlice {
         let share = budget.batch / 2 / varying.max(1);
         let lanes = pass.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
         let file = self.file.expecting(lanes, budget)?;
-        let mut all_chunks = pass.into_iter();
+        let mut all_chunks = self.chunks.iter();
         let mut open = |leaf: Leaf, field: &Field| {
-            let chunks = all_chunks.next().expect("chunks for each leaf");
-            let memory = (budget.read_ahead as f64 * size(&chunks) as f64 / total as f64) as usize;
+            let shared = all_chunks.next().expect("chunks for each leaf").clone();
+            let chunks = &shared[row_groups.clone()];
+            let memory = (budget.read_ahead as f64 * size(chunks) as f64 / total as f64) as usize;
             let lane = file.lane_over(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
+            let chunks = row_groups.clone().map(move |row_group| shared[row_group].clone());
             Column::new(leaf, field.data_type(), chunks, self.always_compressed, lane, share, budget)
         };
         let columns = self.leaves.iter().zip(fields).map(|(leaf, field)| {
@@ -139,6 +152,55 @@ impl ParquetSlice {
         });
         self.columns = columns.collect::<Result<_>>()?;
         Ok(())
+    }
+
+    fn next_batch(&mut self) -> Result<Columns> {
+        if self.rows_left_in_pass == 0 {
+            self.start_pass()?;
+            let mut already_returned = self.row_in_group;
+            while already_returned > 0 {
+                already_returned -= self.decode(already_returned)?.rows as u64;
+            }
+        }
+        self.decode(self.rows_left_in_pass)
+    }
+
+    /// Decodes at least one row and at most `max_rows`, all from one page of each column.
+    fn decode(&mut self, max_rows: u64) -> Result<Columns> {
+        let mut rows = max_rows.min(self.batch_rows as u64) as usize;
+        let fields = self.wanted.fields();
+        for (column, field) in self.columns.iter_mut().zip(fields) {
+            let Some(column) = column else { continue };
+            rows = rows.min(column.ready().map_err(|error| error.in_column(field.name()))?);
+        }
+        let mut arrays: Vec<ArrayRef> = Vec::with_capacity(fields.len());
+        for (column, field) in self.columns.iter_mut().zip(fields) {
+            let array = match column {
+                Some(column) => column.read(rows).map_err(|error| error.in_column(field.name()))?,
+                None => new_null_array(field.data_type(), rows),
+            };
+            rows = rows.min(array.len());
+            arrays.push(array);
+        }
+        for (column, array) in self.columns.iter_mut().zip(&mut arrays) {
+            match column {
+                Some(column) => column.keep_surplus(array, rows),
+                None => *array = array.slice(0, rows),
+            }
+        }
+        Ok(Columns { rows, arrays })
+    }
+
+    fn advance(&mut self, rows: u64) {
+        self.rows_left -= rows;
+        self.rows_left_in_pass -= rows;
+        let Some(chunks) = self.chunks.first() else { return };
+        self.row_in_group += rows;
+        assert!(self.row_in_group <= chunks[self.row_group].rows, "a batch stays within a row group");
+        if self.row_in_group == chunks[self.row_group].rows {
+            self.row_group += 1;
+            self.row_in_group = 0;
+        }
     }
 }
 
@@ -185,10 +247,10 @@ fn locate(
 }
 
 /// Whether these columns stream through small windows and small dictionaries.
-fn is_light(columns: &[Vec<Chunk>]) -> bool {
+fn is_light(columns: &[&[Chunk]]) -> bool {
     const SMALL_DICTIONARIES: u64 = 1 << 20;
-    let largest = |chunks: &Vec<Chunk>| chunks.iter().map(|chunk| chunk.dictionary_size).max();
-    columns.iter().flatten().all(|chunk| matches!(chunk.codec, Codec::None | Codec::Snappy))
+    let largest = |chunks: &&[Chunk]| chunks.iter().map(|chunk| chunk.dictionary_size).max();
+    columns.iter().copied().flatten().all(|chunk| matches!(chunk.codec, Codec::None | Codec::Snappy))
         && columns.iter().filter_map(largest).sum::<u64>() <= SMALL_DICTIONARIES
 }
 
@@ -197,33 +259,17 @@ impl SliceReader for ParquetSlice {
         if self.rows_left == 0 {
             return Ok(None);
         }
-        if self.rows_left_in_pass == 0 {
-            self.start_pass()?;
-        }
-        let mut rows = self.rows_left_in_pass.min(self.batch_rows as u64) as usize;
-        let fields = self.wanted.fields();
-        for (column, field) in self.columns.iter_mut().zip(fields) {
-            let Some(column) = column else { continue };
-            rows = rows.min(column.ready().map_err(|error| error.in_column(field.name()))?);
-        }
-        let mut arrays: Vec<ArrayRef> = Vec::with_capacity(fields.len());
-        for (column, field) in self.columns.iter_mut().zip(fields) {
-            let array = match column {
-                Some(column) => column.read(rows).map_err(|error| error.in_column(field.name()))?,
-                None => new_null_array(field.data_type(), rows),
+        let batch = loop {
+            let trouble = match self.next_batch() {
+                Ok(batch) => break batch,
+                Err(trouble) => trouble,
             };
-            rows = rows.min(array.len());
-            arrays.push(array);
-        }
-        for (column, array) in self.columns.iter_mut().zip(&mut arrays) {
-            match column {
-                Some(column) => column.keep_surplus(array, rows),
-                None => *array = array.slice(0, rows),
-            }
-        }
-        self.rows_left -= rows as u64;
-        self.rows_left_in_pass -= rows as u64;
-        Ok(Some(Columns { rows, arrays }))
+            let refused = trouble.bytes_refused_for(WINDOW_MEMORY);
+            self.budget = refused.and_then(|bytes| self.budget.with_headroom_for(bytes)).ok_or(trouble)?;
+            self.rows_left_in_pass = 0;
+        };
+        self.advance(batch.rows as u64);
+        Ok(Some(batch))
     }
 
     fn density(&self) -> Density {

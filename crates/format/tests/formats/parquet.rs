@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ::parquet::arrow::ArrowWriter;
-use ::parquet::basic::{Compression, Encoding};
+use ::parquet::basic::{Compression, Encoding, ZstdLevel};
 use ::parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
 use arrow::array::*;
 use arrow::compute::{cast, nullif};
@@ -15,6 +15,7 @@ use rand::prelude::*;
 use tidewater_format::{Open, Paths, ReadAt, ResultWriter, conform, cut, pin, scan};
 use tidewater_model::{ByteCount, InputFile, Splits, TaskError};
 
+use crate::parquet_writers::edit_row_groups;
 use crate::{MEMORY, batches, check_refused, read};
 
 fn write(path: &Path, rows: &RecordBatch, properties: WriterPropertiesBuilder) {
@@ -200,6 +201,44 @@ fn pages_and_dictionaries_may_be_larger_than_memory() {
         write(&path, &rows, one_page_each(codec).set_dictionary_enabled(has_dictionary));
         assert!(read(&path, 1 << 20) == rows);
     }
+}
+
+#[test]
+fn an_lz4_page_may_be_larger_than_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.parquet");
+    let numbers = (0..1_000_000).map(|row: i64| (row / 3).wrapping_mul(0x2545_F491_4F6C_DD1D));
+    let rows = table([Arc::new(Int64Array::from_iter_values(numbers)) as ArrayRef]);
+    for codec in [Compression::LZ4, Compression::LZ4_RAW] {
+        write(&path, &rows, one_page_each(codec).set_dictionary_enabled(false));
+        assert!(read(&path, 1 << 30) == rows);
+    }
+    // fastparquet gives raw blocks the number of Hadoop's codec.
+    edit_row_groups(&path, |row_groups| {
+        let chunk = &mut row_groups[0].columns_mut()[0];
+        *chunk = chunk.clone().into_builder().set_compression(Compression::LZ4).build().unwrap();
+    });
+    assert!(read(&path, 1 << 30) == rows);
+}
+
+#[test]
+fn a_large_window_that_is_first_needed_within_a_row_group_loses_and_repeats_no_row() {
+    const ROW_GROUP: usize = 100_000;
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.parquet");
+    // The keys' dictionary takes memory. The texts' pages are small until the middle of the second row
+    // group, and then need zstd's window of 4 MiB.
+    let keys = Int64Array::from_iter_values(0..3 * ROW_GROUP as i64);
+    let text = |row: usize| row.to_string().repeat(if row < ROW_GROUP * 3 / 2 { 1 } else { 30 });
+    let texts = StringArray::from_iter_values((0..keys.len()).map(text));
+    let rows = table([Arc::new(keys) as ArrayRef, Arc::new(texts)]);
+    let properties = one_page_each(Compression::ZSTD(ZstdLevel::try_new(9).unwrap()))
+        .set_max_row_group_row_count(Some(ROW_GROUP))
+        .set_write_batch_size(1000)
+        .set_data_page_row_count_limit(ROW_GROUP / 4)
+        .set_column_dictionary_enabled("c1".into(), false);
+    write(&path, &rows, properties);
+    assert!(read(&path, 1 << 30) == rows);
 }
 
 #[test]

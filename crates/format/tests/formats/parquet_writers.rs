@@ -63,7 +63,7 @@ fn write_physical<T: PhysicalType>(path: &Path, field: &str, values: &[T::T], ha
 }
 
 /// Replaces the footer with one that has these changes to its row groups.
-fn edit_row_groups(path: &Path, edit: impl FnOnce(&mut Vec<RowGroupMetaData>)) {
+pub fn edit_row_groups(path: &Path, edit: impl FnOnce(&mut Vec<RowGroupMetaData>)) {
     let mut bytes = fs::read(path).unwrap();
     let metadata = ParquetMetaDataReader::new().parse_and_finish(&Bytes::from(bytes.clone())).unwrap();
     let mut metadata = metadata.into_builder();

@@ -94,6 +94,23 @@ for name in os.listdir():
 }
 
 #[test]
+fn large_pages_of_lz4_and_of_high_zstd_levels_are_read_within_the_cap() {
+    let cluster = Cluster::start(2);
+    // The names are one page of 25 MB, and the codes' dictionaries compete with zstd's window of 4 MiB.
+    let script = r#"
+codes = ', '.join(f'md5((i % {20000 + c})::VARCHAR) AS code{c}' for c in range(6))
+query = f"SELECT i % 1000 AS k, {codes}, md5(i::VARCHAR) AS name FROM range(700000) AS t(i)"
+for name, codec in [('lz4', 'lz4'), ('zstd', 'zstd, COMPRESSION_LEVEL 9')]:
+    duckdb.sql(f"COPY ({query}) TO '{name}.parquet' (ROW_GROUP_SIZE 10000000, COMPRESSION {codec})")
+"#;
+    write(&cluster, "in", script);
+    let codes: Vec<_> = (0..6).map(|column| format!("max(code{column})")).collect();
+    for file in ["in/lz4.parquet", "in/zstd.parquet"] {
+        check(&cluster, file, &format!("SELECT k, {}, min(name) FROM t GROUP BY k", codes.join(", ")));
+    }
+}
+
+#[test]
 fn many_columns_may_each_have_a_full_dictionary() {
     let cluster = Cluster::start(2);
     let script = r#"
