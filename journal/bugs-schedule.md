@@ -13,3 +13,16 @@ Found by the two models in `crates/schedule/tests`. Times are the models'.
 
 The timing model had a bug of its own: a core whose task was waiting did not give its spare time to
 serving. It showed when an equal sharing of the core seemed to cost 70 s a night. It costs 57.
+
+## Lost machines could use up a task's retries
+
+Found by reading, and then reproduced with scripted events. Only failures to reach a peer were forgotten when a worker was
+lost, so each of these failed a job at its 24th occurrence.
+
+| What counted against the task | Fix | Test |
+|---|---|---|
+| A reader found a run missing on a restarted worker before the leader had noticed the restart | A lost worker's missing runs are forgotten | `runs_lost_to_restarts_do_not_use_up_the_retries` |
+| A machine reported a local error while it was going down | A worker's errors are forgotten at its first loss. Not at later ones, because a worker with a full disk also looks restarted | `errors_from_machines_that_are_going_down_do_not_use_up_the_retries` |
+| Short outages of the input added up, although the task succeeded between them | Success clears them | `separate_outages_of_the_input_do_not_add_up` |
+
+One outage of every replica of an input file still fails the job after about 20 s, as the promises say.

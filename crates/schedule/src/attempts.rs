@@ -119,6 +119,7 @@ impl Schedule {
             return;
         }
         self.cancel_all(task, now);
+        self.forget_input_outages(task);
         self.mark_done(task, who, sealed.attempt.serial, age);
         self.count_sealed(task, who, &sealed.stats, now);
         if self.started {

@@ -4,7 +4,8 @@
 //! A task that fails wherever it goes fails the job. A worker that fails whatever it does is *benched*:
 //! treated as lost, runs and all, for a while. When two workers cannot reach each other, the one with
 //! more broken links is benched, so that those who remain can all talk. What a lost or benched peer
-//! caused is struck from the tasks' records, so no number of deaths can use up a task's retries.
+//! caused is struck from the tasks' records, and so is what went wrong on a machine that was then lost.
+//! No number of deaths can therefore use up a task's retries.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -47,15 +48,28 @@ pub struct Record {
     failures_in_a_row: usize,
     resting_until: Duration,
     benchings: u32,
+    was_lost_before: bool,
 }
 
 /// One failure of a task.
 #[derive(Debug)]
 pub struct Mishap {
     worker: Who,
-    peer: Option<Who>,
-    timed_out: bool,
-    crashed: bool,
+    cause: FailureCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FailureCause {
+    /// The worker could not reach this peer.
+    Unreachable(Who),
+    /// The worker no longer had the task's run when a reader asked for it.
+    RunLost,
+    /// No replica of the input, or no object store, could be read.
+    InputUnavailable,
+    /// The task's own process died.
+    Crashed,
+    TimedOut,
+    Other,
 }
 
 impl Record {
@@ -92,7 +106,7 @@ impl Schedule {
         overrun: Duration,
         now: Duration,
     ) {
-        let mishap = |peer| Mishap { worker: who, peer, timed_out: false, crashed: false };
+        let mishap = |cause| Mishap { worker: who, cause };
         match &error {
             TaskError::Fatal(failure) => self.fail(failure.clone()),
             TaskError::Crashed(failure) => self.handle_crash(task, who, failure, now),
@@ -101,25 +115,31 @@ impl Schedule {
                 Some((input, holder)) => {
                     self.wishes.push_back(Wish::Drop(self.workers[holder].id, *run));
                     self.lose(input, now);
-                    self.retry(input, Mishap { worker: holder, ..mishap(None) }, &error, now);
+                    self.retry(input, Mishap { worker: holder, cause: FailureCause::RunLost }, &error, now);
                     self.complain(holder, now);
                 }
-                None => self.retry(task, mishap(None), &error, now),
+                None => self.retry(task, mishap(FailureCause::Other), &error, now),
             },
             TaskError::Peer { peer, .. } => {
                 let peer = self.workers.find(*peer);
                 self.rest(who, now);
-                self.retry(task, mishap(peer), &error, now);
+                self.retry(
+                    task,
+                    mishap(peer.map_or(FailureCause::Other, FailureCause::Unreachable)),
+                    &error,
+                    now,
+                );
                 self.accuse(who, peer.filter(|&peer| peer != who), overrun >= LONG_SILENCE, now);
             }
             TaskError::FileUnreadable { .. } | TaskError::Outage(_) => {
                 self.rest(who, now);
                 let failures = if overrun >= LONG_SILENCE { FAILURES_IN_A_SILENCE } else { 1 };
-                (0..failures).for_each(|_| self.retry(task, mishap(None), &error, now));
+                (0..failures)
+                    .for_each(|_| self.retry(task, mishap(FailureCause::InputUnavailable), &error, now));
             }
             TaskError::Local(_) => {
                 self.rest(who, now);
-                self.retry(task, mishap(None), &error, now);
+                self.retry(task, mishap(FailureCause::Other), &error, now);
                 self.complain(who, now);
             }
         }
@@ -127,13 +147,18 @@ impl Schedule {
 
     /// One crash may be the machine's fault, for example bad memory. A crash on a second machine is the task's.
     fn handle_crash(&mut self, task: TaskId, who: Who, failure: &Failure, now: Duration) {
-        let mut crashes = self.mishaps.get(&task).into_iter().flatten().filter(|mishap| mishap.crashed);
+        let mut crashes = self
+            .mishaps
+            .get(&task)
+            .into_iter()
+            .flatten()
+            .filter(|mishap| mishap.cause == FailureCause::Crashed);
         let is_only_worker = self.workers.usable().all(|other| other == who);
         if crashes.any(|earlier| earlier.worker != who || is_only_worker) {
             let message = format!("{} failed twice, because {failure}", self.describe(task));
             return self.fail(Failure::new(failure.kind, message));
         }
-        let mishap = Mishap { worker: who, peer: None, timed_out: false, crashed: true };
+        let mishap = Mishap { worker: who, cause: FailureCause::Crashed };
         self.rest(who, now);
         self.retry(task, mishap, &TaskError::Crashed(failure.clone()), now);
         self.complain(who, now);
@@ -141,12 +166,14 @@ impl Schedule {
 
     pub(crate) fn time_out(&mut self, task: TaskId, who: Who, elapsed: Duration, now: Duration) {
         let error = TaskError::Local(format!("it had not ended after {} s", elapsed.as_secs()));
-        self.retry(task, Mishap { worker: who, peer: None, timed_out: true, crashed: false }, &error, now);
+        self.retry(task, Mishap { worker: who, cause: FailureCause::TimedOut }, &error, now);
         self.complain(who, now);
     }
 
     pub(crate) fn timeouts(&self, task: TaskId) -> usize {
-        self.mishaps.get(&task).map_or(0, |all| all.iter().filter(|mishap| mishap.timed_out).count())
+        self.mishaps
+            .get(&task)
+            .map_or(0, |all| all.iter().filter(|mishap| mishap.cause == FailureCause::TimedOut).count())
     }
 
     fn find_run(&self, reader: TaskId, holder: WorkerId, run: AttemptId) -> Option<(TaskId, Who)> {
@@ -289,12 +316,38 @@ impl Schedule {
         }
     }
 
+    /// Forgets the failures that the loss of a worker explains: its missing runs, its killed task
+    /// processes, and any other errors that it reported while its machine was going down.
+    ///
+    /// Those other errors are forgotten only at its first loss. A worker whose disk is full drops its runs, which
+    /// looks like a restart, and a job that keeps filling every disk must still run out of retries.
+    pub(crate) fn forget_failures_of_lost_worker(&mut self, who: Who) {
+        let is_first_loss = !std::mem::replace(&mut self.workers[who].record.was_lost_before, true);
+        self.forget_failures(|it| {
+            it.worker == who
+                && (is_first_loss || matches!(it.cause, FailureCause::RunLost | FailureCause::Crashed))
+        });
+    }
+
+    /// A task that has succeeded has read its input, so any outage before that is over.
+    pub(crate) fn forget_input_outages(&mut self, task: TaskId) {
+        if let Some(failures) = self.mishaps.get_mut(&task) {
+            failures.retain(|failure| failure.cause != FailureCause::InputUnavailable);
+        }
+    }
+
+    fn forget_failures(&mut self, is_explained: impl Fn(&Mishap) -> bool) {
+        self.mishaps.retain(|_, failures| {
+            failures.retain(|failure| !is_explained(failure));
+            !failures.is_empty()
+        });
+    }
+
     /// Strikes out the failures that a broken link to this worker explains.
     pub(crate) fn excuse(&mut self, who: Who) {
-        self.mishaps.retain(|_, mishaps| {
-            mishaps.retain(|it| it.peer.is_none_or(|peer| peer != who && it.worker != who));
-            !mishaps.is_empty()
-        });
+        self.forget_failures(
+            |it| matches!(it.cause, FailureCause::Unreachable(peer) if peer == who || it.worker == who),
+        );
         for (_, other) in std::mem::take(&mut self.workers[who].record.complaints) {
             if let Some(other) = other {
                 self.workers[other].record.complaints.retain(|&(_, end)| end != Some(who));

@@ -76,6 +76,7 @@ impl Schedule {
         if let Some(who) = self.heed(worker).filter(|&who| self.workers[who].standing != Standing::Down) {
             self.change(who, now, |worker| (worker.standing, worker.benched_until) = (Standing::Down, None));
             self.write_off(who, now);
+            self.forget_failures_of_lost_worker(who);
             self.check_copies(now);
         }
     }

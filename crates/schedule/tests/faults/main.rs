@@ -4,6 +4,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod losses;
 mod world;
 
 use std::ops::Range;
