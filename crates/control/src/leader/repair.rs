@@ -185,7 +185,7 @@ pub(super) fn finish_drains(cx: &mut Context, links: &Links, jobs: &Jobs, placem
     let (members, tables) = (&cx.catalog.members, &cx.catalog.tables);
     let may_leave = |&(worker, since): &(WorkerId, Version)| {
         let is_missed = |(_, table, file): (FileAt, &Table, &File)| {
-            file.is_held_by(worker) && {
+            file.is_held_by(worker) && !is_lost(links, file) && {
                 let health = Health::of(cx, links, placement, table, file);
                 health.sound.len() < health.wanted
             }
@@ -199,4 +199,9 @@ pub(super) fn finish_drains(cx: &mut Context, links: &Links, jobs: &Jobs, placem
         // If it is refused, the next round of chores tries again.
         let _ = cx.consensus.remove(cx.now, worker);
     }
+}
+
+/// Whether every holder is up and has said that it has no sound copy and cannot fetch one.
+fn is_lost(links: &Links, file: &File) -> bool {
+    file.holders().all(|holder| links.get(holder).is_some_and(|link| link.lacks(file.id)))
 }

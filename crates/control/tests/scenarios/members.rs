@@ -99,6 +99,19 @@ fn a_drained_worker_leaves_once_its_copies_have_and_jobs_follow_them() {
 }
 
 #[test]
+fn a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt() {
+    let mut world = World::new(5);
+    let file = world.put("scans", 1).files.remove(0);
+    let holders: Vec<_> = file.holders.iter().map(|&holder| world.place_of(holder)).collect();
+    for &at in &holders {
+        world.machines[at].disk.files.get_mut(&file.id).unwrap().1 = false;
+        world.give(at, tidewater_control::Event::FileDamaged(file.id));
+    }
+    assert_eq!(world.ask(Request::Drain(file.holders[0])), Reply::Done);
+    world.until(20 * SECOND, |world| world.machines[holders[0]].retired == Some(true));
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut world = World::new(1);
     assert!(matches!(world.ask(Request::Drain(world.id(0))), Reply::Refused(_)));
