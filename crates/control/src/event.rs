@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_consensus::{Roster, Write};
 use tidewater_model::{
     AttemptId, ByteCount, FileId, JobId, JobPlan, Sealed, StoredFile, Task, TaskError, WorkerId,
 };
 
+use crate::crash::CrashCause;
 use crate::message::{Message, Vitals};
 use crate::protocol::{Reply, Request};
 
@@ -48,6 +50,12 @@ pub enum Event {
     /// Owed once for each [`Action::Fetch`], after [`Event::FileStored`] if it worked.
     FetchEnded(FileId),
     Vitals(Vitals),
+    /// The previous process left this as its latest [`Action::SaveCrashNote`]. Give it before any message.
+    CrashNoteFound {
+        note: Bytes,
+        /// None unless the process is known to have crashed.
+        cause: Option<CrashCause>,
+    },
     /// The process is to end, and to be started again. [`Action::Stop`] comes within a second of `grace`.
     Stop {
         grace: Duration,
@@ -75,6 +83,9 @@ pub enum Action {
         plans: ByteCount,
         task: Task,
     },
+    /// Keep this for the next process in place of the last note, without fsync. There is a note for as long
+    /// as this worker takes part in a job, and it comes before the [`Action::Start`] of what it lists.
+    SaveCrashNote(Option<Bytes>),
     Cancel {
         job: JobId,
         attempt: AttemptId,

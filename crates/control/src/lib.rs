@@ -7,6 +7,7 @@
 //! - `worker` is the role that every process has: it runs attempts and keeps files.
 //! - `leader` is the role that one process also has, for one term. It is built from the catalog and
 //!   from what workers say, and thrown away whole, so nothing can leak from one term into the next.
+//! - `crash` is the evidence by which a task that takes workers down fails its job.
 //! - `message` and `channel` are how those two talk, and [`protocol`] is how clients do.
 //!
 //! Nothing waits for a tick that could be done at once: ticks are only for deadlines and tidying.
@@ -14,6 +15,7 @@
 mod catalog;
 mod channel;
 mod context;
+mod crash;
 mod event;
 mod fingerprint;
 mod leader;
@@ -30,6 +32,7 @@ use tidewater_model::WorkerId;
 
 use crate::catalog::Change;
 use crate::context::Context;
+pub use crate::crash::CrashCause;
 pub use crate::event::{Action, Event, Ticket};
 use crate::leader::Leader;
 use crate::message::{Body, Envelope, Kind};
@@ -83,6 +86,7 @@ impl Control {
             Event::FileDamaged(file) => self.worker.keeper.damaged(file),
             Event::FileGone(file) => self.worker.keeper.gone(file),
             Event::FetchEnded(file) => self.worker.keeper.fetch_ended(cx, file),
+            Event::CrashNoteFound { note, cause } => self.worker.recover_crash_note(&note, cause),
             Event::Vitals(vitals) => self.worker.vitals = vitals,
             Event::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
@@ -228,7 +232,7 @@ impl Control {
                 Change::JobAccepted(id) => drop(cx.accepted_at.insert(id, cx.now)),
                 Change::JobEnded(id) => drop(cx.accepted_at.remove(&id)),
                 Change::Draining(id) => self.draining |= id == cx.me,
-                Change::Files | Change::FileMoved { .. } => {}
+                Change::Files | Change::FileMoved { .. } | Change::CrashLogged(_) => {}
             }
             if let Some(leader) = &mut self.leader {
                 leader.catalog_changed(cx, change);

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Sealed, Task, TaskError, WorkerId};
 
 use crate::channel::Batch;
+use crate::crash::CrashReport;
 use crate::protocol::Version;
 
 #[derive(Clone, Debug)]
@@ -117,6 +118,14 @@ pub(crate) enum Order {
         accepted: Version,
         /// How much input all the job's attempts so far were given. Workers keep it for the next leader.
         begun: ByteCount,
+        /// The attempt must wait for [`Order::StartIsolated`].
+        is_isolated: bool,
+    },
+    StartIsolated {
+        job: JobId,
+        attempt: AttemptId,
+        /// All attempts of other jobs have ended, and none starts until this one ends or is cancelled.
+        is_alone: bool,
     },
     Cancel(JobId, AttemptId),
     Drop(JobId, AttemptId),
@@ -168,6 +177,8 @@ pub(crate) enum News {
     },
     /// All the files that it should hold, does not, and has failed to fetch.
     Lacks(Vec<FileId>),
+    /// An earlier process of this worker crashed while it ran tasks.
+    Crashed(CrashReport),
 }
 
 /// A worker's room, as last measured.

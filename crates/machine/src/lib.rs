@@ -7,6 +7,7 @@
 
 mod allowance;
 mod cancel;
+pub mod crash;
 mod file;
 mod pages;
 pub mod process;

@@ -38,6 +38,6 @@ pub use report::{
     RedoneReport, ShuffleReport, StageReport, WorkerReport,
 };
 pub use table::{Manifest, StoredFile};
-pub use task::{Sealed, Source, Task, TaskStats};
+pub use task::{Sealed, Source, Task, TaskKey, TaskStats};
 pub use units::{ByteCount, Ranges};
 pub use untrusted::{TOO_MUCH, decode_untrusted};

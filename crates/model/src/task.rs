@@ -27,6 +27,22 @@ pub struct Task {
     pub copies: Vec<WorkerId>,
 }
 
+impl Task {
+    pub fn key(&self) -> TaskKey {
+        let split = self.covers.iter().next().filter(|_| self.stage == StageId(0));
+        TaskKey { stage: self.stage, position: split.unwrap_or(self.ranges.start) }
+    }
+}
+
+/// Names a task of a job in the same way under every leader. Each leader chooses its own batches, so the
+/// merges of one part of a level share a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TaskKey {
+    pub stage: StageId,
+    /// The split of a map task, and the first range of any other.
+    pub position: u32,
+}
+
 /// Runs that one worker holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {

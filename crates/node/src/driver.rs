@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::callers::Call;
+use crate::crash_note::CrashNoteWriter;
 use crate::hands::{Chore, Hands};
 use crate::outbox::Outbox;
 
@@ -42,13 +43,20 @@ pub(crate) struct Driver {
     roster: Option<Arc<Roster>>,
     outbox: Outbox,
     hands: Hands,
+    crash_notes: CrashNoteWriter,
     replies: HashMap<Ticket, oneshot::Sender<Reply>>,
     tickets: u64,
 }
 
 impl Driver {
     /// The control plane's clock starts now, at zero.
-    pub fn new(control: Control, dialer: Dialer, store: Arc<Store>, hands: Hands) -> Self {
+    pub fn new(
+        control: Control,
+        dialer: Dialer,
+        store: Arc<Store>,
+        hands: Hands,
+        crash_notes: CrashNoteWriter,
+    ) -> Self {
         let (outbox, replies) = (Outbox::new(dialer.credentials().cloned()), HashMap::new());
         Self {
             control,
@@ -58,6 +66,7 @@ impl Driver {
             roster: None,
             outbox,
             hands,
+            crash_notes,
             replies,
             tickets: 0,
         }
@@ -137,6 +146,7 @@ impl Driver {
                 tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");
                 self.dialer.set_identity(me);
             }
+            Action::SaveCrashNote(note) => self.crash_notes.save(note),
             Action::Relocated(holders) => self.store.relocate(holders),
             Action::Roster(roster) => self.follow_roster(roster),
             Action::Liveness { worker, alive } => self.dialer.set_dead(worker, !alive),

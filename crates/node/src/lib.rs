@@ -9,6 +9,7 @@
 //! | `chores`     | removing runs and files, measuring free disk              | the disk         |
 //! | `data`       | serving runs and files, with a small pool for disk calls  | nothing          |
 //! | `slot`       | supervises one executor process, and answers its calls    | disk and network |
+//! | `crash-note` | the list of running tasks, for the next process           | the disk         |
 //! | `stderr`     | log lines                                                 | their reader     |
 //!
 //! So a worker that is busy, or whose disk is slow, still sends its heartbeats on time.
@@ -18,6 +19,7 @@
 
 mod callers;
 mod config;
+mod crash_note;
 mod driver;
 mod folder;
 mod hands;
@@ -35,6 +37,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_control::{Control, Event};
 use tidewater_executor::{Executors, ExecutorsConfig};
+use tidewater_machine::crash::{self, PreviousCrash};
 use tidewater_machine::process;
 use tidewater_model::{Member, MemoryPlan};
 use tidewater_net::{Dialer, Identity, Listener};
@@ -45,6 +48,8 @@ use tokio::sync::mpsc;
 
 use crate::callers::Callers;
 pub use crate::config::{Config, NodeError};
+pub use crate::crash_note::CRASH_MESSAGE;
+use crate::crash_note::CrashNoteWriter;
 use crate::driver::{Driver, Ending};
 use crate::folder::DataFolder;
 pub use crate::folder::{Layout, departure_mark, mark_departure};
@@ -76,6 +81,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
     process::raise_open_file_limit();
     abort_on_panic();
+    let previous_crash = crash::restart_on_fatal_signals()?;
 
     let folder = once_free(|| DataFolder::take(&config.data))?;
     let unbound = |source| NodeError::Listen { address: config.listen, source };
@@ -92,7 +98,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
         .max_blocking_threads(LOOKUP_THREADS)
         .build()?;
     process::take_precedence();
-    let ending = control.block_on(live(&config, me, &folder, listener, data.handle()));
+    let ending = control.block_on(live(&config, me, &folder, listener, data.handle(), previous_crash));
     // Threads may be in a call to a hung disk, or may still use a runtime: neither is shut down.
     std::mem::forget((data, control));
     let outcome = ending.and_then(|ending| conclude(ending, &config, &folder));
@@ -140,6 +146,7 @@ async fn live(
     folder: &DataFolder,
     listener: Listener,
     data: &Handle,
+    previous_crash: Option<PreviousCrash>,
 ) -> Result<Ending, NodeError> {
     let memory = MemoryPlan::divide(me.memory, me.cores).beside_encryption(config.credentials.is_some());
     let dialer = Dialer::secured(Identity::UNKNOWN, config.network_rate, config.credentials.clone());
@@ -161,6 +168,8 @@ async fn live(
     let mut seat = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
     seat.trust_disk = config.trust_disk;
     let (log, saved) = startup::open_log(&folder.layout, &mut seat).map_err(unusable)?;
+    let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data, previous_crash)?;
+    previous_note.into_iter().for_each(|found| tell(&events, found));
 
     let hands =
         Hands::start(memory.slots, executors.clone(), store.clone(), log, data.clone(), events.clone())?;
@@ -173,7 +182,8 @@ async fn live(
     }
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
-    let driver = Driver::new(Control::new(seat, saved, Duration::ZERO), dialer.clone(), store, hands);
+    let driver =
+        Driver::new(Control::new(seat, saved, Duration::ZERO), dialer.clone(), store, hands, crash_notes);
 
     // Starting up runs several megabytes of code that a worker never needs again.
     process::release_program_text();
@@ -230,6 +240,7 @@ fn open_store(
 }
 
 fn conclude(ending: Ending, config: &Config, folder: &DataFolder) -> Result<(), NodeError> {
+    crash_note::discard(&config.data);
     match ending {
         Ending::Stopped => {
             tracing::info!("stopping");

@@ -110,6 +110,7 @@ impl Schedule {
         self.started = true;
         (0..self.stages.len()).rev().for_each(|stage| self.queue_needed(stage, now));
         self.deal_splits();
+        self.retry_suspects_first(now);
         self.finish_if_complete();
     }
 

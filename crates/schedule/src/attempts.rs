@@ -42,6 +42,10 @@ impl Attempt {
     pub fn new(id: AttemptId, crew: usize, copies: Vec<WorkerId>, queued: bool, now: Duration) -> Self {
         Self { id, crew, copies, queued, started: now, backups: 0 }
     }
+
+    pub fn was_running_by(&self, time: Duration) -> bool {
+        !self.queued && self.started <= time
+    }
 }
 
 impl Schedule {
@@ -120,6 +124,7 @@ impl Schedule {
         }
         self.cancel_all(task, now);
         self.forget_input_outages(task);
+        self.crashes.task_succeeded(task, self.key_of(task));
         self.mark_done(task, who, sealed.attempt.serial, age);
         self.count_sealed(task, who, &sealed.stats, now);
         if self.started {

@@ -239,12 +239,14 @@ impl Schedule {
         let (crew, patience) = (self.stages[task.stage].crew_of(task.index), self.patience());
         let stays_near = mishaps.len() < 3 || mishaps.len().is_multiple_of(2);
         let salt = mix(u64::from(task.index) << 8 | mishaps.len() as u64);
+        let key = self.key_of(task);
         self.workers.usable().min_by_key(|&who| {
             let worker = &self.workers[who];
             let is_far = stays_near && !worker.is_in(task.stage, crew);
             let failures = mishaps.iter().filter(|mishap| mishap.worker == who).count();
             let load = worker.errands.len() + worker.record.failures_in_a_row;
-            (worker.is_absent(now, patience), is_far, failures, load, mix(salt ^ u64::from(who)))
+            let has_crashed = self.crashes.has_crashed(key, who);
+            (has_crashed, worker.is_absent(now, patience), is_far, failures, load, mix(salt ^ u64::from(who)))
         })
     }
 
@@ -316,17 +318,14 @@ impl Schedule {
         }
     }
 
-    /// Forgets the failures that the loss of a worker explains: its missing runs, its killed task
-    /// processes, and any other errors that it reported while its machine was going down.
+    /// Forgets the failures that the loss of a worker explains: its missing runs, and the errors that it
+    /// reported while its machine was going down.
     ///
-    /// Those other errors are forgotten only at its first loss. A worker whose disk is full drops its runs, which
+    /// The latter are forgotten only at its first loss. A worker whose disk is full drops its runs, which
     /// looks like a restart, and a job that keeps filling every disk must still run out of retries.
     pub(crate) fn forget_failures_of_lost_worker(&mut self, who: Who) {
         let is_first_loss = !std::mem::replace(&mut self.workers[who].record.was_lost_before, true);
-        self.forget_failures(|it| {
-            it.worker == who
-                && (is_first_loss || matches!(it.cause, FailureCause::RunLost | FailureCause::Crashed))
-        });
+        self.forget_failures(|it| it.worker == who && (is_first_loss || it.cause == FailureCause::RunLost));
     }
 
     /// A task that has succeeded has read its input, so any outage before that is over.

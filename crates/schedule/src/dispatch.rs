@@ -25,7 +25,19 @@ const FAR_BEHIND: u32 = 2;
 
 impl Schedule {
     pub(crate) fn choose(&mut self, who: Who, queued: bool, now: Duration) -> Option<TaskId> {
+        loop {
+            let task = self.take_next(who, queued, now)?;
+            if !self.defer_if_risky(task, who, now) {
+                return Some(task);
+            }
+        }
+    }
+
+    fn take_next(&mut self, who: Who, queued: bool, now: Duration) -> Option<TaskId> {
         let stages = self.stages.len() - usize::from(!self.can_save());
+        if !self.crashes.allows_new_tasks() {
+            return if queued { None } else { self.take_errand(who) };
+        }
         if queued {
             return if self.is_wanted_soon(who) { None } else { self.take_own(who, stages, true) };
         }

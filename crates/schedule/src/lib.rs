@@ -13,13 +13,14 @@
 //!
 //! In reading order: `stage`, `crew` and `workers` are the state; `grid` lays it out; `lineage` and
 //! `adopt` decide what is to be done; `dispatch`, `balance` and `pairs` decide where; `attempts`,
-//! `blame` and `loss` see it through; `result` and `report` end it.
+//! `blame`, `loss` and `crashes` see it through; `result` and `report` end it.
 
 mod adopt;
 mod attempts;
 mod balance;
 mod blame;
 mod compact;
+mod crashes;
 mod crew;
 mod dispatch;
 mod grid;
@@ -97,6 +98,7 @@ pub struct Schedule {
     retries: BTreeSet<(Duration, TaskId)>,
     /// When a reader gave up waiting, and for whom. These have yet to be judged.
     silent_links: Vec<(Duration, Who, Option<Who>)>,
+    crashes: crashes::CrashTracker,
     /// Workers whose runs have been given up.
     lost: Vec<WorkerId>,
     suspects: Vec<WorkerId>,
@@ -154,6 +156,7 @@ impl Schedule {
             mishaps: BTreeMap::new(),
             retries: BTreeSet::new(),
             silent_links: Vec::new(),
+            crashes: crashes::CrashTracker::default(),
             lost: Vec::new(),
             suspects: Vec::new(),
             stranded_since: None,
@@ -268,6 +271,7 @@ impl Schedule {
         self.pardon(now);
         self.watch_attempts(now);
         self.relieve_the_absent(now);
+        self.retry_suspects_first(now);
         self.send_retries(now);
         self.close_dry_pools(now);
         self.balance(now);
@@ -306,6 +310,7 @@ impl Schedule {
 
     fn admit(&mut self, member: &Member, now: Duration) {
         let Some(who) = self.workers.find_or_add(member.id, now) else { return };
+        self.worker_returned(who, now);
         if self.workers[who].label.as_ref() != Some(&member.label) {
             self.workers[who].label = Some(member.label.clone());
             self.placement = None;

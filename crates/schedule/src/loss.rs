@@ -55,6 +55,7 @@ impl Schedule {
     /// A suspect has been heard from, and has not restarted.
     pub fn worker_cleared(&mut self, worker: WorkerId, now: Duration) {
         let Some(who) = self.heed(worker).filter(|&who| self.workers[who].suspicion.stands()) else { return };
+        self.worker_returned(who, now);
         let mut runs = None;
         self.change(who, now, |worker| runs = worker.suspicion.end());
         self.suspects.retain(|&suspect| suspect != worker);

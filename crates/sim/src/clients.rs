@@ -12,7 +12,7 @@ use crate::executor::Sim;
 use crate::ledger::ChangeId;
 use crate::workload::{self, COPIES, Content, FILE_SIZE};
 use crate::world::{Call, Happening};
-use crate::{Bug, Promise};
+use crate::{Bug, Poison, Promise};
 
 pub const TABLES: [&str; 2] = ["routes", "depots"];
 const PATIENCE: Duration = Duration::from_millis(1200);
@@ -88,6 +88,7 @@ impl Client {
     pub async fn run_job(&mut self, table: &str) {
         let id = JobId(self.sim.world().random.random());
         let table = self.sim.chance(0.8).then_some(table);
+        self.sim.world().maybe_poison(id);
         if !self.submit(id, table).await {
             return;
         }
@@ -120,6 +121,11 @@ impl Client {
             let world = &mut *self.sim.world();
             let (manifest, table) = (input.as_ref().map(|it| &it.manifest), save_as.map(String::from));
             let mut plan = workload::plan(&mut world.random, world.scenario.workers, manifest, table.clone());
+            let is_poisoned = world.ledger.jobs.get(&id).is_some_and(|job| job.is_poisoned);
+            if is_poisoned && manifest.is_none() && world.scenario.poison == Some(Poison::AbortEverywhere) {
+                // With far more tasks than workers, the job must not try each of them once before it fails.
+                workload::lengthen(&mut plan, 20);
+            }
             plan.result_schema = world.ledger.next_change().as_schema();
             let change = world.begin_change(id, table, Some(workload::reference(&plan)));
             world.trace(format_args!("submitting {id} as {change:?} to {save_as:?}: {:?}", plan.exchanges));

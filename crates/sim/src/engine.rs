@@ -16,11 +16,11 @@ use tidewater_model::{
     TaskError, TaskStats, WorkerId,
 };
 
-use crate::Bug;
 use crate::executor::Sim;
 use crate::machine::Pid;
 use crate::workload::{self, Content};
 use crate::world::World;
+use crate::{Bug, poison};
 
 /// How long a connection waits without progress.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -161,6 +161,12 @@ impl Hand {
     async fn compute(&self, plan: &JobPlan, task: &Task) -> Result<Sealed, TaskError> {
         let stage = plan.stage(task.stage);
         self.work(plan).await?;
+        let victims = self.sim.world().victims_of(self.pid.at, plan, task);
+        if !victims.is_empty() {
+            poison::crash(&self.sim, task.job, &victims);
+            // This script belonged to one of those processes, and ends at its next wake-up.
+            self.sim.sleep(POLL).await;
+        }
         let (covers, mut content) = match stage {
             Stage::Map => (task.covers.clone(), self.scan(plan, task).await?),
             _ => self.gather(task).await?,

@@ -155,16 +155,18 @@ impl World {
     /// Whether a fault may have kept this worker from answering the leader at any time since then.
     pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
         let (at, leader) = (self.homes[&worker], self.leader().map(|(at, _)| at));
-        self.troubles.silences.iter().any(|Silence { silenced, towards, ended }| {
-            let is_felt = towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| deaf.contains(&leader));
-            is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
-        })
+        self.scenario.poison.is_some()
+            || self.troubles.silences.iter().any(|Silence { silenced, towards, ended }| {
+                let is_felt =
+                    towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| deaf.contains(&leader));
+                is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
+            })
     }
 
     /// Where nothing goes wrong but deaths, nobody else may be taken for dead.
     pub fn check_death(&mut self, worker: WorkerId) {
         let is_clear = matches!(self.scenario.weather, Weather::Calm | Weather::BadNight);
-        if is_clear && !self.machines[self.homes[&worker]].is_gone {
+        if is_clear && self.scenario.poison.is_none() && !self.machines[self.homes[&worker]].is_gone {
             self.violate(Promise::Ends, format!("{worker} is well, and was declared dead"));
         }
     }

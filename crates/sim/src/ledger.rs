@@ -37,6 +37,9 @@ pub struct JobFacts {
     accepted: Option<Duration>,
     ended: Option<(Duration, JobState)>,
     pub may_be_cancelled: bool,
+    pub is_poisoned: bool,
+    /// How many of its attempts have crashed workers.
+    pub crashes: usize,
     /// An attempt found no copy of its input within reach, through the faults' doing.
     lacked_input: bool,
 }
@@ -197,6 +200,7 @@ impl World {
         let changes: Vec<ChangeId> = changes.map(|(at, _)| ChangeId(at)).collect();
         let Some(failure) = &report.error else {
             self.note("jobs succeeded", id);
+            assert!(!self.ledger.jobs[&id].is_poisoned, "a poisoned task never ends");
             return match changes[..] {
                 [] => self.violate(Promise::Once, format!("job {id} was refused, and then succeeded")),
                 [only] => self.note_effect(only),
@@ -208,6 +212,9 @@ impl World {
 
         match failure.kind {
             FailureKind::Cancelled if job.may_be_cancelled => self.note("jobs cancelled", id),
+            FailureKind::Faults if failure.message.contains("crashed the worker") => {
+                self.check_failure_for_crashes(id, &failure.message)
+            }
             FailureKind::Faults if job.lacked_input => self.note("jobs failed for lack of input", failure),
             FailureKind::Faults if self.is_stormy() => self.note("jobs failed in a storm", failure),
             FailureKind::Internal => {

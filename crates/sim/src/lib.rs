@@ -6,7 +6,7 @@
 //! - `world`, `machine` and `network` are the machines, their disks and the wires;
 //! - `engine` runs attempts on runs with true contents, and keeps files;
 //! - `clients` submit, retry, cancel, upload, read and drop;
-//! - `faults` crash, pause, cut off, wipe and corrupt;
+//! - `faults` crash, pause, cut off, wipe and corrupt, and `poison` makes tasks crash their workers;
 //! - `ledger` holds what clients were told against the promises, and `story` plays one run from the
 //!   founding to a last inspection of every disk.
 //!
@@ -22,6 +22,7 @@ mod faults;
 mod ledger;
 mod machine;
 mod network;
+mod poison;
 mod scenario;
 mod story;
 mod workload;
@@ -30,6 +31,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use poison::Poison;
 pub use scenario::{Bug, Scenario, Weather};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

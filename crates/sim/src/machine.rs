@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use tidewater_consensus::{Config, Consensus, Saved, Write};
-use tidewater_control::{Action, Control, Event, Ticket, Vitals};
+use tidewater_control::{Action, Control, CrashCause, Event, Ticket, Vitals};
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, WorkerId};
 
 use crate::engine::{Errand, Run};
@@ -36,6 +37,8 @@ pub struct Machine {
     pub hung: u32,
     pub full: u32,
     pub slow: u32,
+    /// How its last process ended, if the next one can tell that it crashed.
+    pub crash_cause: Option<CrashCause>,
     /// What a power cut would put back, if it came before the given time.
     unsynced: Vec<(Duration, Undo)>,
 }
@@ -44,6 +47,7 @@ pub struct Machine {
 pub struct Disk {
     pub log: Option<Saved>,
     pub files: BTreeMap<FileId, FileCopy>,
+    pub crash_note: Option<Bytes>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +99,7 @@ impl World {
             hung: 0,
             full: 0,
             slow: 0,
+            crash_cause: None,
             unsynced: Vec::new(),
         });
         at
@@ -139,11 +144,13 @@ impl World {
         let mut config = Config::new(self.machines[at].member.clone(), peers, pid.boot);
         config.trust_disk = self.has_bug(Bug::OldDiskVotes);
         config.compact_after = ByteCount::kib([1, 8, 512][self.random.random_range(0..3)]);
+        let crash_note = self.recover_crash_note(at);
         let machine = &mut self.machines[at];
         let mut control = Control::new(config, machine.disk.log.clone(), Duration::ZERO);
         for (&file, copy) in &machine.disk.files {
             control.handle(Duration::ZERO, Event::FileStored { file, owner: copy.owner });
         }
+        crash_note.into_iter().for_each(|found| control.handle(Duration::ZERO, found));
         machine.is_off = false;
         machine.process = Some(Process {
             control,
@@ -175,6 +182,7 @@ impl World {
         self.kill(at);
         let machine = &mut self.machines[at];
         machine.is_off = true;
+        machine.crash_cause = None;
         for (_, undo) in machine.unsynced.drain(..).rev().take_while(|(until, _)| self.now < *until) {
             match undo {
                 Undo::Log(log) => machine.disk.log = log,
@@ -300,6 +308,7 @@ impl World {
             Action::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
             Action::Fetch(file) => self.errands.push((pid, Errand::Fetch(file))),
             Action::DeleteFiles(files) => self.errands.push((pid, Errand::Delete(files))),
+            Action::SaveCrashNote(note) => self.machines[pid.at].disk.crash_note = note,
             Action::Relocated(holders) => process.relocated = holders,
             Action::Liveness { worker, alive: true } => _ = process.dead.remove(&worker),
             Action::Liveness { worker, alive: false } => {

@@ -6,6 +6,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::Poison;
+
 /// How bad things get. Every promise is owed in all of them, but only a storm may fail a job whose
 /// input can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,8 @@ pub struct Scenario {
     pub only: Option<&'static str>,
     /// Whether workers that would crash are asked to stop instead.
     pub is_gentle: bool,
+    /// What some of the jobs do to their workers.
+    pub poison: Option<Poison>,
     pub bug: Option<Bug>,
     /// Whether to print what happens.
     pub trace: bool,
@@ -82,6 +86,17 @@ impl Scenario {
         };
         let length = Duration::from_secs(if workers >= 64 { 12 } else { random.random_range(10..=45) });
         let racks = random.random_bool(0.25).then(|| random.random_range(3..=workers.min(10)));
-        Self { seed, workers, weather, length, racks, only: None, is_gentle: false, bug: None, trace: false }
+        Self {
+            seed,
+            workers,
+            weather,
+            length,
+            racks,
+            only: None,
+            is_gentle: false,
+            poison: None,
+            bug: None,
+            trace: false,
+        }
     }
 }

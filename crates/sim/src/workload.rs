@@ -66,6 +66,12 @@ pub fn reference(plan: &JobPlan) -> Vec<Content> {
     })
 }
 
+/// Makes the input of a job over shared files this many times as long.
+pub fn lengthen(plan: &mut JobPlan, times: u64) {
+    let longer = |file: InputFile| InputFile { size: ByteCount(file.size.0 * times), ..file };
+    plan.input.files = plan.input.files.iter().map(longer).collect();
+}
+
 pub fn task_time(plan: &JobPlan) -> Duration {
     Duration::from_millis(u64::from(plan.program[0]) * 10)
 }

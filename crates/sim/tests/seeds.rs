@@ -13,7 +13,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, thread};
 
-use tidewater_sim::{Bug, Promise, Scenario, Summary, Weather, run};
+use tidewater_sim::{Bug, Poison, Promise, Scenario, Summary, Weather, run};
 
 /// Does `each` for every seed, on all cores. A cluster of a thousand takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
@@ -82,6 +82,52 @@ fn workers_that_are_asked_to_stop_keep_every_promise() {
             check(Scenario { only: Some("crashes"), weather: Weather::Rough, ..scenario }).unwrap().counts;
         assert!(!counts.contains_key("workers killed after their grace"), "seed {}", scenario.seed);
     });
+}
+
+/// The ledger checks that every poisoned job fails for its crashes, and that no other job does.
+fn check_poison(poison: Poison, weather: Weather) -> BTreeMap<&'static str, u64> {
+    let counts = Mutex::new(BTreeMap::new());
+    for_seeds(0..500, |scenario| {
+        let workers = scenario.workers.min(30);
+        let summary = check(Scenario { poison: Some(poison), weather, workers, ..scenario }).unwrap();
+        let mut counts = counts.lock().unwrap();
+        summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+    });
+    let counts = counts.into_inner().unwrap();
+    println!("{poison:?} in {weather:?} weather:");
+    for (what, count) in counts.iter().filter(|(what, _)| what.contains("crash") || what.starts_with("jobs"))
+    {
+        println!("{count:9} {what}");
+    }
+    assert!(counts.contains_key("workers crashed during a task") && counts.contains_key("jobs succeeded"));
+    counts
+}
+
+#[test]
+fn a_task_that_crashes_workers_fails_only_its_own_job() {
+    for poison in [Poison::Abort, Poison::OutOfMemory, Poison::AbortPeers] {
+        for weather in [Weather::Calm, Weather::Rough, Weather::Storm] {
+            let counts = check_poison(poison, weather);
+            assert!(counts.contains_key("jobs failed after at most two crashes"));
+            let is_reported_promptly = weather == Weather::Calm && poison != Poison::OutOfMemory;
+            assert!(!(is_reported_promptly && counts.contains_key("jobs failed after more crashes")));
+        }
+    }
+}
+
+#[test]
+fn a_job_whose_every_task_crashes_workers_fails_soon() {
+    // In this seed the job ended while a worker still held one of its isolated attempts.
+    let poison = Some(Poison::AbortEverywhere);
+    check(Scenario { poison, weather: Weather::Calm, ..Scenario::from_seed(3527) }).unwrap();
+    let counts = check_poison(Poison::AbortEverywhere, Weather::Calm);
+    assert!(!counts.contains_key("jobs failed after three crashes for each worker"));
+}
+
+#[test]
+fn a_machine_that_keeps_crashing_fails_no_job() {
+    check_poison(Poison::FaultyMachine, Weather::Calm);
+    check_poison(Poison::FaultyMachine, Weather::Storm);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use std::process::{Child, Command, Stdio};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 
-use self::cgroup::Cgroup;
+pub use self::cgroup::Cgroup;
 pub use self::disk::Disk;
 pub use self::files::Flip;
 pub use self::sandbox::Sandbox;
@@ -49,6 +49,8 @@ struct Machine {
     mount: PathBuf,
     process: Option<Child>,
     cgroup: Option<Cgroup>,
+    /// How many of the crashes in its log are in the history.
+    logged_crashes: usize,
 }
 
 pub struct Rig {
@@ -82,7 +84,7 @@ impl Rig {
             let address = format!("{}:{PORT}", ip(number));
             let name = format!("tidewater-audit-{high}-{low}-{number}");
             let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, CAP_BYTES))).flatten();
-            Machine { address, mount, process: None, cgroup }
+            Machine { address, mount, process: None, cgroup, logged_crashes: 0 }
         };
         let machines = mounts.into_iter().enumerate().map(machine).collect();
         Ok(Self {
@@ -141,7 +143,7 @@ impl Rig {
 
     /// Does nothing if it is running. The worker ends with the thread that starts it, at the latest.
     pub fn start(&mut self, machine: usize) -> io::Result<()> {
-        let Machine { address, mount, process: None, cgroup } = &self.machines[machine] else {
+        let Machine { address, mount, process: None, cgroup, .. } = &self.machines[machine] else {
             return Ok(());
         };
         let mut words: Vec<String> = cgroup.iter().flat_map(Cgroup::enter).collect();
@@ -198,6 +200,7 @@ impl Rig {
 
     /// Whether its process is gone. One that ended by itself, with an error, is recorded as a crash.
     pub fn has_ended(&mut self, machine: usize) -> io::Result<bool> {
+        self.record_logged_crashes(machine)?;
         let Some(process) = &mut self.machines[machine].process else { return Ok(true) };
         let Some(status) = process.try_wait()? else { return Ok(false) };
         let Machine { address, mount, process, .. } = &mut self.machines[machine];
@@ -208,6 +211,19 @@ impl Rig {
             self.history.saw(Sight::Crashed { worker: address.clone(), how })?;
         }
         Ok(true)
+    }
+
+    /// A worker that crashes during a job restarts in place, so only its log shows the crash.
+    fn record_logged_crashes(&mut self, machine: usize) -> io::Result<()> {
+        let Machine { address, mount, logged_crashes, .. } = &mut self.machines[machine];
+        let log = fs::read(mount.with_extension("log")).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let crashes = log.lines().filter(|line| line.contains("previous process of this worker crashed"));
+        for line in crashes.skip(*logged_crashes) {
+            self.history.saw(Sight::Crashed { worker: address.clone(), how: line.into() })?;
+            *logged_crashes += 1;
+        }
+        Ok(())
     }
 
     pub fn wipe(&self, machine: usize) -> io::Result<()> {

@@ -9,6 +9,7 @@ use tidewater_model::{
 };
 
 use super::{File, Move, Table};
+use crate::crash::CrashReport;
 use crate::protocol::{Fingerprint, Version};
 
 /// Clients repeat themselves, so each of these must be harmless the second time.
@@ -55,6 +56,11 @@ pub(crate) enum Command {
     Recap {
         id: JobId,
         redone: RedoneReport,
+    },
+    /// Adds a crash to the history of each open job that the worker was running a task of.
+    RecordCrash {
+        worker: WorkerId,
+        report: CrashReport,
     },
 }
 
@@ -117,6 +123,13 @@ impl Instalment {
 
 impl Command {
     pub(super) fn touches_files(&self) -> bool {
-        !matches!(self, Self::Accept(..) | Self::BeginUpload { .. } | Self::Recap { .. } | Self::Ahead { .. })
+        !matches!(
+            self,
+            Self::Accept(..)
+                | Self::BeginUpload { .. }
+                | Self::Recap { .. }
+                | Self::Ahead { .. }
+                | Self::RecordCrash { .. }
+        )
     }
 }

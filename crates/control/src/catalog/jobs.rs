@@ -6,16 +6,17 @@
 //! even beyond that, because it says when its first try began, and is refused if anything accepted
 //! since has been forgotten.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    ByteCount, Failure, FailureKind, JobId, JobLabel, JobPlan, OutputReport, RedoneReport,
+    ByteCount, Failure, FailureKind, JobId, JobLabel, JobPlan, OutputReport, RedoneReport, WorkerId,
 };
 
 use super::{Ending, Instalment, NewJob, refusal};
+use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
 use crate::protocol::{Fingerprint, LEASE, MOST_MESSAGE_BYTES, Version};
 
 const NAMED_REMEMBERED: usize = 8192;
@@ -47,6 +48,7 @@ pub(crate) struct OpenJob {
     pub accepted: Version,
     pub job: NewJob,
     pub redone: RedoneReport,
+    pub crashes: CrashHistory,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -189,7 +191,10 @@ impl Jobs {
     pub(super) fn accept(&mut self, job: NewJob, at: Version) -> Result<(), Failure> {
         self.check_memory(job.id, job.as_of)?;
         self.check_queue(job.id, job.plan.len())?;
-        self.open.insert(job.id, OpenJob { accepted: at, job, redone: RedoneReport::default() });
+        self.open.insert(
+            job.id,
+            OpenJob { accepted: at, job, redone: RedoneReport::default(), crashes: CrashHistory::default() },
+        );
         Ok(())
     }
 
@@ -206,6 +211,19 @@ impl Jobs {
 
     pub(super) fn recap(&mut self, id: JobId, redone: RedoneReport) {
         self.open.entry(id).and_modify(|open| open.redone = redone);
+    }
+
+    /// Returns the open jobs that the report concerns.
+    pub(super) fn record_crash(&mut self, worker: WorkerId, report: CrashReport) -> BTreeSet<JobId> {
+        let CrashReport { boot, cause, suspects } = report;
+        let mut concerned = BTreeSet::new();
+        for Suspect { job, accepted, task, ran_alone } in suspects {
+            if let Some(open) = self.open.get_mut(&job).filter(|open| open.accepted == accepted) {
+                open.crashes.record(TaskCrash { task, worker, boot, cause, ran_alone });
+                concerned.insert(job);
+            }
+        }
+        concerned
     }
 
     /// Gives the job, if it was open.

@@ -41,6 +41,8 @@ pub(crate) enum Change {
     Draining(WorkerId),
     JobAccepted(JobId),
     JobEnded(JobId),
+    /// A worker has crashed while it ran a task of this job.
+    CrashLogged(JobId),
     /// Some file has gained or lost a holder, an owner or its last reference.
     Files,
     FileMoved {
@@ -69,6 +71,10 @@ impl Catalog {
             }
             Command::Recap { id, redone } => {
                 self.jobs.recap(id, redone);
+                Ok(())
+            }
+            Command::RecordCrash { worker, report } => {
+                changes.extend(self.jobs.record_crash(worker, report).into_iter().map(Change::CrashLogged));
                 Ok(())
             }
             Command::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),

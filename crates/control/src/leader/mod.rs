@@ -131,6 +131,7 @@ impl Leader {
                 self.placement = None;
                 self.jobs.worker_draining(cx, *worker);
             }
+            Change::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
             Change::Files => self.repair.look_again(),
             Change::FileMoved { file, holders } => self.jobs.file_moved(cx, *file, holders),
         }
@@ -176,7 +177,7 @@ impl Leader {
         }
         self.see_off(cx);
         self.jobs.follow_suspects(cx, &mut self.links);
-        self.jobs.tick(cx, &self.links);
+        self.jobs.tick(cx, &self.links, elapsed);
         if cx.awake >= self.next_chores {
             self.next_chores = cx.awake + BETWEEN_CHORES;
             self.leases.expire(cx);
@@ -190,7 +191,7 @@ impl Leader {
     pub fn flush(&mut self, cx: &mut Context) {
         if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
             // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
-            self.jobs.tick(cx, &self.links);
+            self.jobs.tick(cx, &self.links, Duration::ZERO);
             self.jobs.advance(cx, &mut self.links);
             self.serve_deferred(cx);
         }
@@ -225,6 +226,7 @@ impl Leader {
             }
             News::AskVersion { question } => self.questions.push(Question { worker, session, question }),
             News::Received { file, planned } => self.repair.received(file, planned),
+            News::Crashed(report) => self.jobs.crash_reported(cx, worker, report),
             News::Lacks(files) => {
                 self.links.set_lacks(worker, files);
                 self.repair.look_again();

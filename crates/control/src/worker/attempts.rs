@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
-use tidewater_model::{AttemptId, ByteCount, JobId, JobPlan, Sealed, Task, TaskError};
+use tidewater_model::{AttemptId, ByteCount, JobId, JobPlan, Sealed, Task, TaskError, TaskKey};
 
 use crate::channel::Channel;
 use crate::context::Context;
+use crate::crash::Suspect;
 use crate::event::Action;
 use crate::message::News;
 use crate::protocol::Version;
@@ -15,12 +16,29 @@ use crate::protocol::Version;
 pub(super) struct Attempts {
     slots: usize,
     /// For a slot, or for the catalog to hear of their job. The leader sends one beyond the slots.
-    waiting: VecDeque<(Arc<Task>, Version)>,
+    waiting: VecDeque<WaitingAttempt>,
     /// Each fills a slot until its thread is done, even if it was called off.
-    running: BTreeMap<(JobId, AttemptId), Standing>,
+    running: BTreeMap<(JobId, AttemptId), RunningAttempt>,
     jobs: BTreeMap<JobId, Job>,
     relocations_are_stale: bool,
     has_relocations: bool,
+}
+
+struct WaitingAttempt {
+    task: Arc<Task>,
+    accepted: Version,
+    /// It waits for the leader to say that the other jobs have stopped.
+    is_held: bool,
+    is_isolated: bool,
+}
+
+struct RunningAttempt {
+    standing: Standing,
+    key: TaskKey,
+    accepted: Version,
+    is_isolated: bool,
+    /// No other job was open when it started.
+    began_alone: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,19 +85,49 @@ impl Attempts {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: ByteCount) {
+    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: ByteCount, is_isolated: bool) {
         self.jobs.entry(task.job).and_modify(|job| job.begun = begun);
-        self.waiting.push_back((task, accepted));
+        self.waiting.push_back(WaitingAttempt { task, accepted, is_held: is_isolated, is_isolated });
     }
 
-    pub fn start(&mut self, cx: &mut Context, news: &mut Channel<News>) {
+    pub fn release(&mut self, job: JobId, attempt: AttemptId, is_alone: bool) {
+        if let Some(held) =
+            self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt))
+        {
+            held.is_held = false;
+            held.is_isolated = is_alone;
+        }
+    }
+
+    /// The tasks that would be suspected if this process crashed now.
+    pub fn suspects(&self, cx: &Context) -> Vec<Suspect> {
+        let suspect = |(&(job, _), attempt): (&(JobId, AttemptId), &RunningAttempt)| {
+            let is_isolated = attempt.is_isolated && attempt.standing == Standing::Wanted;
+            let is_still_alone = attempt.began_alone && is_only_open_job(cx, job);
+            let is_alone_here = self.running.keys().all(|&(other, _)| other == job);
+            let ran_alone = (is_isolated || is_still_alone) && is_alone_here;
+            Suspect { job, accepted: attempt.accepted, task: attempt.key, ran_alone }
+        };
+        self.running.iter().map(suspect).collect()
+    }
+
+    /// Fills the free slots, and returns the actions that start those attempts.
+    pub fn start(&mut self, cx: &mut Context, news: &mut Channel<News>) -> Vec<Action> {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
-            && let Some((task, accepted)) = self.waiting.pop_front_if(|(_, at)| *at <= cx.catalog.version)
+            && let Some(WaitingAttempt { task, accepted, is_isolated, .. }) =
+                self.waiting.pop_front_if(|next| next.accepted <= cx.catalog.version && !next.is_held)
         {
             match self.plan(cx, task.job, accepted) {
                 Ok(plan) => {
-                    self.running.insert((task.job, task.attempt), Standing::Wanted);
+                    let attempt = RunningAttempt {
+                        standing: Standing::Wanted,
+                        key: task.key(),
+                        accepted,
+                        is_isolated,
+                        began_alone: is_only_open_job(cx, task.job),
+                    };
+                    self.running.insert((task.job, task.attempt), attempt);
                     let plans = cx.catalog.jobs.plan_bytes();
                     starting.push(Action::Start { plan, plans, task: Arc::unwrap_or_clone(task) });
                 }
@@ -91,7 +139,7 @@ impl Attempts {
         if mem::take(&mut self.relocations_are_stale) {
             self.relocate(cx);
         }
-        cx.actions.extend(starting);
+        starting
     }
 
     pub fn ended(
@@ -102,7 +150,7 @@ impl Attempts {
         attempt: AttemptId,
         result: Result<Sealed, TaskError>,
     ) {
-        let Some(standing) = self.running.remove(&(job, attempt)) else { return };
+        let Some(RunningAttempt { standing, .. }) = self.running.remove(&(job, attempt)) else { return };
         let result = match (self.jobs.get_mut(&job), standing) {
             (Some(open), Standing::Wanted) => result.map(Arc::new).inspect(|sealed| {
                 open.sealed.insert(attempt, sealed.clone());
@@ -120,7 +168,7 @@ impl Attempts {
     }
 
     pub fn call_off(&mut self, cx: &mut Context, news: &mut Channel<News>, job: JobId, attempt: AttemptId) {
-        let waiting = self.waiting.iter().position(|(task, _)| (task.job, task.attempt) == (job, attempt));
+        let waiting = self.waiting.iter().position(|it| (it.task.job, it.task.attempt) == (job, attempt));
         if waiting.and_then(|at| self.waiting.remove(at)).is_some() {
             news.push(News::Ended { job, attempt, result: Err(TaskError::Cancelled) });
         }
@@ -163,8 +211,8 @@ impl Attempts {
     }
 
     fn call_off_running(&mut self, cx: &mut Context, chosen: impl Fn((JobId, AttemptId)) -> bool) {
-        for (&(job, attempt), standing) in self.running.iter_mut().filter(|(key, _)| chosen(**key)) {
-            if mem::replace(standing, Standing::CalledOff) == Standing::Wanted {
+        for (&(job, attempt), running) in self.running.iter_mut().filter(|(key, _)| chosen(**key)) {
+            if mem::replace(&mut running.standing, Standing::CalledOff) == Standing::Wanted {
                 cx.act(Action::Cancel { job, attempt });
             }
         }
@@ -190,4 +238,8 @@ impl Attempts {
             cx.act(Action::Relocated(moved));
         }
     }
+}
+
+fn is_only_open_job(cx: &Context, job: JobId) -> bool {
+    cx.catalog.jobs.all_open().all(|open| open.job.id == job)
 }

@@ -1,6 +1,7 @@
 //! The role that every process has: do as the leader says, and tell it what happened.
 
 mod attempts;
+mod crashes;
 mod keeper;
 mod stop;
 
@@ -11,11 +12,13 @@ use tidewater_consensus::Roster;
 use tidewater_model::{AttemptId, JobId, Sealed, TaskError, WorkerId};
 
 use self::attempts::Attempts;
+use self::crashes::CrashReporter;
 use self::keeper::Keeper;
 use self::stop::Stop;
 use crate::catalog::Change;
 use crate::channel::{Batch, Channel};
 use crate::context::Context;
+use crate::crash::CrashCause;
 use crate::event::Action;
 use crate::message::{Body, News, Order, Orders, Report, SessionId, Vitals};
 
@@ -34,6 +37,7 @@ pub(crate) struct Worker {
     /// As the latest leader has it.
     pub down: BTreeSet<WorkerId>,
     attempts: Attempts,
+    crashes: CrashReporter,
     pub keeper: Keeper,
     pub vitals: Vitals,
 }
@@ -49,6 +53,7 @@ impl Worker {
             stop: None,
             down: BTreeSet::new(),
             attempts: Attempts::new(slots),
+            crashes: CrashReporter::new(boot),
             keeper: Keeper::default(),
             vitals: Vitals::default(),
         }
@@ -60,6 +65,7 @@ impl Worker {
         }
         if orders.session > self.session {
             (self.session, self.channel) = (orders.session, Channel::new());
+            self.crashes.begin_session(&mut self.channel);
             self.attempts.begin_session(cx, &mut self.channel);
             self.keeper.begin_session();
         }
@@ -73,7 +79,12 @@ impl Worker {
                 Order::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                Order::Run { task, accepted, begun } => self.attempts.enqueue(task, accepted, begun),
+                Order::Run { task, accepted, begun, is_isolated } => {
+                    self.attempts.enqueue(task, accepted, begun, is_isolated)
+                }
+                Order::StartIsolated { job, attempt, is_alone } => {
+                    self.attempts.release(job, attempt, is_alone)
+                }
                 Order::Cancel(job, attempt) => self.attempts.call_off(cx, &mut self.channel, job, attempt),
                 Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 Order::RollCall(number) => self.channel.push(News::Present(number)),
@@ -92,12 +103,16 @@ impl Worker {
         self.attempts.ended(cx, &mut self.channel, job, attempt, result);
     }
 
+    pub fn recover_crash_note(&mut self, note: &[u8], cause: Option<CrashCause>) {
+        self.crashes.recover(note, cause);
+    }
+
     pub fn catalog_changed(&mut self, cx: &mut Context, change: &Change) {
         match change {
             Change::JobEnded(_) => self.attempts.drop_ended_jobs(cx),
             Change::FileMoved { .. } => self.attempts.files_moved(),
             Change::Files => self.keeper.look_again(),
-            Change::Draining(_) | Change::JobAccepted(_) => {}
+            Change::Draining(_) | Change::JobAccepted(_) | Change::CrashLogged(_) => {}
         }
     }
 
@@ -157,7 +172,9 @@ impl Worker {
 
     /// Starts what can be started, and reports if there is news or it is time.
     pub fn flush(&mut self, cx: &mut Context) {
-        self.attempts.start(cx, &mut self.channel);
+        let starting = self.attempts.start(cx, &mut self.channel);
+        self.crashes.update(cx, self.attempts.suspects(cx), self.attempts.has_jobs());
+        cx.actions.extend(starting);
         self.keeper.fetch_next(cx, &self.down);
         // A worker whose disk hangs falls silent, so that its work is given to others.
         let is_fit = cx.consensus.is_caught_up() && !cx.consensus.is_disk_stalled(cx.now);

@@ -293,7 +293,7 @@ impl World {
             }
             Action::Retired { drained } => (machine.retired, machine.control) = (Some(drained), None),
             Action::Stop => self.crash(at),
-            Action::Cancel { .. } | Action::Roster(_) => {}
+            Action::Cancel { .. } | Action::Roster(_) | Action::SaveCrashNote(_) => {}
         }
     }
 

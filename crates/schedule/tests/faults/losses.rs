@@ -114,3 +114,45 @@ fn separate_outages_of_the_input_do_not_add_up() {
     }
     script.finish();
 }
+
+#[test]
+fn a_task_that_has_crashed_a_worker_goes_to_another() {
+    let mut script = Script::new(3);
+    let mut crashed = Vec::new();
+    for _ in 0..3 {
+        let (worker, task) = script.next_task();
+        assert!(!crashed.contains(&worker));
+        crashed.push(worker);
+        script.restart(worker);
+        script.schedule.task_crashed(task.key(), worker, script.now);
+    }
+    script.finish();
+}
+
+/// Each worker disappears for good as soon as it has started the task.
+#[test]
+fn a_task_whose_workers_keep_disappearing_backs_off_but_does_not_fail() {
+    let mut script = Script::new(100);
+    let mut lost = 0;
+    while script.now < Duration::from_secs(300) {
+        let (worker, _) = script.next_task();
+        script.schedule.worker_fell_silent(worker, script.now, script.now);
+        script.schedule.worker_lost(worker, script.now);
+        lost += 1;
+        assert!(lost <= 8, "{lost} workers were lost in {:?}", script.now);
+    }
+    script.finish();
+}
+
+/// After a mass failure, a task can go to one dead worker after another before each is declared dead.
+#[test]
+fn workers_that_were_gone_before_they_got_the_task_cause_no_backoff() {
+    let mut script = Script::new(100);
+    script.now = Duration::from_secs(1);
+    for _ in 0..10 {
+        let (worker, _) = script.next_task();
+        script.schedule.worker_fell_silent(worker, Duration::ZERO, script.now);
+        script.schedule.worker_lost(worker, script.now);
+    }
+    assert!(script.now < Duration::from_secs(3));
+}

@@ -4,6 +4,7 @@
 mod common;
 
 mod cluster;
+mod crashes;
 mod jobs;
 mod request_ids;
 mod run;

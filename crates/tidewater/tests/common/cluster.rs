@@ -48,6 +48,7 @@ pub struct Cluster {
     root: TempDir,
     /// For its workers and its clients.
     environment: Vec<(&'static str, String)>,
+    are_crashes_allowed: bool,
 }
 
 impl Cluster {
@@ -69,7 +70,7 @@ impl Cluster {
     /// The options are those of `cluster up`.
     #[track_caller]
     pub fn with_options(options: &[&str], environment: Vec<(&'static str, String)>) -> Self {
-        let cluster = Self { root: scratch(), environment };
+        let cluster = Self { root: scratch(), environment, are_crashes_allowed: false };
         cluster.run(&[&["cluster", "up"], options].concat()).succeeded();
         cluster
     }
@@ -131,6 +132,18 @@ impl Cluster {
         self.workers().into_iter().find(|worker| worker.leader).expect("a leader")
     }
 
+    /// Without this, a test fails if any worker has crashed, even though that worker restarted in place.
+    pub fn allow_crashes(&mut self) {
+        self.are_crashes_allowed = true;
+    }
+
+    /// How many crashes during jobs the workers have logged.
+    pub fn crashes(&self) -> usize {
+        let logs = std::fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten();
+        let texts = logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default());
+        texts.map(|text| text.matches(tidewater_node::CRASH_MESSAGE).count()).sum()
+    }
+
     /// The end of each worker's log.
     fn print_logs(&self) {
         for log in std::fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten() {
@@ -150,6 +163,9 @@ impl Drop for Cluster {
         let _ = self.command(&["cluster", "down"]).output();
         if thread::panicking() {
             self.print_logs();
+        } else if !self.are_crashes_allowed && self.crashes() > 0 {
+            self.print_logs();
+            panic!("a worker crashed during a job");
         }
     }
 }

@@ -5,6 +5,7 @@
 //! to end, and never for the rollup.
 
 mod admission;
+mod crashes;
 mod running;
 
 use std::cmp::Reverse;
@@ -20,6 +21,7 @@ use tidewater_model::{
 };
 use tidewater_schedule::{Finished, Schedule, Wish};
 
+use self::crashes::Isolation;
 use self::running::Running;
 use super::links::{Link, Links};
 use super::reports::{self, WorkerLists};
@@ -42,6 +44,9 @@ pub(super) struct Jobs {
     pub worker_lists: WorkerLists,
     /// When a job ended, and the disk that will be free once its runs have been removed.
     clearing: Option<(Duration, ByteCount)>,
+    isolation: Isolation,
+    /// Crash reports that the log could not take when they came.
+    unlogged_crashes: Vec<Command>,
 }
 
 impl Jobs {
@@ -68,9 +73,11 @@ impl Jobs {
     }
 
     pub fn worker_lost(&mut self, cx: &Context, worker: WorkerId, link: &Link) {
+        link.attempts.iter().for_each(|&(id, attempt)| self.isolation.release(id, attempt));
         for (id, job) in &mut self.running {
             job.attempts =
                 job.attempts.saturating_sub(link.attempts.iter().filter(|(of, _)| of == id).count());
+            job.schedule.worker_fell_silent(worker, link.last_heard(), cx.awake);
             job.tell(|schedule| schedule.worker_lost(worker, cx.awake));
             // Its answer no longer counts, since the schedule has struck it from the result's holders.
             job.roll_call = None;
@@ -103,7 +110,11 @@ impl Jobs {
             for &worker in &cleared {
                 job.tell(|schedule| schedule.worker_cleared(worker, cx.awake));
             }
-            links.suspects().for_each(|worker| job.schedule.worker_suspected(worker, cx.awake));
+            for worker in links.suspects() {
+                let last_heard = links.get(worker).map_or(cx.awake, Link::last_heard);
+                job.schedule.worker_fell_silent(worker, last_heard, cx.awake);
+                job.schedule.worker_suspected(worker, cx.awake);
+            }
         }
     }
 
@@ -133,6 +144,7 @@ impl Jobs {
         attempt: AttemptId,
         result: Result<Sealed, TaskError>,
     ) {
+        self.isolation.release(id, attempt);
         let Some(job) = self.running.get_mut(&id) else { return };
         job.attempts = job.attempts.saturating_sub(1);
         match result {
@@ -189,7 +201,9 @@ impl Jobs {
         cx.propose(&Command::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
-    pub fn tick(&mut self, cx: &mut Context, links: &Links) {
+    pub fn tick(&mut self, cx: &mut Context, links: &Links, elapsed: Duration) {
+        self.count_isolation_time(elapsed);
+        self.log_crashes(cx);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.awake));
         self.recap(cx);
         let overdue =
@@ -204,14 +218,17 @@ impl Jobs {
     pub fn advance(&mut self, cx: &mut Context, links: &mut Links) {
         if mem::take(&mut self.queue_has_changed) {
             self.admit(cx, links);
+            self.fail_crashing_jobs(cx, links);
         }
         self.grant_wishes(links);
+        self.end_isolation_if_over(cx, links);
         while links.has_room_for_tasks()
             && let Some(worker) = self.offers.pop_first()
         {
             self.fill(cx, links, worker);
             self.grant_wishes(links);
         }
+        self.isolation.start_held_attempts(cx, links);
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
         let done: Vec<_> =
             undecided.filter_map(|(&id, job)| Some((id, job.outcome(cx, links, id)?))).collect();
@@ -239,6 +256,7 @@ impl Jobs {
                     self.offers.insert(worker);
                 }
             }
+            open.crashes.iter().for_each(|it| schedule.task_crashed(it.task, it.worker, cx.awake));
             Running {
                 schedule,
                 accepted: open.accepted,
@@ -250,6 +268,7 @@ impl Jobs {
                 next_recap: cx.awake,
                 timed_from: cx.age(id),
                 begun_before: ByteCount(0),
+                isolated_for: Duration::ZERO,
             }
         })
     }
@@ -259,7 +278,10 @@ impl Jobs {
             while let Some(wish) = job.schedule.poll_wish() {
                 match wish {
                     Wish::Wake(worker) => drop(self.offers.insert(worker)),
-                    Wish::Cancel(worker, attempt) => links.order(worker, Order::Cancel(id, attempt)),
+                    Wish::Cancel(worker, attempt) => {
+                        self.isolation.release(id, attempt);
+                        links.order(worker, Order::Cancel(id, attempt));
+                    }
                     Wish::Drop(worker, attempt) => links.order(worker, Order::Drop(id, attempt)),
                 }
             }
@@ -280,6 +302,10 @@ impl Jobs {
             && let Some(next) =
                 (0..jobs.len()).min_by_key(|&at| (jobs[at].1.attempts, Reverse(jobs[at].1.accepted)))
         {
+            if self.isolation.excludes(*jobs[next].0) {
+                jobs.swap_remove(next);
+                continue;
+            }
             let job = &mut *jobs[next].1;
             let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.awake) else {
                 jobs.swap_remove(next);
@@ -287,9 +313,10 @@ impl Jobs {
             };
             job.attempts += 1;
             link.attempts.insert((task.job, task.attempt));
+            let is_isolated = self.isolation.begin_if_suspect(cx, links, job, worker, &task);
             links.order(
                 worker,
-                Order::Run { task: Arc::new(task), accepted: job.accepted, begun: job.begun() },
+                Order::Run { task: Arc::new(task), accepted: job.accepted, begun: job.begun(), is_isolated },
             );
         }
     }

@@ -29,6 +29,8 @@ pub(super) struct Running {
     pub timed_from: Duration,
     /// The input that earlier leaders had handed out, by the word of the workers.
     pub begun_before: ByteCount,
+    /// How long other jobs have waited for its isolated attempts.
+    pub isolated_for: Duration,
 }
 
 impl Running {

@@ -1,0 +1,120 @@
+//! A task that takes its whole worker down. The tests play that task, by ending whichever worker runs it.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use serde_json::Value;
+use tidewater_audit::rig::Cgroup;
+use tidewater_client::Client;
+
+use crate::common::{
+    BINARY, Cluster, Running, Signal, Worker, eventually, is_alive, own_network, scratch, signal, tidewater,
+};
+use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
+
+/// Ample time for a task that the leader has handed out to start.
+const TIME_TO_START: Duration = Duration::from_secs(1);
+
+/// Submits a job whose one map task takes hours, and returns its id.
+fn submit_one_long_task(cluster: &str, table: &str) -> String {
+    let run = ["run", ENDLESS, "--table", table, "--split-size", "16GiB", "--detach", "--cluster", cluster];
+    let job = tidewater(&run).succeeded().stdout.trim().to_string();
+    assert_eq!(report(cluster, &job)["stages"][0]["tasks"], 1);
+    job
+}
+
+fn report(cluster: &str, job: &str) -> Value {
+    tidewater(&["job", "show", job, "--json", "--cluster", cluster]).json()
+}
+
+/// The address of a worker that has had an attempt for a while.
+fn busy_address(addresses: Vec<String>) -> String {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::new(addresses, Duration::from_secs(60), None) });
+    let busy = || {
+        let workers = runtime.block_on(client.cluster()).unwrap().workers.into_iter();
+        let busy = workers.filter(|worker| worker.attempts > 0 && !worker.suspected);
+        busy.map(|worker| worker.member.address).collect::<Vec<_>>()
+    };
+    eventually("a running attempt", || {
+        let before = busy();
+        sleep(TIME_TO_START);
+        busy().into_iter().find(|address| before.contains(address))
+    })
+}
+
+fn busy_worker(cluster: &Cluster) -> Worker {
+    let workers = cluster.workers();
+    let address = busy_address(workers.iter().map(|worker| worker.address.clone()).collect());
+    cluster.workers().into_iter().find(|worker| worker.address == address).unwrap()
+}
+
+#[test]
+fn a_task_that_crashes_two_workers_fails_its_job_across_restarts_and_leaders() {
+    let mut cluster = Cluster::start(5);
+    cluster.allow_crashes();
+    let job = submit_one_long_task(&cluster.folder(), &endless(cluster.path("")));
+    let first = busy_worker(&cluster);
+    first.signal(Signal::ABORT);
+    eventually("the first crash", || (cluster.crashes() == 1).then_some(()));
+    assert!(is_alive(first.pid.unwrap()), "the worker restarts in place, with no supervisor");
+    assert_ne!(busy_worker(&cluster).id, first.id);
+
+    // Only the replicated log can remember the first crash through this.
+    cluster.run(&["cluster", "down"]).succeeded();
+    cluster.up();
+    let second = busy_worker(&cluster);
+    assert_ne!(second.id, first.id);
+    assert_eq!(report(&cluster.folder(), &job)["state"], "running");
+    second.signal(Signal::SEGV);
+
+    let outcome = cluster.run(&["job", "wait", &job]).ended_with(1, "crashed the worker that ran it 2 times");
+    let outcome = outcome.ended_with(1, &format!("{} panicked or aborted", first.id));
+    outcome.ended_with(1, &format!("{} got fatal signal 11", second.id));
+    eventually("five workers", || cluster.workers().iter().all(|worker| worker.state == "up").then_some(()));
+    let totals = cluster.run(&["run", TOTALS, "--table", &trips(cluster.path("")), "--format", "csv"]);
+    assert_eq!(totals.succeeded().stdout, TOTALS_CSV);
+}
+
+#[test]
+fn killing_every_worker_that_runs_a_task_does_not_fail_its_job() {
+    let cluster = Cluster::start(5);
+    let job = submit_one_long_task(&cluster.folder(), &endless(cluster.path("")));
+    for _ in 0..5 {
+        busy_worker(&cluster).kill();
+        cluster.up();
+    }
+    busy_worker(&cluster);
+    assert_eq!(report(&cluster.folder(), &job)["state"], "running");
+}
+
+#[test]
+fn a_task_whose_worker_is_twice_killed_for_lack_of_memory_fails_its_job() {
+    let name = format!("tidewater-crashes-{}", std::process::id());
+    let Ok(cgroup) = Cgroup::new(&name, 128 << 20) else {
+        return println!("NOT TESTED on this host: it does not let a test make a memory cgroup");
+    };
+    let in_cgroup = |words: &[&str]| {
+        let prefix = cgroup.enter();
+        Running::start(Command::new(&prefix[0]).args(&prefix[1..]).args(words))
+    };
+    let folder = scratch();
+    let data = folder.path().join("data");
+    let address = format!("{}1:20001", own_network());
+    let node = [BINARY, "node", "--data", data.to_str().unwrap(), "--listen", &address, "--memory", "64MiB"];
+
+    let mut worker = in_cgroup(&node);
+    let job = submit_one_long_task(&address, &endless(folder.path()));
+    for _ in 0..2 {
+        busy_address(vec![address.clone()]);
+        // Stopped, the worker cannot react if the kernel picks one of its children first.
+        signal(worker.pid(), Signal::STOP);
+        fs::write(format!("/proc/{}/oom_score_adj", worker.pid()), "1000").unwrap();
+        in_cgroup(&["tail", "/dev/zero"]).wait();
+        assert_eq!(worker.wait().code, None);
+        worker = in_cgroup(&node);
+    }
+    tidewater(&["job", "wait", &job, "--cluster", &address]).ended_with(1, "was killed for lack of memory");
+}
