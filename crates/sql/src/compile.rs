@@ -1,12 +1,12 @@
 //! From a [`Scalar`] to the DataFusion expression that evaluates it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Schema};
 use datafusion_common::config::ConfigOptions;
 use datafusion_common::{
-    DataFusionError, Result, internal_datafusion_err, internal_err, not_impl_datafusion_err,
+    DataFusionError, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_datafusion_err,
 };
 use datafusion_expr::{ColumnarValue, Operator, ScalarUDF, Volatility, create_udf};
 use datafusion_physical_expr::expressions::{
@@ -14,11 +14,16 @@ use datafusion_physical_expr::expressions::{
 };
 use datafusion_physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
-use crate::functions;
-use crate::room::{Metered, is_string, matches_patterns};
+use crate::like::Like;
+use crate::regex::RegexOperation;
+use crate::room::{Metered, is_string};
 use crate::scalar::{Operation, Scalar};
+use crate::{arguments, functions};
 
 pub(crate) type Compiled = Arc<dyn PhysicalExpr>;
+
+/// Every call of a function holds these, and they take over a kilobyte.
+static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
 
 #[rustfmt::skip]
 const OPERATORS: &[Operator] = {
@@ -36,7 +41,9 @@ pub(crate) fn compile(scalar: &Scalar, input: &Schema) -> Result<Compiled> {
         Scalar::Column(position) => Ok(Arc::new(Column::new(input.field(*position).name(), *position))),
         Scalar::Literal(literal) => Ok(Arc::new(Literal::new(literal.value()?))),
         Scalar::Apply(operation, operands) => {
-            let operands = operands.iter().map(|operand| compile(operand, input));
+            let operands = operands.iter().enumerate();
+            let operands =
+                operands.map(|(at, operand)| guarded(operation, at, compile(operand, input)?, input));
             metered(operation, operands.collect::<Result<_>>()?, input)
         }
     }
@@ -51,6 +58,17 @@ pub(crate) fn compile_as(scalar: &Scalar, input: &Schema, declared: &DataType) -
     }
 }
 
+/// Keeps from an operation the values of an operand that would make it panic.
+fn guarded(operation: &Operation, position: usize, operand: Compiled, input: &Schema) -> Result<Compiled> {
+    if !matches!(operation, Operation::Call(_) | Operation::Cast(_) | Operation::TryCast(_)) {
+        return Ok(operand);
+    }
+    match arguments::guard(operation, position, &operand.data_type(input)?) {
+        Some(guard) => call(same_type(guard, &operand, input)?, &[operand], input),
+        None => Ok(operand),
+    }
+}
+
 /// Applies an operation so that any strings that it makes count against the room for a slice.
 fn metered(operation: &Operation, mut operands: Vec<Compiled>, input: &Schema) -> Result<Compiled> {
     let gives_strings = |compiled: &Compiled| compiled.data_type(input).is_ok_and(|it| is_string(&it));
@@ -62,7 +80,7 @@ fn metered(operation: &Operation, mut operands: Vec<Compiled>, input: &Schema) -
     let applied = apply(operation, &operands, input)?;
     Ok(match operation {
         Operation::Call(name) if operands.iter().any(gives_strings) => Metered::bounded(applied, name),
-        Operation::Binary(symbol) if gives_strings(&applied) || matches_patterns(symbol) => {
+        Operation::Binary(symbol) if gives_strings(&applied) || RegexOperation::of(symbol).is_some() => {
             Metered::bounded(applied, symbol)
         }
         _ if gives_strings(&applied) => Metered::counted(applied),
@@ -73,6 +91,12 @@ fn metered(operation: &Operation, mut operands: Vec<Compiled>, input: &Schema) -
 fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result<Compiled> {
     let first_is = |test: fn(&DataType) -> bool| operands[0].data_type(input).is_ok_and(|it| test(&it));
     Ok(match (operation, operands) {
+        (Operation::Binary(symbol), [text, pattern])
+            if let Some(like) = Like::of(symbol)
+                && !constant_of(pattern).is_some_and(Like::is_left_to_arrow) =>
+        {
+            call(like.function(vec![text.data_type(input)?, pattern.data_type(input)?]), operands, input)?
+        }
         (Operation::Binary(symbol), [left, right]) => {
             let operator = OPERATORS.iter().find(|operator| operator.to_string() == *symbol);
             let operator = operator.ok_or_else(|| not_impl_datafusion_err!("the operator {symbol}"))?;
@@ -89,7 +113,7 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
         (Operation::Cast(to), [value]) => cast(value.clone(), input, to.0.clone())?,
         (Operation::TryCast(to), [value]) => try_cast(value.clone(), input, to.0.clone())?,
         (Operation::Call(name), _) => {
-            let function = functions::named(name, &ConfigOptions::default());
+            let function = functions::named(name, &OPTIONS);
             call(function.ok_or_else(|| internal_datafusion_err!("no function {name}"))?, operands, input)?
         }
         (Operation::Canonical, [value])
@@ -105,7 +129,11 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
 }
 
 fn call(function: Arc<ScalarUDF>, operands: &[Compiled], input: &Schema) -> Result<Compiled> {
-    Ok(Arc::new(ScalarFunctionExpr::try_new(function, operands.to_vec(), input, Arc::default())?))
+    Ok(Arc::new(ScalarFunctionExpr::try_new(function, operands.to_vec(), input, OPTIONS.clone())?))
+}
+
+pub(crate) fn constant_of(compiled: &Compiled) -> Option<&ScalarValue> {
+    compiled.downcast_ref::<Literal>().map(Literal::value)
 }
 
 /// Makes a function of a kernel that keeps its operand's type.
@@ -118,8 +146,7 @@ fn same_type(
     let body = move |operands: &[ColumnarValue]| match &operands[0] {
         ColumnarValue::Array(array) => kernel(array).map(ColumnarValue::Array),
         ColumnarValue::Scalar(value) => {
-            datafusion_common::ScalarValue::try_from_array(&kernel(&value.to_array()?)?, 0)
-                .map(ColumnarValue::Scalar)
+            ScalarValue::try_from_array(&kernel(&value.to_array()?)?, 0).map(ColumnarValue::Scalar)
         }
     };
     Ok(Arc::new(create_udf(

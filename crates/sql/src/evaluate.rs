@@ -20,6 +20,7 @@ use tidewater_model::{ByteCount, Failure};
 
 use crate::Query;
 use crate::compile::{Compiled, cause, compile_as};
+use crate::footprint::Temporaries;
 use crate::query::{Column, Expression};
 use crate::room::{self, SLICE_BYTES};
 use crate::scalar::Scalar;
@@ -28,6 +29,8 @@ use crate::scalar::Scalar;
 const LONG_ROW_GROWTH: usize = 4;
 /// What may be computed from a batch that is wanted in one piece.
 const WHOLE_BYTES: usize = 4 * SLICE_BYTES;
+/// What the [`Temporaries`] of a slice may take.
+const MAX_TEMPORARY_BYTES: usize = 2 * SLICE_BYTES;
 
 /// Applies WHERE to a table's rows, and computes the keys and arguments of those that pass.
 pub struct RowEvaluator {
@@ -265,10 +268,14 @@ struct Projection {
     outputs: Vec<Output>,
     /// What the computed outputs see: the logical type of each column that they read, else Null.
     operands: SchemaRef,
+    /// Of the output that needs the most. Outputs are computed one after another.
+    temporaries: Temporaries,
 }
 
 enum Output {
     Bare(usize),
+    /// A column that an earlier output hands on too. It is shared here, but whoever takes the slice copies it.
+    Repeated(usize, Column),
     Computed(Compiled, Column),
 }
 
@@ -285,19 +292,29 @@ impl Projection {
             false => Field::new(&column.name, DataType::Null, true),
         });
         let operands = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let temporaries = outputs.clone().map(|output| Temporaries::of(&output.scalar));
+        let temporaries = temporaries.fold(Temporaries::default(), Temporaries::max);
+        let mut is_handed_on = vec![false; input.len()];
         let outputs = outputs.map(|Expression { column, scalar }| match scalar {
+            Scalar::Column(position) if std::mem::replace(&mut is_handed_on[*position], true) => {
+                Ok(Output::Repeated(*position, column.clone()))
+            }
             Scalar::Column(position) => Ok(Output::Bare(*position)),
             _ => compile_as(scalar, &operands, &column.data_type.0)
                 .map(|compiled| Output::Computed(compiled, column.clone()))
                 .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name))),
         });
-        Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands })
+        Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands, temporaries })
     }
 
     fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, Setback> {
         let mut operands = None;
         let outputs = self.outputs.iter().map(|output| match output {
             Output::Bare(position) => Ok(columns[*position].clone()),
+            Output::Repeated(position, column) => {
+                let taken = room::bytes_of(&columns[*position]).and_then(room::take);
+                taken.map(|()| columns[*position].clone()).map_err(|error| Setback::of(&error, column))
+            }
             // A constant that fails must not do so where no row asks for it.
             Output::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
             Output::Computed(compiled, column) => {
@@ -324,7 +341,13 @@ impl Projection {
                 }
             });
         let options = RecordBatchOptions::new().with_row_count(Some(count));
-        let columns = columns.collect::<Result<_, DataFusionError>>()?;
+        let columns: Vec<ArrayRef> = columns.collect::<Result<_, DataFusionError>>()?;
+        let read = columns.iter().filter(|column| !column.data_type().is_null());
+        let input_bytes = read.map(|column| room::bytes_of(column)).sum::<Result<usize, _>>()?;
+        // One row is never filtered, and its arrays are no larger than the expression itself.
+        if count > 1 && self.temporaries.bytes(count, input_bytes) > MAX_TEMPORARY_BYTES {
+            return Err(room::exhausted());
+        }
         Ok(RecordBatch::try_new_with_options(self.operands.clone(), columns, &options)?)
     }
 }

@@ -12,20 +12,25 @@
 //! Both are pure functions of the query and their input, so every attempt computes the same values.
 //! `docs/sql.md` describes the dialect.
 
+mod arguments;
 mod check;
 mod compile;
 mod evaluate;
+mod footprint;
 mod functions;
+mod like;
 #[cfg(feature = "fault-injection")]
 mod misbehave;
 mod plan;
 mod query;
+mod regex;
 mod room;
 mod scalar;
 mod selection;
 mod sieve;
 
 pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};
+pub use footprint::Footprint;
 pub use plan::{CATALOG, Placeholders, Reading, SCHEMA, any_table_name, plan, plan_reading, table_name};
 pub use query::{Explain, Query, Statement};
 pub use selection::Selection;

@@ -18,12 +18,11 @@ use datafusion_expr::ColumnarValue;
 use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::expressions::{Column, Literal};
 
-use crate::compile::Compiled;
+use crate::compile::{Compiled, constant_of};
+use crate::regex::RegexOperation;
 
 /// What the values that are computed for one slice of rows may take at any one time.
 pub(crate) const SLICE_BYTES: usize = 1 << 20;
-/// A pattern that is not a constant is compiled for each row, and kept until the last.
-const COMPILED_PATTERN_BYTES: usize = 64 << 10;
 /// The most bytes in a character.
 const WIDEST: usize = 4;
 
@@ -38,9 +37,13 @@ pub(crate) fn begin(bytes: usize) {
 }
 
 pub(crate) fn take(bytes: usize) -> Result<()> {
-    let free = FREE.get().checked_sub(bytes);
-    FREE.set(free.ok_or_else(|| DataFusionError::ResourcesExhausted("no room".into()))?);
+    FREE.set(FREE.get().checked_sub(bytes).ok_or_else(exhausted)?);
     Ok(())
+}
+
+/// The error that makes the evaluator try again with fewer rows.
+pub(crate) fn exhausted() -> DataFusionError {
+    DataFusionError::ResourcesExhausted("no room".into())
 }
 
 /// Gives back the room that was taken during `work`.
@@ -111,7 +114,10 @@ type Growth = fn(&[usize]) -> usize;
 fn growth_of(function: &str) -> Option<Growth> {
     Some(match function {
         "repeat" => |sizes| sizes[0].saturating_mul(sizes[1]),
-        "lpad" | "rpad" => |sizes| sizes[1].saturating_mul(sizes.get(2).map_or(1, |&fill| fill.min(WIDEST))),
+        // The space is allocated even if the fill is empty.
+        "lpad" | "rpad" => {
+            |sizes| sizes[1].saturating_mul(sizes.get(2).map_or(1, |&fill| fill.clamp(1, WIDEST)))
+        }
         "replace" => |sizes| (sizes[0] / sizes[1].max(1) + 1) * sizes[2].saturating_sub(sizes[1]),
         // Each byte of the replacement may be written at every position, or stand for the whole match.
         "regexp_replace" => |sizes| (sizes[0] + 1) * sizes[2],
@@ -145,10 +151,21 @@ impl Metered {
 
     fn evaluate_within_bound(&self, name: &str, batch: &RecordBatch) -> Result<ColumnarValue> {
         let rows = batch.num_rows();
-        let operands = self.operation.children().into_iter().map(|operand| operand.evaluate(batch));
-        let operands = operands.collect::<Result<Vec<_>>>()?;
+        let children = self.operation.children();
+        let operands = children.iter().map(|operand| operand.evaluate(batch)).collect::<Result<Vec<_>>>()?;
         take(bound(name, rows, &operands)?)?;
+        match RegexOperation::of(name) {
+            Some(regex)
+                if regex.pattern_and_flags(&children).any(|operand| constant_of(operand).is_none()) =>
+            {
+                regex.evaluate_by_pattern(rows, operands, |rows, operands| self.apply(rows, operands))
+            }
+            _ => self.apply(rows, operands),
+        }
+    }
 
+    /// Applies the operation to operands that have been evaluated.
+    fn apply(&self, rows: usize, operands: Vec<ColumnarValue>) -> Result<ColumnarValue> {
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
         let stand_in = |operand: ColumnarValue| -> Compiled {
             match operand {
@@ -176,9 +193,6 @@ fn bound(name: &str, rows: usize, operands: &[ColumnarValue]) -> Result<usize> {
     for operand in operands.iter().filter(|operand| is_string(&operand.data_type())) {
         bytes = bytes.saturating_add(bytes_for(rows, operand)?);
     }
-    if matches_patterns(name) && matches!(operands.get(1), Some(ColumnarValue::Array(_))) {
-        bytes = bytes.saturating_add(rows * COMPILED_PATTERN_BYTES);
-    }
     let Some(growth) = growth_of(name) else { return Ok(bytes) };
     let sizes_of = |operand: &ColumnarValue| match operand {
         ColumnarValue::Array(array) => Sizes::of(array),
@@ -197,10 +211,6 @@ fn bound(name: &str, rows: usize, operands: &[ColumnarValue]) -> Result<usize> {
     Ok(bytes)
 }
 
-pub(crate) fn matches_patterns(name: &str) -> bool {
-    name.starts_with("regexp_") || ["~", "~*", "!~", "!~*"].contains(&name)
-}
-
 impl PhysicalExpr for Metered {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
         let value = borrowing(|| match &self.name {
@@ -209,6 +219,15 @@ impl PhysicalExpr for Metered {
         })?;
         take(bytes_for(batch.num_rows(), &value)?)?;
         Ok(value)
+    }
+
+    // By default, each of these two asks for the whole field, which doubles the work at each level of a nested CASE.
+    fn data_type(&self, input: &Schema) -> Result<DataType> {
+        self.operation.data_type(input)
+    }
+
+    fn nullable(&self, input: &Schema) -> Result<bool> {
+        self.operation.nullable(input)
     }
 
     fn return_field(&self, input: &Schema) -> Result<FieldRef> {

@@ -6,6 +6,7 @@
 use arrow::array::{Array, ArrayData, make_array};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, TimeUnit};
+use bytes::Bytes;
 use datafusion_common::{Result, ScalarValue};
 use serde::{Deserialize, Serialize};
 
@@ -89,14 +90,19 @@ fn can_be_held(data_type: &DataType) -> bool {
 pub(crate) struct Literal {
     data_type: Type,
     /// NULL has none.
-    buffers: Option<Vec<Vec<u8>>>,
+    buffers: Option<Vec<Bytes>>,
 }
 
 impl Literal {
     pub fn new(value: &ScalarValue) -> Result<Self> {
         let data = value.to_array()?.to_data();
-        let buffers = (!value.is_null()).then(|| data.buffers().iter().map(|bytes| bytes.to_vec()).collect());
+        let buffers = (!value.is_null())
+            .then(|| data.buffers().iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect());
         Ok(Self { data_type: Type(value.data_type()), buffers })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.buffers.iter().flatten().map(Bytes::len).sum()
     }
 
     pub fn value(&self) -> Result<ScalarValue> {

@@ -1,0 +1,122 @@
+//! What a query's expressions take in memory, as far as their shape tells.
+//!
+//! The planner sets a [`Footprint`] aside from each task's memory, or refuses the query. What depends on the
+//! number of rows is bounded by evaluating fewer at a time: see [`Temporaries`] and [`crate::room`].
+
+use datafusion_common::ScalarValue;
+
+use crate::Query;
+use crate::like::Like;
+use crate::regex::RegexOperation;
+use crate::scalar::{Operation, Scalar};
+
+/// A node of an expression, as plain data and compiled.
+const NODE_BYTES: usize = 400;
+/// A constant or a name is held in the query, compiled or in a schema, and once or twice more while in use.
+const COPIES: usize = 4;
+/// A decimal is the widest value that is not a string.
+const VALUE_BYTES: usize = 16;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Footprint {
+    /// For the expressions themselves, with their constants and names.
+    pub expressions: usize,
+    /// For the largest regular expression or LIKE pattern. Only one is compiled at a time.
+    pub pattern: usize,
+}
+
+impl Query {
+    pub fn footprint(&self) -> Footprint {
+        let mut footprint = Footprint::default();
+        let of_rows = self.keys.iter().chain(&self.arguments);
+        let of_groups = self.select.iter().chain(self.order.iter().map(|key| &key.expression));
+        // The filter is compiled a second time, to prune row groups.
+        let conditions = self.filter.iter().chain(&self.filter).chain(&self.having);
+        for expression in of_rows.chain(of_groups).chain(conditions) {
+            footprint.expressions += COPIES * expression.column.name.len();
+            footprint.add(&expression.scalar);
+        }
+        let names = self.columns.iter().chain(&self.group_columns).map(|column| column.name.len());
+        footprint.expressions += COPIES * names.sum::<usize>();
+        footprint
+    }
+}
+
+impl Footprint {
+    fn add(&mut self, scalar: &Scalar) {
+        self.expressions += NODE_BYTES;
+        match scalar {
+            Scalar::Column(_) => {}
+            Scalar::Literal(literal) => self.expressions += COPIES * literal.bytes(),
+            Scalar::Apply(operation, operands) => {
+                if let Operation::Binary(name) | Operation::Call(name) = operation {
+                    self.pattern = self.pattern.max(pattern_bytes(name, operands));
+                }
+                operands.iter().for_each(|operand| self.add(operand));
+            }
+        }
+    }
+}
+
+fn pattern_bytes(name: &str, operands: &[Scalar]) -> usize {
+    let constant = |operand: &Scalar| match operand {
+        Scalar::Literal(literal) => literal.value().ok(),
+        _ => None,
+    };
+    if let Some(like) = Like::of(name) {
+        return operands.get(1).and_then(constant).map_or(0, |pattern| like.memory(&pattern));
+    }
+    let Some(regex) = RegexOperation::of(name) else { return 0 };
+    let constants: Option<Vec<ScalarValue>> = regex.pattern_and_flags(operands).map(constant).collect();
+    let Some(constants) = constants else { return RegexOperation::variable_memory() };
+    let text =
+        |at: usize| constants.get(at).and_then(|value| value.try_as_str().flatten()).unwrap_or_default();
+    regex.constant_memory(text(0), text(1))
+}
+
+/// The most that an expression holds at one time while it is evaluated, other than the strings that it makes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Temporaries {
+    /// Arrays of intermediate values.
+    arrays: usize,
+    /// Filtered copies of the input, which CASE, AND and OR make for the rows that reach an operand.
+    input_copies: usize,
+}
+
+impl Temporaries {
+    pub fn of(scalar: &Scalar) -> Self {
+        let Scalar::Apply(operation, operands) = scalar else { return Self::default() };
+        let mut most = Self::default();
+        // The values of earlier operands, which wait for the later ones.
+        let mut waiting = 0;
+        for (position, operand) in operands.iter().enumerate() {
+            let input_copies = match operation {
+                Operation::Case if position > 0 => 2,
+                Operation::Binary(symbol) if position > 0 && ["AND", "OR"].contains(&symbol.as_str()) => 1,
+                _ => 0,
+            };
+            let own = Self::of(operand);
+            most = most
+                .max(Self { arrays: waiting + own.arrays, input_copies: input_copies + own.input_copies });
+            waiting = match operation {
+                // These fold each operand into the result before they evaluate the next.
+                Operation::Case | Operation::In => 2,
+                // A function may write a constant out, once for each row.
+                _ => waiting + usize::from(!matches!(operand, Scalar::Column(_))),
+            };
+        }
+        most.max(Self { arrays: waiting + 1, input_copies: 0 })
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        Self {
+            arrays: self.arrays.max(other.arrays),
+            input_copies: self.input_copies.max(other.input_copies),
+        }
+    }
+
+    /// For so many rows, whose input takes `input_bytes`.
+    pub fn bytes(self, rows: usize, input_bytes: usize) -> usize {
+        self.arrays * rows * VALUE_BYTES + self.input_copies * input_bytes
+    }
+}
