@@ -28,6 +28,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
+| [Queries that are extreme in one way](hostile-queries.md) | Count what grows with the query, and refuse early what cannot fit | |
 | [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |
 | [Looking for cliffs](cliffs.md) | Memory for large dictionaries, a sort in many tasks, and a staggered sample | `42c1ff0` |
 | [Keys chosen to collide](hash-flooding.md) | Random seeds, and a hash in which no keys collide under every seed | |

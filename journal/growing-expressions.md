@@ -17,5 +17,5 @@ An operation that would pass 1 MiB gives up, and the evaluator halves its slice.
 the job. Arithmetic and bare columns are not wrapped at all. The limits on `repeat`, `lpad` and `rpad` are gone.
 `strings_that_grow_stay_within_the_cap` makes 100 MB or more from 5,000 rows in seven ways, on a worker of 64 MiB.
 
-Not counted: a function's scratch space for one value, as in `levenshtein`, and the true size of a regular expression
-that differs from row to row, which is taken to be 64 KiB.
+Not counted: a function's scratch space for one value, as in `levenshtein`. Regular expressions and values that are not
+strings were bounded later: see [hostile-queries.md](hostile-queries.md).

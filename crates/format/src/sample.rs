@@ -75,6 +75,13 @@ pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open
     })
 }
 
+/// Whether a scan with this much memory has room for all of these columns, at the start of the input.
+pub fn has_room_for_columns(source: &Source, columns: &SchemaRef, memory: usize, open: &dyn Open) -> bool {
+    let first = slices_within(source, 0..u64::MAX);
+    let mut slices = Slices::new(source.format, first, columns.clone(), &source.folders, Budget::new(memory));
+    !slices.next(open).is_err_and(|trouble| trouble.is_too_large())
+}
+
 struct Place {
     slices: Slices,
     batches: Vec<RecordBatch>,

@@ -5,7 +5,7 @@
 
 use tidewater_model::{ByteCount, Failure, JobPlan, decode_untrusted, require};
 
-use crate::memory::check_width;
+use crate::overhead::Overhead;
 use crate::{Overrides, Program, Purpose, Route, Work};
 
 /// A task keeps a few words for each bucket that it fills.
@@ -33,7 +33,7 @@ impl Work {
 impl Program {
     fn check(&self, plan: &JobPlan, task_memory: ByteCount) -> Result<(), Failure> {
         self.query.check()?;
-        check_width(&self.query, task_memory)?;
+        Overhead::of(&self.query).check_task(task_memory)?;
         let dictionaries = (self.key_dictionaries.len(), self.argument_dictionaries.len());
         let columns = (self.query.keys().len(), self.query.arguments().len());
         require(dictionaries == columns, "its dictionaries are not of its columns")?;

@@ -188,7 +188,8 @@ fn levels_reason(shaped: &Shaped) -> String {
 }
 
 fn memory(shares: Shares) -> String {
-    let Shares { input, dictionaries, rows, table, overflow, combiner, buffer, result } = shares;
+    let Shares { input, dictionaries, rows, table, overflow, combiner, buffer, result, wide_result } = shares;
+    let result = result + wide_result;
     let parts = [
         (input, "input"),
         (dictionaries, "dictionaries"),

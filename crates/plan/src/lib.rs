@@ -9,6 +9,7 @@ mod check;
 mod dividers;
 mod explain;
 mod memory;
+mod overhead;
 mod program;
 mod sample;
 mod scans;
@@ -26,6 +27,7 @@ pub use memory::Shares;
 pub use program::{Program, Purpose, Route, Work};
 pub use scans::plan_scans;
 
+use crate::overhead::{Overhead, refusal};
 use crate::sample::Sample;
 use crate::shape::{Cluster, Shaped};
 use crate::strategy::Strategy;
@@ -73,8 +75,10 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
     let reads_far = source.files.iter().any(|file| file.is_far());
     let list = source.files.iter().cloned().collect::<FileList>().packed_size();
-    let memory = memory_of(smallest).beside_encryption(is_encrypted).beside_plans(list);
-    memory::check_width(&query, memory.task)?;
+    let memory_with =
+        |cap| MemoryPlan::divide(cap, smallest.cores).beside_encryption(is_encrypted).beside_plans(list);
+    let memory = memory_with(smallest.memory);
+    check_memory(&query, source, open, smallest.memory, memory_with)?;
     let task_memory =
         task_memory(memory, &query, reads_far).min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
@@ -124,12 +128,34 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     Ok(Planned { plan, explanation })
 }
 
-/// What is left for a task, once the job's own code is in the process and its lanes are named.
+/// Refuses a query that cannot run on workers with this `cap`. `memory_with` divides any cap as they would.
+fn check_memory(
+    query: &Query,
+    source: &Source,
+    open: &dyn Open,
+    cap: ByteCount,
+    memory_with: impl Fn(ByteCount) -> MemoryPlan,
+) -> Result<(), Failure> {
+    let overhead = Overhead::of(query);
+    overhead.check(cap, |cap| memory_with(cap).task)?;
+    let columns = query.columns();
+    let reads_far = source.files.iter().any(|file| file.is_far());
+    let input_with = |cap| Shares::largest_input(task_memory(memory_with(cap), query, reads_far));
+    let is_ample = |cap| input_with(cap) >= Shares::ample_input(columns.fields().len());
+    // Columns with small pages need far less than what is ample, and only the file can tell.
+    if is_ample(cap) || tidewater_format::has_room_for_columns(source, &columns, input_with(cap), open) {
+        return Ok(());
+    }
+    let is_enough = |cap| overhead.fits(memory_with(cap).task) && is_ample(cap);
+    Err(refusal("too many input columns", "read fewer in one query", cap, is_enough))
+}
+
+/// What is left for a task, once the job's own code is in the process and the query's overhead is set aside.
 pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCount {
     let text = if query.computes() { EXPRESSION_TEXT.0 } else { 0 };
     let s3 = if reads_far { S3_CLIENT.0 } else { 0 };
     let rest = memory.task.0 - (text + s3).min(memory.task.0 / 2);
-    ByteCount(rest - memory::width_bytes(query).min(rest / 4 * 3))
+    ByteCount(rest - Overhead::of(query).bytes().min(rest / 4 * 3))
 }
 
 /// Whether there is a network between any of them.

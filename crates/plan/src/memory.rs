@@ -1,8 +1,6 @@
 //! How each kind of task divides its memory.
 
-use tidewater_aggregate::state_lanes;
-use tidewater_model::{ByteCount, Failure};
-use tidewater_sql::Query;
+use tidewater_model::ByteCount;
 
 use crate::{Program, Purpose};
 
@@ -14,39 +12,12 @@ const AMPLE_READ_AHEAD: usize = 24 << 20;
 const NARROW_COLUMNS: usize = 8;
 /// A combiner that is not paying shows it only when it fills, so at the map it fills soon.
 const AMPLE_COMBINER: usize = 64 << 20;
-
-/// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 48.
-const LANE_BYTES: usize = 600;
-/// And in each grouping set's table and packer.
-const LANE_BYTES_PER_SET: usize = 75;
-/// [`WORKING_BYTES`] has room for this much of both.
-const FREE_LANE_BYTES: usize = 1 << 20;
-/// A block may name 65,536, keys among them.
-const MOST_LANES: usize = 60_000;
-
-fn lanes(query: &Query) -> usize {
-    state_lanes(&query.arguments(), query.aggregates())
-}
-
-/// What a task needs merely to name the lanes of a very wide query.
-pub(crate) fn width_bytes(query: &Query) -> u64 {
-    let each = LANE_BYTES + LANE_BYTES_PER_SET * query.sets().len();
-    (lanes(query) * each).saturating_sub(FREE_LANE_BYTES) as u64
-}
-
-/// Refuses a query whose lanes alone would take over half of a worker's memory for a `task`.
-pub(crate) fn check_width(query: &Query, task: ByteCount) -> Result<(), Failure> {
-    if lanes(query) > MOST_LANES {
-        return Err(Failure::invalid("the query has too many aggregates: divide them among several queries"));
-    }
-    if width_bytes(query) > task.0 / 2 {
-        return Err(Failure::invalid(
-            "the query has too many aggregates for the memory cap: give the workers more memory, use fewer \
-             grouping sets, or sum DECIMALs, which take far less than DOUBLEs",
-        ));
-    }
-    Ok(())
-}
+/// What reading a column of Parquet takes, at most: two read buffers and a decompressor's window.
+const INPUT_COLUMN_BYTES: usize = 96 << 10;
+/// And what the scan sets aside for its batches, at most.
+const INPUT_BATCH_BYTES: usize = 5 << 19;
+/// A result with more columns than this gets a larger writer. Its row groups would otherwise be very short.
+const WIDE_RESULT_COLUMNS: usize = 200;
 
 /// Bytes for each of a task's parts. Those that it does not have are zero.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,6 +38,8 @@ pub struct Shares {
     pub buffer: usize,
     /// The result's sorter, or its Parquet writer.
     pub result: usize,
+    /// More for the rows that the Parquet writer holds, if the result has many columns.
+    pub wide_result: usize,
 }
 
 impl Shares {
@@ -76,8 +49,8 @@ impl Shares {
     }
 
     /// What a task has for the parts, and a way to take a percentage of it.
-    fn usable(program: &Program) -> (usize, impl Fn(usize) -> usize) {
-        let task = program.task_memory.as_usize();
+    fn usable(task_memory: ByteCount) -> (usize, impl Fn(usize) -> usize) {
+        let task = task_memory.as_usize();
         let usable = task.saturating_sub(WORKING_BYTES).max(task / 2);
         (usable, move |percent| usable / 100 * percent)
     }
@@ -86,10 +59,25 @@ impl Shares {
         bytes.max(Self::record(program) + (64 << 10))
     }
 
+    /// What is enough to read so many columns, however large their pages are.
+    pub(crate) fn ample_input(columns: usize) -> usize {
+        columns * INPUT_COLUMN_BYTES + (columns * INPUT_COLUMN_BYTES / 8).min(INPUT_BATCH_BYTES)
+    }
+
+    /// The most that a map task gives to reading a wide input.
+    pub(crate) fn largest_input(task_memory: ByteCount) -> usize {
+        Self::usable(task_memory).1(80)
+    }
+
     pub fn map(program: &Program) -> Self {
-        let (usable, part) = Self::usable(program);
-        let is_narrow = program.query.columns().fields().len() <= NARROW_COLUMNS;
-        let input = part(if is_narrow { 27 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
+        let (usable, part) = Self::usable(program.task_memory);
+        let columns = program.query.columns().fields().len();
+        let usual_input = part(if columns <= NARROW_COLUMNS { 27 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
+        let input = usual_input.max(Self::ample_input(columns).min(Self::largest_input(program.task_memory)));
+        // The other parts shrink in proportion, to make way for a wide input.
+        let part = |percent| {
+            (part(percent) as u128 * (usable - input) as u128 / (usable - usual_input) as u128) as usize
+        };
         // Those that the sample missed may be a little larger, and the scan sets some of this aside.
         let wanted = program.input_dictionaries.as_usize() / 4 * 5;
         let dictionaries = wanted.saturating_sub(input / 5).min(part(40));
@@ -100,7 +88,7 @@ impl Shares {
     }
 
     pub fn merge(program: &Program, purpose: Purpose) -> Self {
-        let (usable, part) = Self::usable(program);
+        let (usable, part) = Self::usable(program.task_memory);
         let input = part(12).min(AMPLE_READ_AHEAD);
         let combiner = part(if purpose == Purpose::Distinct && program.sends_only_rows() { 6 } else { 45 });
         // Transfers differ in size, so the allocator leaves as much again between them.
@@ -113,10 +101,12 @@ impl Shares {
     }
 
     pub fn reduce(program: &Program, purpose: Purpose) -> Self {
-        let (_, part) = Self::usable(program);
+        let (_, part) = Self::usable(program.task_memory);
         let (input, buffer) =
             (part(10).min(AMPLE_READ_AHEAD), |percent| Self::buffer(program, part(percent)));
         let none = Self { input, ..Self::default() };
+        let is_wide = program.query.result_schema().fields().len() > WIDE_RESULT_COLUMNS;
+        let wide_result = if is_wide { part(25) } else { 0 };
         match purpose {
             // Short of the whole, since sorting a range again stages a second spill, beside the run's.
             Purpose::Distinct if program.routes_by_value() => Self {
@@ -133,8 +123,14 @@ impl Shares {
             Purpose::Group if program.query.is_ordered() => {
                 Self { table: part(50), overflow: buffer(15), result: part(10), buffer: buffer(15), ..none }
             }
-            Purpose::Group => Self { table: part(55), overflow: buffer(18), result: part(17), ..none },
-            Purpose::Order => Self { table: part(65), result: part(25), ..none },
+            Purpose::Group => Self {
+                table: part(55) - wide_result,
+                overflow: buffer(18),
+                result: part(17),
+                wide_result,
+                ..none
+            },
+            Purpose::Order => Self { table: part(65) - wide_result, result: part(25), wide_result, ..none },
         }
     }
 }

@@ -7,7 +7,7 @@ use tidewater_model::TaskError;
 use super::Reduce;
 use crate::services::ResultFile;
 
-/// A writer holds its file's footer, which grows with every row group, so a file has only so many.
+/// A file ends after about this many row groups, or sooner if its footer would not fit in memory.
 const ROW_GROUPS_PER_FILE: usize = 64;
 
 pub struct ResultFiles<'a> {
@@ -30,7 +30,7 @@ impl<'a> ResultFiles<'a> {
         let Reduce { attempt, shares, .. } = self.reduce;
         // A row group leaves its encoder all at once. Room for most of one lets the task go on meanwhile.
         let leaving = shares.result / 8 * 3;
-        let encoding = shares.result - leaving;
+        let encoding = shares.result - leaving + shares.wide_result;
         let file = match &mut self.open {
             _ if rows.num_rows() == 0 => return Ok(()),
             Some(file) => file,
@@ -42,8 +42,9 @@ impl<'a> ResultFiles<'a> {
         };
         file.writer.write(rows)?;
         file.rows += rows.num_rows() as u64;
-        file.bytes += rows.get_array_memory_size();
-        if file.bytes / ROW_GROUPS_PER_FILE >= encoding { self.save() } else { Ok(()) }
+        file.bytes += rows.columns().iter().map(|column| column.get_buffer_memory_size()).sum::<usize>();
+        let is_full = file.writer.is_full() || file.bytes / ROW_GROUPS_PER_FILE >= encoding;
+        if is_full { self.save() } else { Ok(()) }
     }
 
     fn save(&mut self) -> Result<(), TaskError> {

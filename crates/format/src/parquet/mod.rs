@@ -249,8 +249,11 @@ fn locate(
 /// Whether these columns stream through small windows and small dictionaries.
 fn is_light(columns: &[&[Chunk]]) -> bool {
     const SMALL_DICTIONARIES: u64 = 1 << 20;
+    /// The windows of more columns than this need the memory that reading further ahead would take.
+    const MAX_COLUMNS: usize = 48;
     let largest = |chunks: &&[Chunk]| chunks.iter().map(|chunk| chunk.dictionary_size).max();
-    columns.iter().copied().flatten().all(|chunk| matches!(chunk.codec, Codec::None | Codec::Snappy))
+    columns.len() <= MAX_COLUMNS
+        && columns.iter().copied().flatten().all(|chunk| matches!(chunk.codec, Codec::None | Codec::Snappy))
         && columns.iter().filter_map(largest).sum::<u64>() <= SMALL_DICTIONARIES
 }
 

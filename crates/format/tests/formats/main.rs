@@ -7,6 +7,7 @@ mod listing;
 mod parquet;
 mod parquet_writers;
 mod sources;
+mod writer;
 
 use std::path::Path;
 use std::sync::Arc;

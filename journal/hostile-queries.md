@@ -1,0 +1,49 @@
+# Queries that are extreme in one way
+
+**The problem.** A task's buffers were bounded, but whatever grew with the *query* was not counted. Each of these is a
+legal query on one worker of 64 MiB. The figures are the worker's peak resident size, measured from outside.
+
+| Query | Before | After | Cause |
+|---|---|---|---|
+| 1,300 `count(*) FILTER` columns, 20,000 groups | 655 MiB, 40 s | 43 MiB, 5 s | Idle encoders filled the writer's memory, so each batch became a row group, and the footer grew |
+| 3,000 computed columns, 10,000 groups | 1,140 MiB, 52 s | 43 MiB, 3 s | The same |
+| 8,000 computed columns | 191 MiB | Refused | Nothing was set aside for result columns |
+| ORDER BY on 1,200 strings of 100 KiB | 130 MiB | 47 MiB | Compressed pages were shrunk in place, and each left a hole in the heap |
+| `greatest` of 3,000 operands | 116 MiB | 31 MiB | Only strings counted against a slice's memory |
+| A LIKE pattern of 900 KiB | 484 MiB | 20 MiB | Arrow compiles it to a regular expression |
+| A regular expression of 40 KB in the data | 161 MiB | A data error, at 22 MiB | Its syntax tree is built before the library checks any limit |
+| 300 string columns with large pages | Failed at column 99 | Succeeds | The reader had 30% of the task, however many columns there were |
+
+The ORDER BY case looked like a fault of the sorter. It was not: with strings that do not compress, the same query
+took 46 MiB.
+
+## The Parquet writer
+
+| Option | Outcome |
+|---|---|
+| Only end the file when its footer is large | Not tried. It bounds memory, but 3,000 encoders still do not fit, and files would have ten rows |
+| Always buffer rows, and encode one column at a time | Not tried. Unencoded rows are several times larger, so ordinary results would get shorter row groups |
+| **Encode as rows come while the encoders fit, and otherwise buffer** | Chosen. An ordinary result is written as before |
+
+A file also ends when its footer has used its share. A result with thousands of columns therefore has many small
+files. Keeping the footer on disk would cure that, but the `parquet` crate writes a footer only from memory.
+
+## Expressions
+
+- **Temporaries.** Wrapping every operation to count its result would slow ordinary arithmetic. The shape of an
+  expression tells how many arrays it holds at once, so the evaluator takes fewer rows when that number is large.
+- **LIKE.** A short constant is left to Arrow. Any other pattern is matched by a greedy loop that allocates nothing.
+- **Regular expressions.** DataFusion offers no way to set the library's size limits. A pattern's size is estimated
+  from its syntax, and `crates/sql/tests/memory.rs` checks the estimate with a counting allocator: `\w{100}` takes
+  22 MB to compile, and is estimated at 25 MB. The old guess was 64 KiB for any pattern. Patterns from the data are
+  grouped, and compiled one at a time.
+- **Panics.** Calling every function, operator and cast with every combination of extreme values found three causes:
+  a negative length in `lpad` and `rpad`, a huge length with an empty fill, and a change of time zone within a day of
+  the ends of chrono's range.
+- **Nested CASE of strings** took time exponential in its depth to find its own type. Forty levels never finished.
+
+## The planner
+
+`Overhead` adds up what the query itself takes, and that is removed from the task's memory before the rest is divided.
+The first megabyte is free, so an ordinary query is planned exactly as before. Past half of a task's memory the query
+is refused, and the planner tries larger caps until it finds one to recommend.
