@@ -38,10 +38,14 @@ We ran 763 files from apache/parquet-testing, apache/arrow-testing and DuckDB's 
 
 | Reference | Result after the fixes |
 |---|---|
-| The `parquet` crate, column by column | Every column that both accept is equal, about 2,150 in all, except in `ARROW-17100.parquet`, which the crate misreads. Pruning lost no row |
+| The `parquet` crate, column by column | Every column that both accept is equal, 2,145 in all, except in `ARROW-17100.parquet`, which the crate misreads. Pruning lost rows in one file: a fuzzer's mutant in arrow-testing, `crash-61d6204d...`, whose values lie outside its own bounds |
 | pyarrow, through real workers | Of the 533 files that pyarrow reads and that have at most 300,000 rows and a flat column, 522 are equal and we refuse 10. In `int96_from_spark.parquet` pyarrow overflows on the year 290000, and we give the documented value |
 
 The comparison also found that an encrypted column under a plaintext footer could be decoded as if it were not encrypted.
+
+The differential fuzz target `parquet` found the INT96 truncation within a second. After the fixes it found nothing in 104,000
+blind mutations, nor in 92,000 inputs guided by coverage (five minutes on four loaded cores, 21,064 edges). That is a short run.
+Its pages are small, so it does not reach the streaming LZ4 decoder, which has property tests of its own.
 
 **A wrong guess:** that the `parquet` crate was reference enough. Before the fix both readers gave the same garbage for
 `ARROW-17100.parquet`, and only pyarrow disagreed.
