@@ -16,6 +16,12 @@ pub enum Error {
     /// If the call asked for a change, that change may or may not have been made.
     #[error("no majority of the workers could be reached in {patience:.0?} ({detail})")]
     NoMajority { patience: Duration, detail: String },
+    /// A table is published, but might not outlast the loss of a machine.
+    #[error(
+        "the table was published, but is not confirmed as saved: for {patience:.0?}, no majority with workers \
+         of two labels could be reached. Until the others are back, the loss of one machine could undo it"
+    )]
+    SaveUnconfirmed { patience: Duration },
 }
 
 impl From<TaskError> for Error {

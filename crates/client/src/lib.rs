@@ -5,7 +5,7 @@
 //! straight between the client and the workers that hold them, never through the leader.
 //!
 //! - Every call ends. One that finds no leader within the client's patience gives
-//!   [`Error::NoMajority`], the only error that leaves an outcome unknown.
+//!   [`Error::NoMajority`]. Only that and [`Error::SaveUnconfirmed`] leave an outcome unknown.
 //! - Every request is safe to repeat, because the client names a job or an upload before it asks.
 //! - A reader sees one version of a table, whole: it holds a lease on that version while it reads.
 //! - Memory does not grow with the size of a table or a result.
@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_control::protocol::{Reply, Request};
-use tidewater_model::{Failure, JobId, JobReport, WorkerId};
+use tidewater_model::{Failure, JobId, JobReport, QuorumRisk, WorkerId};
 use tidewater_net::Credentials;
 use tidewater_store::Remote;
 use tokio::runtime::Handle;
@@ -117,6 +117,17 @@ impl Client {
     /// Gives the final report, which says that the job succeeded if it was too late to stop.
     pub async fn cancel(&self, id: JobId) -> Result<JobReport> {
         self.ask_about_job(Request::Cancel(id)).await?.ok_or_else(|| no_job(id))
+    }
+
+    /// Waits until the tables published so far would be recoverable after the loss of any one machine.
+    /// Call it when a job that saves a table has succeeded. It also says if such a loss would stop the cluster.
+    pub async fn confirm_save(&self) -> Result<Option<QuorumRisk>> {
+        match self.leader.ask(&Request::ConfirmSave).await {
+            Ok(Reply::SaveConfirmed(risk)) => Ok(risk),
+            Ok(_) => Err(wrong_reply()),
+            Err(Error::NoMajority { patience, .. }) => Err(Error::SaveUnconfirmed { patience }),
+            Err(error) => Err(error),
+        }
     }
 
     /// Lets go of a job's unnamed result, which would otherwise stay until it expires.

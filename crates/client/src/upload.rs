@@ -19,8 +19,8 @@ use tidewater_control::protocol::{Reply, Request, Upload};
 use tidewater_format::{Open, Paths, ResultWriter, cut, encode_schema, pin, scan};
 use tidewater_machine::Cancel;
 use tidewater_model::{
-    ByteCount, FileId, Format, Input, InputFile, JobId, Manifest, Split, Splits, StoredFile, TaskError,
-    WorkerId,
+    ByteCount, FileId, Format, Input, InputFile, JobId, Manifest, QuorumRisk, Split, Splits, StoredFile,
+    TaskError, WorkerId,
 };
 use tokio::time::sleep;
 
@@ -70,14 +70,14 @@ impl Drop for StopOnDrop {
 
 impl Client {
     /// Stores the files at `path` as a table, replacing `name` atomically. As each part is stored,
-    /// `progress` is given its size and that of the whole input.
+    /// `progress` is given its size and that of the whole input. It ends with [`Client::confirm_save`].
     pub async fn put(
         &self,
         name: &str,
         path: &str,
         copies: u8,
         progress: impl Fn(ByteCount, ByteCount),
-    ) -> Result<Manifest> {
+    ) -> Result<(Manifest, Option<QuorumRisk>)> {
         let path = path.to_owned();
         let (input, schema) = blocking(move || {
             let source = pin(&path)?;
@@ -96,7 +96,8 @@ impl Client {
         match lease.guard(uploading.store_all(progress)).await {
             Ok(manifest) => {
                 let publish = Request::Publish { id, name: name.into(), manifest: manifest.clone() };
-                self.change(publish, wrong_reply).await.map(|()| manifest)
+                self.change(publish, wrong_reply).await?;
+                Ok((manifest, self.confirm_save().await?))
             }
             Err(error) => {
                 lease.end().await;

@@ -153,6 +153,17 @@ impl Consensus {
         self.as_leader(now, |replica| replica.propose(command))
     }
 
+    /// Appends an empty entry, and gives its index. A worker stores the commit index along with each write,
+    /// so a disk that holds this entry also records that all entries applied so far are committed.
+    pub fn propose_barrier(&mut self, now: Duration) -> Result<u64, Refusal> {
+        self.propose(now, Bytes::new())
+    }
+
+    /// At the leader, the members that have fsynced the entry at `index`. None are given until it is applied.
+    pub fn members_holding(&self, index: u64) -> impl Iterator<Item = &Member> {
+        self.replica().into_iter().flat_map(move |replica| replica.members_holding(index))
+    }
+
     /// Starts a read that will see everything committed so far, by this leader or any other.
     pub fn read(&mut self, now: Duration) -> Result<ReadId, Refusal> {
         self.as_leader(now, Replica::read)

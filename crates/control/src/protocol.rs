@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    ByteCount, Failure, JobId, JobLabel, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan, WorkerId,
+    ByteCount, Failure, JobId, JobLabel, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan,
+    QuorumRisk, WorkerId,
 };
 
 pub use crate::fingerprint::{Fingerprint, InputState};
@@ -79,6 +80,9 @@ pub enum Request {
     /// Asks whether this request has been accepted before, and submits nothing. Gives [`Reply::Done`] if
     /// it has, [`Reply::NotFound`] if the id is not known, and a refusal if another request has the id.
     Recognize { id: JobId, fingerprint: Fingerprint },
+    /// Gives [`Reply::SaveConfirmed`] once every table published so far would be recoverable after the loss
+    /// of any one machine. Send it after a job or an upload has saved a table, before telling anyone so.
+    ConfirmSave,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +109,7 @@ pub enum Reply {
         manifest: Manifest,
     },
     Copysets(Vec<Vec<WorkerId>>),
+    SaveConfirmed(Option<QuorumRisk>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -151,6 +156,12 @@ pub struct Cluster {
     pub term: u64,
     pub as_of: Version,
     pub workers: Vec<WorkerStatus>,
+}
+
+impl Cluster {
+    pub fn quorum_risk(&self) -> Option<QuorumRisk> {
+        QuorumRisk::of(self.workers.iter().map(|worker| &worker.member))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

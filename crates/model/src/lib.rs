@@ -17,6 +17,7 @@ mod input;
 mod member;
 mod memory;
 mod plan;
+mod quorum;
 mod report;
 mod table;
 mod task;
@@ -33,6 +34,7 @@ pub use input::{Folders, Format, Input, InputFile, LARGEST_FILE, Location, Slice
 pub use member::{LEADER_RESTS_FROM, Member};
 pub use memory::MemoryPlan;
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
+pub use quorum::QuorumRisk;
 pub use report::{
     ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, PrunedReport, Receipt,
     RedoneReport, ShuffleReport, StageReport, WorkerReport,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewater_consensus::Roster;
 use tidewater_control::protocol::Reply;
 use tidewater_control::{Action, Control, Event, Ticket};
+use tidewater_model::QuorumRisk;
 use tidewater_net::{ClusterId, Dialer, Identity};
 use tidewater_store::Store;
 use tokio::sync::{mpsc, oneshot};
@@ -166,6 +167,12 @@ impl Driver {
             if roster.member(member.id).is_none() {
                 self.dialer.set_dead(member.id, true);
             }
+        }
+        let earlier_risk = self.roster.as_ref().and_then(|earlier| QuorumRisk::of(earlier.members()));
+        if let Some(risk) = QuorumRisk::of(roster.members())
+            && Some(&risk) != earlier_risk.as_ref()
+        {
+            tracing::warn!("{risk}");
         }
         self.roster = Some(roster);
     }

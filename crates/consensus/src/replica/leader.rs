@@ -10,7 +10,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{ReadState, StateRole};
 use rand::seq::IteratorRandom;
-use tidewater_model::WorkerId;
+use tidewater_model::{Member, WorkerId};
 
 use super::membership::Wishes;
 use super::pace::Pace;
@@ -148,6 +148,14 @@ impl Replica {
         let proposal = Message { msg_type: MessageType::MsgPropose, entries, ..Message::default() };
         self.node.raft.step(proposal).map_err(|_| Refusal::Busy)?;
         Ok(self.last().index)
+    }
+
+    pub fn members_holding(&self, index: u64) -> impl Iterator<Item = &Member> {
+        let is_applied = self.is_leading() && index <= self.applied.index;
+        let progress = self.node.raft.prs();
+        self.roster.members().filter(move |member| {
+            is_applied && progress.get(member.id.0).is_some_and(|progress| progress.matched >= index)
+        })
     }
 
     pub fn read(&mut self) -> Result<ReadId, Refusal> {

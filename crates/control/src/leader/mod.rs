@@ -7,6 +7,7 @@
 //! An event costs the leader work for the workers that it concerns, never for all of them. Only a tick,
 //! the start of a job and a change of members look at every worker.
 
+mod confirm_save;
 mod farewell;
 mod instalments;
 mod jobs;
@@ -198,6 +199,7 @@ impl Leader {
         if self.gathering_until.is_none() {
             self.jobs.advance(cx, &mut self.links);
             self.publish_uploads(cx);
+            self.answer_barriers(cx);
         }
         self.links.flush(cx);
     }

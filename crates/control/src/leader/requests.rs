@@ -15,7 +15,7 @@ use tidewater_model::{
 use super::repair::DISK_RESERVE;
 use super::roll_call::RollCall;
 use super::waiting::{Step, Wait, propose};
-use super::{Leader, instalments, placement, reports};
+use super::{Leader, confirm_save, instalments, placement, reports};
 use crate::catalog::{Command, MOST_COPIES, NewJob, listing, refusal};
 use crate::context::Context;
 use crate::protocol::{Readable, Reader, Reply, Request, Submission, Upload};
@@ -63,6 +63,7 @@ impl Leader {
                 check_files(&manifest.files)?;
                 self.publish(cx, *id, manifest, request)?
             }
+            Request::ConfirmSave => confirm_save::begin(cx),
             &Request::Abandon(id) => propose(cx, &Command::Abandon(id), None, None),
             &Request::Drain(worker) | &Request::Remove(worker)
                 if cx.catalog.members.get(worker).is_none() =>

@@ -7,7 +7,7 @@ use tidewater_consensus::ReadId;
 use tidewater_model::{JobId, WorkerId};
 
 use super::roll_call::RollCall;
-use super::{Leader, instalments};
+use super::{Leader, confirm_save, instalments};
 use crate::catalog::{Command, listing};
 use crate::context::Context;
 use crate::event::Ticket;
@@ -36,6 +36,8 @@ pub(super) enum Wait {
     Watching(JobId),
     JobEnd(JobId),
     Removal(WorkerId),
+    /// A [`Request::ConfirmSave`], with the index of its barrier entry.
+    Barrier(u64),
 }
 
 /// What to do about a request.
@@ -119,6 +121,16 @@ impl Leader {
             self.waiting.take(|wait, _| matches!(wait, Wait::Removal(id) if members.get(*id).is_none()))
         {
             cx.reply(ticket, Reply::Done);
+        }
+    }
+
+    pub(super) fn answer_barriers(&mut self, cx: &mut Context) {
+        let is_replicated = |wait: &mut Wait, _| match wait {
+            Wait::Barrier(index) => confirm_save::is_replicated(cx, *index),
+            _ => false,
+        };
+        for (ticket, _) in self.waiting.take(is_replicated) {
+            cx.reply(ticket, confirm_save::reply(cx));
         }
     }
 

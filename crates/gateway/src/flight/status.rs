@@ -13,7 +13,7 @@ const MOST_MESSAGE_BYTES: usize = 2000;
 pub fn status(error: impl Into<Error>) -> Status {
     let error = error.into();
     let code = match &error {
-        Error::NoMajority { .. } => Code::Unavailable,
+        Error::NoMajority { .. } | Error::SaveUnconfirmed { .. } => Code::Unavailable,
         Error::Failed(failure) => match failure.kind {
             FailureKind::Invalid => Code::InvalidArgument,
             FailureKind::Refused => Code::ResourceExhausted,

@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use serde::Serialize;
 use tidewater_client::{Cluster, WorkerState};
-use tidewater_model::{ByteCount, WorkerId};
+use tidewater_model::{ByteCount, QuorumRisk, WorkerId};
 
-use super::{Place, connect};
+use super::{Place, connect, warn_of_quorum_risk};
 use crate::args::security::Locks;
 use crate::args::{ClusterCommand, Size, Target};
 use crate::error::Result;
@@ -45,6 +45,7 @@ async fn up(folder: &Path, size: Size, locks: &Locks) -> Result<()> {
         indicatif::HumanCount(started.children.len() as u64),
         duration(began.elapsed().as_secs_f64())
     ));
+    warn_of_quorum_risk(started.quorum_risk);
     if !started.frozen.is_empty() {
         note(format!("Frozen by a signal, and left as they are: {}.", started.frozen.join(", ")));
     }
@@ -68,6 +69,7 @@ struct Status {
     /// None when there is no leader.
     term: Option<u64>,
     copies_share_a_machine: bool,
+    warnings: Vec<String>,
     workers: Vec<Worker>,
 }
 
@@ -137,7 +139,8 @@ impl Status {
             process: None,
         });
         let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
-        let mut status = Self { term, copies_share_a_machine: !slots.is_empty(), workers };
+        let warnings = cluster.and_then(Cluster::quorum_risk).iter().map(QuorumRisk::to_string).collect();
+        let mut status = Self { term, copies_share_a_machine: !slots.is_empty(), warnings, workers };
         slots.into_iter().for_each(|slot| status.add(slot));
         status
     }
@@ -184,6 +187,7 @@ impl Status {
         if self.copies_share_a_machine {
             note(format!("This is a local cluster. {SHARED_MACHINE}"));
         }
+        self.warnings.iter().for_each(|warning| note(format!("warning: {warning}.")));
         Ok(())
     }
 }

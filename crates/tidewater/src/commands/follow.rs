@@ -10,7 +10,7 @@ use tidewater_client::{Client, Fingerprint, Output, Readable};
 use tidewater_model::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
-use super::{export, print_rows};
+use super::{export, print_rows, warn_of_quorum_risk};
 use crate::args::Delivery;
 use crate::args::deadline::Deadline;
 use crate::error::{Error, Result, unusable};
@@ -27,13 +27,15 @@ pub struct Follower {
     output: Option<Output>,
     /// The latest that was heard.
     report: JobReport,
+    /// The job saves a table, and the cluster has yet to confirm that this would outlast a machine.
+    has_unconfirmed_save: bool,
 }
 
 impl Follower {
     /// Refuses, before anything runs, a place that the result or the report could not be put in.
     pub async fn new(id: JobId, delivery: Delivery) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
-        let mut follower = Self { id, delivery, output: None, report };
+        let mut follower = Self { id, delivery, output: None, report, has_unconfirmed_save: false };
         // This also replaces an earlier job's report, which must not pass for this one's.
         follower.write_report()?;
         if let Some(given) = &follower.delivery.output {
@@ -56,6 +58,11 @@ impl Follower {
     /// See [`Output::bind_to_request`].
     pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
         Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
+    }
+
+    /// Says that the job saves a table, which [`Self::deliver`] must then have confirmed.
+    pub fn expect_save(&mut self) {
+        self.has_unconfirmed_save = true;
     }
 
     pub fn print_unless_exported(&mut self, format: Format) {
@@ -103,8 +110,12 @@ impl Follower {
         }
     }
 
-    /// Exports and prints the result of a job that has succeeded, as far as either was asked for.
-    pub async fn deliver(&self, client: &Client) -> Result<()> {
+    /// Confirms, exports and prints the result of a job that has succeeded, as far as each was asked for.
+    pub async fn deliver(&mut self, client: &Client) -> Result<()> {
+        if self.has_unconfirmed_save {
+            warn_of_quorum_risk(client.confirm_save().await?);
+            self.has_unconfirmed_save = false;
+        }
         let output = self.output.as_ref().filter(|output| !output.is_whole());
         if output.is_some() || self.delivery.format.is_some() {
             let snapshot = client.open(Readable::Result(self.id)).await?;
@@ -130,6 +141,13 @@ impl Follower {
     fn note_failure(&mut self, error: Error) -> Error {
         let id = self.id;
         let error = match error {
+            Error::Unknown(cause)
+                if self.report.state == JobState::Succeeded && self.has_unconfirmed_save =>
+            {
+                Error::Unknown(format!(
+                    "job {id} succeeded and {cause}.\n`tidewater job wait {id}` confirms it."
+                ))
+            }
             Error::Unknown(cause) if self.report.state == JobState::Succeeded => {
                 Error::Unknown(format!("job {id} succeeded, but its result was not fetched: {cause}"))
             }

@@ -43,6 +43,11 @@ async fn wait(JobTarget { job, target }: JobTarget, delivery: Delivery) -> Resul
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, and no unknown outcome.
         client.job(id).await?;
+        // A job that is too old to be listed may have saved a table too.
+        let listed = client.glance_at_jobs().await?.into_iter().find(|job| job.id == id);
+        if listed.is_none_or(|job| job.table.is_some()) {
+            follower.expect_save();
+        }
         follower.watch(&client).await?;
         follower.deliver(&client).await.map(|()| note(summary(follower.report())))
     };

@@ -15,6 +15,7 @@ use std::io::{self, BufWriter};
 use std::path::Path;
 
 use tidewater_client::{Client, Output, Snapshot};
+use tidewater_model::QuorumRisk;
 
 use crate::args::security::Keys;
 use crate::args::{Patience, Target};
@@ -60,6 +61,12 @@ fn connect(target: &Target) -> Result<Client> {
 fn warn_of_a_lone_copy(copies: usize) {
     if copies == 1 {
         note("warning: there is only one copy, because the cluster has only one worker");
+    }
+}
+
+fn warn_of_quorum_risk(risk: Option<QuorumRisk>) {
+    if let Some(risk) = risk {
+        note(format!("warning: {risk}."));
     }
 }
 

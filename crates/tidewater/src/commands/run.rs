@@ -59,6 +59,9 @@ impl Running {
         if !analyzing && self.args.save.is_none() {
             self.follower.print_unless_exported(Format::Table);
         }
+        if self.args.save.is_some() {
+            self.follower.expect_save();
+        }
         see_through(&client, self.name, prepared, &mut self.follower, interrupts).await?;
         if analyzing {
             print(format!("\n{}", describe(self.follower.report())))?;

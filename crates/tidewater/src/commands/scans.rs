@@ -57,6 +57,7 @@ async fn save(night: Night, destination: Destination, target: &Target) -> Result
     let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobName::new(None));
     let prepared = interrupts.guard(client.prepare_scans(night, destination)).await?;
     let mut follower = Follower::new(name.id, Delivery::default()).await?;
+    follower.expect_save();
     see_through(&client, name, Some(prepared), &mut follower, &interrupts).await?;
     let (output, seconds) = (&follower.report().output, follower.report().seconds);
     let copies = count(output.copies.into(), "copy");

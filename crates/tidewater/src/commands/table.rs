@@ -4,7 +4,7 @@ use serde_json::json;
 use tidewater_client::{Output, Readable, TableSummary};
 use tidewater_model::{ByteCount, Manifest};
 
-use super::{connect, export, print_rows, warn_of_a_lone_copy};
+use super::{connect, export, print_rows, warn_of_a_lone_copy, warn_of_quorum_risk};
 use crate::args::{TableCommand, Target};
 use crate::error::Result;
 use crate::interrupt::Interrupts;
@@ -19,8 +19,9 @@ pub async fn execute(command: TableCommand) -> Result<()> {
                 bar.set_length(total.0);
                 bar.inc(size.0);
             };
-            let manifest = client.put(&name, &path, copies.copies, stored).await?;
+            let (manifest, risk) = client.put(&name, &path, copies.copies, stored).await?;
             drop(bar);
+            warn_of_quorum_risk(risk);
             warn_of_a_lone_copy(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
             announce(&format!("Stored {name}"), &name, &manifest, &target)
         }

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use tidewater_client::WorkerState;
-use tidewater_model::{Failure, FailureKind};
+use tidewater_model::{Failure, FailureKind, QuorumRisk};
 use tokio::time::{Instant, sleep};
 
 use super::{LocalCluster, Slot, cores_each, kill, label, process, take_turn};
@@ -30,6 +30,8 @@ pub struct Started {
     pub children: HashMap<usize, Child>,
     /// The addresses of workers that somebody has frozen. They are left alone, and not waited for.
     pub frozen: Vec<String>,
+    /// As the leader last described the cluster.
+    pub quorum_risk: Option<QuorumRisk>,
     /// Whether the workers end when this process does.
     tied: bool,
 }
@@ -40,7 +42,8 @@ impl LocalCluster {
         let _turn = take_turn(folder)?;
         let cluster = Self::lay_out(folder, size, locks)?;
         let was_stopped = cluster.is_stopped();
-        let mut started = Started { cluster, children: HashMap::new(), frozen: Vec::new(), tied };
+        let mut started =
+            Started { cluster, children: HashMap::new(), frozen: Vec::new(), quorum_risk: None, tied };
         match started.bring_up().await {
             Err(error) if was_stopped => {
                 started.stop_children();
@@ -71,6 +74,7 @@ impl Started {
             let all_running = self.tend(&slots)?;
             let up: HashSet<_> = match client.cluster().await {
                 Ok(cluster) => {
+                    self.quorum_risk = cluster.quorum_risk();
                     let up = cluster.workers.into_iter().filter(|worker| worker.state == WorkerState::Up);
                     up.map(|worker| worker.member.address).collect()
                 }
