@@ -21,6 +21,7 @@ mod fingerprint;
 mod leader;
 mod message;
 pub mod protocol;
+mod replay;
 mod worker;
 
 use std::time::Duration;
@@ -38,6 +39,7 @@ use crate::leader::Leader;
 use crate::message::{Body, Envelope, Kind};
 pub use crate::message::{Message, Vitals};
 use crate::protocol::Version;
+pub use crate::replay::ReplayedCatalog;
 use crate::worker::Worker;
 
 const TICK: Duration = Duration::from_millis(100);

@@ -26,6 +26,7 @@ mod hands;
 mod log_file;
 mod outbox;
 mod probes;
+mod salvage;
 mod startup;
 mod stderr;
 
@@ -55,6 +56,7 @@ use crate::folder::DataFolder;
 pub use crate::folder::{Layout, departure_mark, mark_departure};
 use crate::hands::{Events, Hands, tell};
 pub use crate::log_file::LogContents;
+pub use crate::salvage::{copy_log, salvage_log};
 pub use crate::stderr::QueuedStderr;
 
 /// One data thread moves about as much as this many tasks make and read.

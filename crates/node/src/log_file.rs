@@ -25,7 +25,7 @@ const FORMAT_MARK: &str = "format-6";
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
 /// A record's length and checksum.
-const HEADER_BYTES: u64 = 16;
+pub(crate) const HEADER_BYTES: u64 = 16;
 /// Space that is given up when the disk fills, so that the log can record the clean-up that frees more.
 const BALLAST_BYTES: usize = 256 << 10;
 
@@ -37,32 +37,33 @@ pub struct LogContents {
     /// Whether records that had been fsynced are corrupt or missing.
     pub is_damaged: bool,
     /// Where the last good record ends.
-    end: u64,
+    pub(crate) end: u64,
 }
 
 impl LogContents {
     /// Reads a log without changing it. A file that does not exist is an empty log, and is not damaged.
-    pub fn read(path: &Path) -> io::Result<Self> {
+    pub(crate) fn read(path: &Path) -> io::Result<Self> {
         let file = match File::open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
             file => file?,
         };
-        let mut reader = BufReader::new(&file);
-        let mut first_bytes = [0; WATERMARK_BYTES as usize];
-        match reader.read_exact(&mut first_bytes) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                return Ok(Self { is_damaged: true, ..Self::default() });
-            }
-            read => read?,
+        let length = file.metadata()?.len();
+        Self::parse(BufReader::new(file), length, path)
+    }
+
+    /// Reads the `length` bytes of the log at `path` from `reader`.
+    pub(crate) fn parse(mut reader: impl Read, length: u64, path: &Path) -> io::Result<Self> {
+        if length < WATERMARK_BYTES {
+            return Ok(Self { is_damaged: true, ..Self::default() });
         }
         if !path.with_file_name(FORMAT_MARK).try_exists()? {
             return Err(other_version(path));
         }
-        // Measured after the watermark was read, because a running worker may be appending.
-        let length = file.metadata()?.len();
+        let mut first_bytes = [0; WATERMARK_BYTES as usize];
+        reader.read_exact(&mut first_bytes)?;
         let mut saved = None;
         let mut end = WATERMARK_BYTES;
-        while let Some(record) = read_record(&mut reader, length.saturating_sub(end))? {
+        while let Some(record) = read_record(&mut reader, length - end)? {
             let write = postcard::from_bytes(&record).map_err(|_| other_version(path))?;
             saved = Some(Saved::after(saved, write));
             end += HEADER_BYTES + record.len() as u64;
@@ -296,6 +297,20 @@ mod tests {
             } else {
                 assert!(is_reported(contents), "flipped at byte {at}");
             }
+        }
+    }
+
+    #[test]
+    fn salvage_corrects_any_one_flipped_bit() {
+        let folder = tempfile::tempdir().unwrap();
+        let layout = Layout::new(folder.path());
+        let (whole, latest) = history(&layout).pop().unwrap();
+        for at in 0..whole.len() {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 1 << (at % 8);
+            fs::write(layout.log(), flipped).unwrap();
+            let contents = crate::salvage_log(&layout.log()).unwrap();
+            assert!(!contents.is_damaged && contents.saved == latest, "at byte {at}");
         }
     }
 

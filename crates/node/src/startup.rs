@@ -13,16 +13,16 @@
 //! from which nothing is ever deleted, beside a copy of the damaged log.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
 use tidewater_consensus::{Config, Saved};
 use tidewater_net::ClusterId;
 use tidewater_store::{CopyName, list_copies};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::{Layout, QUARANTINED_LOG_PREFIX, make_durably};
-use crate::log_file::{LogContents, LogFile, mark_format};
+use crate::log_file::{LogContents, LogFile};
+use crate::salvage::copy_log;
 
 /// Opens the log, and restricts `config` to what is safe with the state in which it was found.
 pub(crate) fn open_log(layout: &Layout, config: &mut Config) -> io::Result<(LogFile, Option<Saved>)> {
@@ -95,13 +95,7 @@ fn quarantine(layout: &Layout, contents: &LogContents, copies: &[(CopyName, Path
     }
     File::open(layout.quarantined_files())?.sync_all()?;
     if contents.is_damaged {
-        let bytes = fs::read(layout.log())?;
-        let mut kept =
-            File::create(folder.join(format!("{QUARANTINED_LOG_PREFIX}{:016x}", xxh3_64(&bytes))))?;
-        kept.write_all(&bytes)?;
-        kept.sync_all()?;
-        mark_format(&folder)?;
-        File::open(&folder)?.sync_all()?;
+        copy_log(&layout.log(), &folder, QUARANTINED_LOG_PREFIX)?;
     }
     tracing::error!(
         files = copies.len(),

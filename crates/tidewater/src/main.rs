@@ -40,6 +40,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Scans(command) => as_client(commands::scans::execute(command)),
         Command::Serve(serve) => as_client(commands::serve::serve(serve)),
         Command::Node(node) => commands::node::serve(node),
+        Command::Recover(recover) => commands::recover::execute(recover),
         Command::Credentials(command) => commands::credentials::execute(command),
         Command::Completions { shell } => print_completions(shell),
         Command::Sweep { folder } => local::sweep(&folder),

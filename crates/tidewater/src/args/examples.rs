@@ -58,6 +58,15 @@ pub const CLUSTER_DOWN: &str = "Example:\n  tidewater cluster down --cluster nig
 pub const CLUSTER_DRAIN: &str = "Example:\n  tidewater cluster drain w4 --cluster 10.0.0.1:7440";
 pub const CLUSTER_REMOVE: &str = "Example:\n  tidewater cluster remove w4 --cluster 10.0.0.1:7440";
 
+pub const RECOVER: &str = "\
+Examples:
+  Export the tables, and load one into a new cluster:
+    tidewater recover --data /var/lib/tidewater --output rescued
+    tidewater table put totals rescued/tables/totals --cluster 10.0.1.1:7440
+
+  For folders on several machines, run that on each, copy the outputs into one, and finish there:
+    tidewater recover --output rescued";
+
 pub const TABLE: &str = "\
 Example:
   tidewater table put trips trips.csv --cluster night

@@ -48,6 +48,9 @@ pub enum Command {
     /// Run one worker of a cluster
     #[command(after_help = examples::NODE)]
     Node(Node),
+    /// Export the tables of a cluster that has lost its majority for good, from the data folders that survive
+    #[command(after_help = examples::RECOVER)]
+    Recover(Recover),
     /// Make the keys that a cluster needs beyond loopback
     #[command(subcommand, after_help = examples::CREDENTIALS)]
     Credentials(CredentialsCommand),
@@ -117,6 +120,19 @@ pub struct NightArgs {
     /// How many scans go in each file
     #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..))]
     pub rows_per_file: u64,
+}
+
+#[derive(Debug, Args)]
+pub struct Recover {
+    /// Workers' data folders, which are only read. With none, use what OUT has collected already
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    pub data: Vec<PathBuf>,
+    /// A new or empty folder, or that of an earlier recovery to add to. Tables appear in OUT/tables
+    #[arg(long, value_name = "OUT")]
+    pub output: PathBuf,
+    /// Answer in JSON
+    #[arg(long)]
+    pub json: bool,
 }
 
 #[derive(Debug, Args)]

@@ -6,6 +6,7 @@ pub mod demo;
 mod follow;
 pub mod job;
 pub mod node;
+pub mod recover;
 pub mod run;
 pub mod scans;
 pub mod serve;

@@ -4,10 +4,25 @@ use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
+use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::common::{Outcome, Running, command, eventually, own_network, scratch, tidewater};
+use crate::common::{Outcome, Running, Signal, command, eventually, own_network, scratch, signal, tidewater};
+
+/// Delays the writes of the thread named `log`, other than those of the watermark at offset 0.
+const SLOW_LOG: &str = r#"
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *bytes, size_t count, off_t offset) {
+    char thread[16];
+    prctl(PR_GET_NAME, thread);
+    if (offset > 0 && strcmp(thread, "log") == 0) usleep(500000);
+    return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+"#;
 
 pub struct Machines {
     /// Declared first, so that the processes end before their folders are removed.
@@ -42,17 +57,42 @@ impl Machines {
 
     /// Starts a worker's process with these peers, and leaves it to the caller.
     pub fn spawn(&self, worker: usize, peers: &[String]) -> Running {
+        Running::start(&mut self.node(worker, peers))
+    }
+
+    fn node(&self, worker: usize, peers: &[String]) -> Command {
         let mut node = command(&["node", "--memory", "64MiB", "--cores", "1"]);
         node.args(["--listen", &self.addresses[worker], "--label", &self.labels[worker]]);
         node.args(["--health", &self.health_address(worker)]);
         node.arg("--data").arg(self.data(worker));
         node.args(peers.iter().flat_map(|peer| ["--peers", peer]));
-        Running::start(&mut node)
+        node
     }
 
     pub fn restart(&mut self, worker: usize) {
         self.kill(worker);
         self.processes[worker] = Some(self.spawn(worker, &self.addresses));
+    }
+
+    /// Each write of its log then reaches the file half a second late, while all else runs at full speed.
+    pub fn restart_with_slow_log(&mut self, worker: usize) {
+        fs::write(self.path("slow.c"), SLOW_LOG).unwrap();
+        let mut compile = Command::new("cc");
+        compile.args(["-shared", "-fPIC", "-o", "slow.so", "slow.c"]).current_dir(&self.root);
+        assert!(compile.status().unwrap().success());
+        self.kill(worker);
+        let mut node = self.node(worker, &self.addresses);
+        self.processes[worker] = Some(Running::start(node.env("LD_PRELOAD", self.path("slow.so"))));
+    }
+
+    pub fn signal(&self, worker: usize, sent: Signal) {
+        signal(self.processes[worker].as_ref().expect("a running worker").pid(), sent);
+    }
+
+    /// Asks the worker to stop, and gives what it logged.
+    pub fn stop(&mut self, worker: usize) -> Outcome {
+        self.signal(worker, Signal::TERM);
+        self.processes[worker].take().expect("a running worker").wait()
     }
 
     pub fn kill(&mut self, worker: usize) {

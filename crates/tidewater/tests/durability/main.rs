@@ -6,6 +6,7 @@ mod common;
 mod logs;
 mod machines;
 mod ownership;
+mod recovery;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,0 +1,324 @@
+//! `tidewater recover` after the permanent loss of a majority, and the warnings that come before it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
+use serde_json::{Value, json};
+
+use crate::common::{Cluster, Outcome, Running, Signal, command, duckdb, eventually, tidewater};
+use crate::logs::IN_FIRST_RECORD;
+use crate::machines::Machines;
+use crate::{contents, flip};
+
+const WARNING: &str = "cannot survive the loss of one machine";
+/// A copy starts with one page of checksums.
+const FIRST_DATA_PAGE: usize = 4096;
+
+/// Runs `recover` on these workers' folders, and checks that it leaves them as they were.
+fn recover(machines: &Machines, workers: &[usize], output: &str) -> Outcome {
+    let folders = || workers.iter().map(|&worker| contents(machines.data(worker))).collect::<Vec<_>>();
+    let before = folders();
+    let mut recover = command(&["recover", "--json", "--output", &machines.path(output)]);
+    for &worker in workers {
+        recover.arg("--data").arg(machines.data(worker));
+    }
+    let outcome = Running::start(&mut recover).wait();
+    assert!(folders() == before, "a data folder was changed");
+    outcome
+}
+
+/// The greatest `n` in a recovered table, which DuckDB finds to hold each number from 1 to that once.
+#[track_caller]
+fn rows_in(folder: &str) -> u64 {
+    let facts =
+        duckdb(&format!("SELECT count(*), count(DISTINCT n), coalesce(max(n), 0) FROM '{folder}/*.parquet'"));
+    let facts: Vec<u64> = facts[0].split(',').map(|number| number.parse().unwrap()).collect();
+    assert!(facts.iter().all(|&fact| fact == facts[0]), "{facts:?}");
+    facts[0]
+}
+
+fn save(machines: &Machines, table: &str, rows: u64) -> Outcome {
+    let input = format!("t={}", machines.numbers(rows));
+    machines.run(&[
+        "run",
+        "SELECT n FROM t GROUP BY n",
+        "--table",
+        &input,
+        "--save",
+        table,
+        "--patience",
+        "8s",
+    ])
+}
+
+fn stop_all(machines: &mut Machines) {
+    (0..machines.addresses.len()).for_each(|worker| machines.kill(worker));
+}
+
+fn copies_of(machines: &Machines, worker: usize) -> Vec<PathBuf> {
+    let folder = machines.data(worker).join("files");
+    contents(&folder).into_keys().map(|name| folder.join(name)).collect()
+}
+
+/// Every process is killed as soon as the last save is confirmed. Then each side is recovered alone.
+fn check_either_side(labels: &[&str], sides: [&[usize]; 2]) {
+    for ends_with_upload in [false, true] {
+        let mut machines = Machines::start(labels);
+        machines.put("kept", 100);
+        machines.put("dropped", 5);
+        machines.put("replaced", 7);
+        machines.run(&["table", "drop", "dropped"]).succeeded();
+        let nothing = "SELECT n FROM kept WHERE n < 0 GROUP BY n";
+        machines.run(&["run", nothing, "--save", "empty"]).succeeded();
+        let last =
+            if ends_with_upload { machines.put("replaced", 5000) } else { save(&machines, "replaced", 5000) };
+        stop_all(&mut machines);
+        last.ended_with(0, WARNING);
+
+        for (side, output) in sides.into_iter().zip(["first", "second"]) {
+            let report = recover(&machines, side, output).json();
+            assert_eq!(report["has_every_confirmed_save"], true, "{report:#}");
+            let tables = report["tables"].as_array().unwrap().iter();
+            let found = tables
+                .map(|table| (table["name"].as_str().unwrap(), rows_in(table["path"].as_str().unwrap())));
+            assert_eq!(found.collect::<Vec<_>>(), [("empty", 0), ("kept", 100), ("replaced", 5000)]);
+        }
+        let successor = Machines::start(&["c"]);
+        successor.run(&["table", "put", "replaced", &machines.path("second/tables/replaced")]).succeeded();
+        successor.check_rows("replaced", 5000);
+    }
+}
+
+#[test]
+fn either_of_two_workers_has_every_confirmed_save() {
+    check_either_side(&["a", "b"], [&[0], &[1]]);
+}
+
+#[test]
+fn either_machine_of_three_workers_has_every_confirmed_save() {
+    check_either_side(&["a", "a", "b"], [&[0, 1], &[2]]);
+    check_either_side(&["b", "a", "a"], [&[0], &[1, 2]]);
+}
+
+/// The two `a` workers commit by themselves, while `b` answers roll calls and stores files but lags in its log.
+#[test]
+fn a_save_is_not_confirmed_while_its_log_entry_is_on_one_machine() {
+    for is_upload in [false, true] {
+        let mut machines = Machines::start(&["a", "a", "b"]);
+        machines.put("t", 10);
+        machines.restart_with_slow_log(2);
+        machines.await_ready(2);
+        machines.await_all_up();
+        if is_upload {
+            machines.put("t", 20)
+        } else {
+            save(&machines, "t", 20).succeeded()
+        };
+        stop_all(&mut machines);
+        recover(&machines, &[2], "out").succeeded();
+        assert_eq!(rows_in(&machines.path("out/tables/t")), 20);
+    }
+}
+
+#[test]
+fn a_save_that_cannot_reach_a_second_machine_has_an_unknown_outcome_until_it_can() {
+    let machines = Machines::start(&["a", "a", "b"]);
+    let input = format!("t={}", machines.numbers(10));
+    let run = ["run", "SELECT n FROM t GROUP BY n", "--table", &input, "--save", "t", "--detach"];
+    let job = machines.run(&run).succeeded().stdout;
+    let show = || machines.run(&["job", "show", job.trim(), "--json"]).json();
+    eventually("the job's end", || (show()["state"] == "succeeded").then_some(()));
+    machines.signal(2, Signal::STOP);
+    // Other changes are still committed, by the two `a` workers.
+    machines.run(&["table", "drop", "other"]).ended_with(2, "no table");
+    machines.run(&["job", "wait", job.trim(), "--patience", "5s"]).ended_with(4, "not confirmed as saved");
+    machines.signal(2, Signal::CONT);
+    machines.run(&["job", "wait", job.trim()]).ended_with(0, WARNING);
+}
+
+/// Each client replaces its own table with ever longer ones, until every worker is killed under it.
+#[test]
+fn saves_under_load_are_recovered_from_either_machine() {
+    const CLIENTS: u64 = 4;
+    let mut machines = Machines::start(&["a", "a", "b"]);
+    let confirmed = [const { AtomicU64::new(0) }; CLIENTS as usize];
+    thread::scope(|scope| {
+        for (client, confirmed) in (0..).zip(&confirmed) {
+            let machines = &machines;
+            scope.spawn(move || {
+                for rows in (1000 + client..).step_by(CLIENTS as usize) {
+                    if save(machines, &format!("t{client}"), rows).code != Some(0) {
+                        break;
+                    }
+                    confirmed.store(rows, Ordering::SeqCst);
+                }
+            });
+        }
+        let has_saved_often = |rows: &AtomicU64| rows.load(Ordering::SeqCst) > 1000 + 10 * CLIENTS;
+        eventually("ten saves by each client", || confirmed.iter().all(has_saved_often).then_some(()));
+        [2, 0, 1].into_iter().for_each(|worker| machines.signal(worker, Signal::KILL));
+    });
+    stop_all(&mut machines);
+    for (side, output) in [(&[0, 1][..], "a"), (&[2], "b")] {
+        recover(&machines, side, output).succeeded();
+        for (client, confirmed) in confirmed.iter().enumerate() {
+            let confirmed = confirmed.load(Ordering::SeqCst);
+            let rows = rows_in(&machines.path(&format!("{output}/tables/t{client}")));
+            assert!(
+                [confirmed, confirmed + CLIENTS].contains(&rows),
+                "{rows} after {confirmed} was confirmed"
+            );
+        }
+    }
+}
+
+#[test]
+fn folders_on_separate_machines_add_up_in_any_order() {
+    let mut machines = Machines::start(&["a", "b", "c", "d", "e"]);
+    let scans = ["scans", "save", "scans", "--rows", "200000", "--rows-per-file", "10000"];
+    machines.run(&scans).succeeded();
+    machines.run(&["table", "get", "scans", &machines.path("expected")]).succeeded();
+    // A later entry, so that a majority has recorded the commit of the first.
+    machines.run(&["table", "drop", "other"]).ended_with(2, "no table");
+    stop_all(&mut machines);
+    // Each of three survivors is left with a different third of the files.
+    let all: Vec<_> = (0..5).flat_map(|worker| contents(machines.data(worker).join("files"))).collect();
+    let all: std::collections::BTreeMap<_, _> = all.into_iter().collect();
+    (0..3).flat_map(|worker| copies_of(&machines, worker)).for_each(|copy| fs::remove_file(copy).unwrap());
+    for (position, (name, bytes)) in all.iter().enumerate() {
+        fs::write(machines.data(position % 3).join("files").join(name), bytes).unwrap();
+    }
+
+    for worker in 0..3 {
+        let outcome = recover(&machines, &[worker], &format!("out-{worker}"));
+        assert!(!PathBuf::from(machines.path(&format!("out-{worker}/tables/scans"))).exists(), "{outcome:?}");
+        let from = machines.path(&format!("out-{worker}/."));
+        assert!(Command::new("cp").args(["-r", &from, &machines.path("merged")]).status().unwrap().success());
+    }
+    // One file is damaged in transit.
+    let collected = contents(machines.path("out-0/files")).into_keys().next().unwrap();
+    flip(&PathBuf::from(machines.path("merged/files")).join(collected), |length| length / 2);
+    recover(&machines, &[], "merged").ended_with(1, "table scans lacks 1 of");
+    let outcome =
+        recover(&machines, &[0], "merged").ended_with(0, "may have been saved, replaced or dropped");
+    assert_eq!(outcome.json()["has_every_confirmed_save"], false);
+    recover(&machines, &[], "merged").succeeded();
+    assert!(
+        contents(machines.path("merged/tables/scans"))
+            .into_values()
+            .eq(contents(machines.path("expected")).into_values())
+    );
+}
+
+#[test]
+fn corrupt_pages_are_taken_from_another_copy_or_reported() {
+    let mut machines = Machines::start(&["a", "b"]);
+    // Shuffled, so that the file takes many pages.
+    let input = machines.path("shuffled.parquet");
+    duckdb(&format!("COPY (SELECT n FROM range(1, 100001) AS t(n) ORDER BY hash(n)) TO '{input}'"));
+    machines.run(&["table", "put", "t", &input]).succeeded();
+    stop_all(&mut machines);
+    flip(&copies_of(&machines, 0)[0], |_| FIRST_DATA_PAGE);
+    flip(&copies_of(&machines, 1)[0], |_| 2 * FIRST_DATA_PAGE);
+    recover(&machines, &[0], "out")
+        .ended_with(1, "fails its checksum")
+        .ended_with(1, "table t lacks 1 of its 1");
+    assert!(contents(machines.path("out/tables")).is_empty());
+    recover(&machines, &[0, 1], "out").succeeded();
+    assert_eq!(rows_in(&machines.path("out/tables/t")), 100_000);
+}
+
+#[test]
+fn the_newest_log_wins_and_a_stale_one_alone_is_not_passed_off_as_current() {
+    let mut machines = Machines::start(&["a", "b", "c"]);
+    let commit_more =
+        |machines: &Machines| machines.run(&["table", "drop", "other"]).ended_with(2, "no table");
+    machines.put("t", 10);
+    commit_more(&machines);
+    machines.restart(2);
+    machines.await_ready(2);
+    commit_more(&machines);
+    machines.kill(2);
+    machines.put("t", 20);
+    commit_more(&machines);
+    stop_all(&mut machines);
+    let stale = recover(&machines, &[2], "out").ended_with(0, "may have been saved, replaced or dropped");
+    assert_eq!(stale.json()["has_every_confirmed_save"], false);
+    assert_eq!(recover(&machines, &[0], "out").json()["has_every_confirmed_save"], true);
+    assert_eq!(rows_in(&machines.path("out/tables/t")), 20);
+}
+
+#[test]
+fn a_version_whose_commit_no_log_records_is_kept_apart() {
+    let mut machines = Machines::start(&["a"]);
+    machines.put("t", 10);
+    // Nobody waits for this job, so no entry follows the one that publishes its table.
+    let run = ["run", "SELECT n FROM t WHERE n <= 5 GROUP BY n", "--save", "u", "--detach"];
+    let job = machines.run(&run).succeeded().stdout;
+    let show = || machines.run(&["job", "show", job.trim(), "--json"]).json();
+    eventually("the job's end", || (show()["state"] == "succeeded").then_some(()));
+    stop_all(&mut machines);
+    recover(&machines, &[0], "out").ended_with(0, "no log says whether it was committed");
+    assert_eq!(rows_in(&machines.path("out/tables/t")), 10);
+    assert_eq!(rows_in(&machines.path("out/unconfirmed/u")), 5);
+    assert!(!PathBuf::from(machines.path("out/tables/u")).exists());
+}
+
+#[test]
+fn a_lone_workers_tables_outlast_its_log() {
+    let mut machines = Machines::start(&["a"]);
+    machines.put("t", 10);
+    stop_all(&mut machines);
+    let log = machines.data(0).join("log/log");
+    flip(&log, |_| IN_FIRST_RECORD);
+    recover(&machines, &[0], "corrected").succeeded();
+    assert_eq!(rows_in(&machines.path("corrected/tables/t")), 10);
+
+    flip(&log, |_| IN_FIRST_RECORD + 1);
+    let outcome = recover(&machines, &[0], "nameless").ended_with(1, "no log could be read");
+    let report: Value = serde_json::from_str(&outcome.stdout).unwrap();
+    assert_eq!(rows_in(report["unlisted"][0]["path"].as_str().unwrap()), 10);
+}
+
+#[test]
+fn recovery_refuses_mixed_clusters_and_writes_only_to_its_own_folder() {
+    let mut machines = Machines::start(&["a"]);
+    let others = Machines::start(&["a"]);
+    machines.put("t", 10);
+    stop_all(&mut machines);
+    recover(&machines, &[0], "data-0/out").ended_with(2, "inside the data folder");
+    fs::create_dir(machines.path("mine")).unwrap();
+    fs::write(machines.path("mine/notes"), "precious").unwrap();
+    recover(&machines, &[0], "mine").ended_with(2, "is not empty");
+
+    recover(&machines, &[0], "out").succeeded();
+    let (other, output) = (others.path("data-0"), machines.path("out"));
+    tidewater(&["recover", "--data", &other, "--output", &output]).ended_with(2, "one cluster at a time");
+    tidewater(&["recover", "--data", &machines.path("mine"), "--output", &output])
+        .ended_with(2, "has no log");
+    fs::write(machines.path("out/tables/t/notes"), "precious").unwrap();
+    let before = contents(&output);
+    recover(&machines, &[0], "out").ended_with(1, "move it away");
+    assert!(contents(&output) == before);
+}
+
+#[test]
+fn a_cluster_that_one_machine_could_stop_says_so() {
+    let mut machines = Machines::start(&["a", "a", "b"]);
+    machines
+        .run(&["cluster", "status"])
+        .ended_with(0, "without the label \"a\", 1 of 3 workers would be left");
+    save(&machines, "t", 10).ended_with(0, WARNING);
+    assert!(machines.stop(2).stderr.contains(WARNING));
+
+    let local = Cluster::start(2);
+    local.run(&["cluster", "up"]).ended_with(0, WARNING);
+    assert!(local.ask(&["cluster", "status"])["warnings"][0].as_str().unwrap().contains(WARNING));
+    let grown = local.run(&["cluster", "up", "--workers", "3"]).succeeded();
+    let stored = local.run(&["table", "put", "t", &machines.numbers(10)]).succeeded();
+    assert!(!grown.stderr.contains(WARNING) && !stored.stderr.contains(WARNING));
+    assert_eq!(local.ask(&["cluster", "status"])["warnings"], json!([]));
+}
