@@ -8,6 +8,8 @@
 //!    of it, however old this disk is and however far the log had lagged.
 //! 2. The job or upload that made the file has ended, so it can never publish it.
 //! 3. No version of any table lists this worker as a holder of the file, or as the target of its move.
+//! 4. If a table has the file, two of its holders are up. A worker that returns under a new id is listed for
+//!    nothing, and yet its copy may be the last.
 //!
 //! A later move may send the same file here again. It is fetched afresh once the deletion is done, and
 //! only then reported as received.
@@ -61,6 +63,8 @@ struct Held {
     is_sound: bool,
     /// Set afresh by each sweep.
     is_listed: bool,
+    /// A table has this file, and too few of its holders are up. Also set afresh by each sweep.
+    is_scarce: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,8 +86,16 @@ impl Held {
 impl Keeper {
     pub fn stored(&mut self, file: FileId, owner: JobId) {
         self.arrivals += 1;
-        self.files
-            .insert(file, Held { owner, state: State::New(self.arrivals), is_sound: true, is_listed: false });
+        self.files.insert(
+            file,
+            Held {
+                owner,
+                state: State::New(self.arrivals),
+                is_sound: true,
+                is_listed: false,
+                is_scarce: false,
+            },
+        );
         self.has_changed = true;
     }
 
@@ -134,6 +146,7 @@ impl Keeper {
         }
         self.next_sweep = cx.now + BETWEEN_SWEEPS;
         self.compare(cx, down);
+        self.mark_scarce(cx, down);
         self.tell(cx, news);
         self.collect_garbage(cx, news);
     }
@@ -186,6 +199,16 @@ impl Keeper {
         self.to_fetch = others;
     }
 
+    fn mark_scarce(&mut self, cx: &Context, down: &BTreeSet<WorkerId>) {
+        self.files.values_mut().for_each(|held| held.is_scarce = false);
+        if self.files.values().all(|held| held.is_listed) {
+            return;
+        }
+        for (_, _, file) in cx.catalog.tables.files().filter(|(_, _, file)| sources(cx, file, down) < 2) {
+            self.files.entry(file.id).and_modify(|held| held.is_scarce = true);
+        }
+    }
+
     fn tell(&mut self, cx: &Context, news: &mut Channel<News>) {
         let moves =
             cx.catalog.tables.moves().filter(|&(file, planned)| planned.to == cx.me && self.has(file));
@@ -206,7 +229,7 @@ impl Keeper {
         let (mut garbage, mut must_ask) = (Vec::new(), false);
         for (&file, held) in &mut self.files {
             let is_being_fetched = self.fetching.is_some_and(|(fetching, ..)| fetching == file);
-            if held.is_listed || is_being_fetched || jobs.is_open(held.owner) {
+            if held.is_listed || held.is_scarce || is_being_fetched || jobs.is_open(held.owner) {
                 continue;
             }
             match held.state {

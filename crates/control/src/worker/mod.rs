@@ -203,6 +203,7 @@ impl Worker {
         let changed =
             worker != cx.me && if alive { self.down.remove(&worker) } else { self.down.insert(worker) };
         if changed {
+            self.keeper.look_again();
             cx.act(Action::Liveness { worker, alive });
         }
     }

@@ -191,3 +191,20 @@ fn the_copies_of_a_leader_that_died_are_replaced() {
     world.crash(world.leader().unwrap());
     world.until(25 * SECOND, |world| world.is_whole(&table));
 }
+
+#[test]
+fn a_worker_that_returns_under_a_new_id_does_not_delete_the_last_copy() {
+    let mut world = World::new(7);
+    let table = world.put("scans", 1);
+    let file = table.files[0].id;
+    let holders: Vec<_> = table.files[0].holders.iter().map(|&id| world.place_of(id)).collect();
+    holders.iter().for_each(|&at| world.crash(at));
+    world.pass(10 * SECOND);
+    world.machines[holders[0]].disk.log = None;
+    world.restart(holders[0]);
+    world.pass(30 * SECOND);
+    assert!(world.machines[holders[0]].disk.files.contains_key(&file));
+
+    holders[1..].iter().for_each(|&at| world.restart(at));
+    world.until(30 * SECOND, |world| world.is_whole(&table) && world.files() == 3);
+}
