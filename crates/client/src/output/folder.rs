@@ -92,7 +92,15 @@ fn remove_abandoned(parent: &Path) {
     let remove = |path: PathBuf| -> io::Result<()> {
         let folder = File::open(&path)?;
         let age = folder.metadata()?.modified()?.elapsed().unwrap_or_default();
-        if age > LOCKED_WITHIN && folder.try_lock().is_ok() { fs::remove_dir_all(path) } else { Ok(()) }
+        // Someone may have put other things there, or named a folder of their own in the same way.
+        let is_part = |name: &str| name.starts_with("part-") && name.ends_with(".parquet");
+        let holds_only_parts = fs::read_dir(&path)?
+            .all(|entry| entry.is_ok_and(|entry| is_part(&entry.file_name().to_string_lossy())));
+        if age > LOCKED_WITHIN && holds_only_parts && folder.try_lock().is_ok() {
+            fs::remove_dir_all(path)
+        } else {
+            Ok(())
+        }
     };
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         if entry.file_name().to_string_lossy().starts_with(PREFIX) {
@@ -135,6 +143,17 @@ mod tests {
         }
         output.stage().unwrap();
         assert!(slow.folder.path().exists() && !abandoned.exists());
+    }
+
+    #[test]
+    fn a_folder_that_is_only_named_like_a_staged_one_is_left_alone() {
+        let root = tempfile::tempdir().unwrap();
+        let theirs = root.path().join(format!("{PREFIX}backup"));
+        fs::create_dir(&theirs).unwrap();
+        fs::write(theirs.join("notes"), "precious").unwrap();
+        File::open(&theirs).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        OutputFolder::check(&root.path().join("out")).unwrap().stage().unwrap();
+        assert_eq!(names(&theirs), ["notes"]);
     }
 
     #[test]

@@ -12,7 +12,7 @@
 
 use tidewater_control::protocol::Fingerprint;
 use tidewater_format::{STARTED, SUCCESS};
-use tidewater_model::{Failure, FailureKind, StoredFile};
+use tidewater_model::{Failure, FailureKind, FileId, StoredFile};
 use tidewater_s3::{ErrorKind, Listed, Url};
 
 use crate::retry::request_marks;
@@ -52,6 +52,17 @@ impl Part {
     pub fn empty(size: usize) -> Self {
         Self { name: format!("{PART}000000.parquet"), size: size as u64 }
     }
+
+    /// Spark's files start with `part-` too, so the whole name is compared with those that an export writes.
+    fn is_named_as_ours(&self) -> bool {
+        let stem = self.name.strip_prefix(PART).and_then(|name| name.strip_suffix(".parquet"));
+        let is_index = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
+        let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
+        let has_index_and_id = stem
+            .and_then(|stem| stem.split_once('-'))
+            .is_some_and(|(index, id)| is_index(index) && is_id(id));
+        has_index_and_id || self.name == Self::empty(0).name
+    }
 }
 
 impl Export {
@@ -81,6 +92,8 @@ impl Export {
 
     /// Takes the folder, and gives those of `parts` that it holds already.
     pub fn begin(&self, parts: &[Part]) -> Result<Vec<Part>> {
+        // The first check was before the job ran, and another program may have written here since.
+        Self::check(self.folder.clone(), self.owner.clone())?;
         let request = self.request.as_ref().map(|marks| format!("request {}\n", marks.join(" ")));
         let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
         self.check_owner(&self.folder.join(STARTED).create(&started)?)?;
@@ -90,7 +103,7 @@ impl Export {
         }
         let (sent, others): (Vec<_>, Vec<_>) =
             there.into_iter().partition(|part| parts.binary_search(part).is_ok());
-        for stale in others.iter().filter(|part| part.name.starts_with(PART) && !part.name.contains('/')) {
+        for stale in others.iter().filter(|part| part.is_named_as_ours()) {
             self.folder.join(&stale.name).delete()?;
         }
         Ok(sent)

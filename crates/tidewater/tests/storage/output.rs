@@ -127,3 +127,26 @@ fn a_request_id_reused_on_a_new_cluster_does_not_pass_off_the_earlier_output() {
     run(ROWS).succeeded();
     check_whole(&server, "out");
 }
+
+/// The folder is listed before the job and again after it. Spark's files appear just before the second time.
+#[test]
+fn what_another_program_writes_while_the_job_runs_is_left_alone() {
+    let (server, table) = server_with_input();
+    let cluster = server.cluster(3);
+    let part = "part-00000-5d1c-c000.snappy.parquet";
+    for (folder, theirs) in [("unfinished", vec![part]), ("finished", vec!["_SUCCESS", part])] {
+        let path = server.path(&format!("buckets/lake/{folder}"));
+        let names = theirs.clone();
+        let requests = AtomicUsize::new(0);
+        server.proxy.set(move |head| {
+            if head.contains(folder) && requests.fetch_add(1, SeqCst) == 1 {
+                std::fs::create_dir(&path).unwrap();
+                names.iter().for_each(|name| std::fs::write(format!("{path}/{name}"), "precious").unwrap());
+            }
+            Fault::None
+        });
+        let output = format!("s3://lake/{folder}");
+        cluster.run(&["run", ROWS, "--table", &table, "--output", &output]).ended_with(1, "is not empty");
+        assert_eq!(server.names(folder), theirs);
+    }
+}
