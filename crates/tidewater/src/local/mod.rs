@@ -19,6 +19,7 @@ mod temporary;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ use crate::error::{Result, unusable};
 pub const MOST_WORKERS: u32 = 4096;
 const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
 const ROSTER: &str = "cluster.json";
+const SUBFOLDERS: [&str; 3] = ["workers", "logs", "locks"];
 /// Below those that the kernel hands out by itself.
 const PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// A killed process ends at once, unless it is stuck in the disk's driver.
@@ -104,6 +106,7 @@ impl LocalCluster {
         let mut cluster = match Self::find(folder)? {
             Some(cluster) => cluster,
             None => {
+                check_unclaimed(folder)?;
                 let founders = size.workers.map_or_else(default_workers, |workers| workers as usize);
                 let roster = Roster { memory: DEFAULT_MEMORY, founders, ..Roster::default() };
                 Self { folder: path::absolute(folder)?, roster }
@@ -159,14 +162,16 @@ impl LocalCluster {
     }
 
     fn save(&self) -> std::io::Result<()> {
-        for name in ["workers", "logs", "locks"] {
+        // The umask narrows these permissions, as for any new file.
+        let permissions = fs::Permissions::from_mode(0o666);
+        let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(&self.folder)?;
+        draft.write_all(&serde_json::to_vec_pretty(&self.roster)?)?;
+        draft.as_file().sync_all()?;
+        draft.persist(self.folder.join(ROSTER))?;
+        // After the roster, which is what marks these folders as the cluster's.
+        for name in SUBFOLDERS {
             fs::create_dir_all(self.folder.join(name))?;
         }
-        let draft = self.folder.join(ROSTER).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(&self.roster)?)?;
-        file.sync_all()?;
-        fs::rename(draft, self.folder.join(ROSTER))?;
         File::open(&self.folder)?.sync_all()
     }
 
@@ -260,6 +265,18 @@ fn cores_each(workers: usize) -> u32 {
 /// Each slot plays a machine of its own, so that files get their copies.
 fn label(number: usize) -> String {
     format!("local-{number}")
+}
+
+/// A new cluster may share its folder with other files, but must not take over a subfolder that exists.
+fn check_unclaimed(folder: &Path) -> Result<(), Failure> {
+    let Some(name) = SUBFOLDERS.iter().find(|name| folder.join(name).symlink_metadata().is_ok()) else {
+        return Ok(());
+    };
+    Err(Failure::invalid(format!(
+        "{} has no {ROSTER}, so it is not a cluster's folder, but it already holds \"{name}\": choose another \
+         folder. If it was a cluster's, `tidewater recover` can export the tables from its workers' folders",
+        folder.display()
+    )))
 }
 
 /// Keeps two commands from starting or stopping one cluster's workers at once. Each turn is bounded.

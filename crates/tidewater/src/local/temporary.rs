@@ -14,6 +14,8 @@ use crate::args::security::Locks;
 use crate::error::{Result, unusable};
 
 const PREFIX: &str = "tidewater-temporary-";
+/// An empty file, without which the sweeper removes nothing.
+const OWNERSHIP_MARK: &str = "tidewater-temporary";
 const CLUSTER: &str = "cluster";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
@@ -28,6 +30,7 @@ impl Temporary {
     pub fn new() -> Result<Self> {
         let place = place();
         let folder = tempfile::Builder::new().prefix(PREFIX).tempdir_in(&place).map_err(unusable(&place))?;
+        fs::File::create(folder.path().join(OWNERSHIP_MARK)).map_err(unusable(&place))?;
         let mut command = Command::new(env::current_exe()?);
         command.arg("sweep").arg(folder.path()).process_group(0);
         let sweeper = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
@@ -58,7 +61,7 @@ impl Drop for Temporary {
 
 /// The sweeper's whole life.
 pub fn sweep(folder: &Path) -> Result<()> {
-    if !folder.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX)) {
+    if !folder.join(OWNERSHIP_MARK).is_file() {
         return Err(unusable(folder)(io::Error::other("not a temporary cluster's folder")).into());
     }
     io::copy(&mut io::stdin(), &mut io::sink())?;

@@ -24,3 +24,27 @@ fn a_worker_refuses_a_folder_that_is_not_its_own() {
         check_refused(scratch().path(), file, &node, 1, "not a Tidewater data folder");
     }
 }
+
+#[test]
+fn a_new_local_cluster_takes_over_nothing_that_is_in_its_folder() {
+    let up = ["cluster", "up", "--workers", "1", "--cluster"];
+    for file in ["workers/1/runs/experiment", "logs/1.log", "locks/1"] {
+        check_refused(scratch().path(), file, &up, 2, "not a cluster's folder");
+    }
+    check_refused(scratch().path(), "cluster.json", &up, 2, "cluster.json");
+    check_refused(scratch().path(), "locks/1", &["cluster", "down", "--cluster"], 2, "holds no cluster");
+
+    let root = scratch();
+    let folder = root.path().to_str().unwrap();
+    fs::write(root.path().join("cluster.new"), "precious").unwrap();
+    tidewater(&[&up[..], &[folder]].concat()).succeeded();
+    tidewater(&["cluster", "down", "--cluster", folder]).succeeded();
+    assert_eq!(fs::read_to_string(root.path().join("cluster.new")).unwrap(), "precious");
+}
+
+#[test]
+fn the_sweeper_removes_only_a_temporary_clusters_folder() {
+    let root = scratch();
+    let folder = root.path().join("tidewater-temporary-notes");
+    check_refused(&folder, "notes.txt", &["sweep"], 2, "not a temporary cluster's folder");
+}
