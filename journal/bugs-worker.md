@@ -12,6 +12,10 @@
 | Looking for more of the same | The largest CUBE with 4 sums of doubles reached 81 MiB, and with 20, 299 MiB | Each grouping set has a packer and a layout of its own, at about 75 bytes a lane. That is counted now too, so at 64 MiB such a CUBE may have one sum of doubles. Naming only the lanes in use would lift the limit | `a_large_cube_of_many_sums_of_doubles_is_refused` |
 | Review | A compressed block of 1,000 constant lanes came back as one batch of 2,048 rows, 16 MB as groups | Only its rows were limited. Now its words are, by writer and reader alike. No fuzz target had reached that reader, and `blocks` now does | `wide_records_that_pack_small_do_not_come_back_in_huge_batches` |
 | A seccomp filter that denied only `io_uring_enter` | Every worker aborted in its first job that spilled | Only a failure to set up a ring led to the fallback. A ring that accepts no operation is now dropped too, and the worker logs it once | `workers_that_are_denied_io_uring_finish_a_job_that_spills_and_log_it_once` |
+| Review | `node --data DIR` erased `DIR/runs` in a folder that was not Tidewater's | Nothing marked a data folder. One that is neither empty nor marked is now refused | `a_worker_refuses_a_folder_that_is_not_its_own` |
+| Looking for more of the same | `cluster up` adopted any `workers`, `logs` and `locks` folders, and overwrote `cluster.new`. The sweeper and the clean-up of staged output went by a folder's name alone | Each now checks a mark or the folder's contents | `a_new_local_cluster_takes_over_nothing_that_is_in_its_folder`, `the_sweeper_removes_only_a_temporary_clusters_folder`, `a_folder_that_is_only_named_like_a_staged_one_is_left_alone` |
+| The same search | An export to S3 deleted the `part-` files that Spark had written there while the job ran, and exited with 0. By reading, it would also have taken Spark's `_SUCCESS` for its own | The folder was checked only before the job. It is now checked again, and only names of the export's own pattern are deleted | `what_another_program_writes_while_the_job_runs_is_left_alone` |
+| The same search | A worker that returned under a new id deleted its copy of a file whose other holders were all down | The catalog lists a new id for nothing. An unlisted copy is now kept until two holders are up | `a_worker_that_returns_under_a_new_id_does_not_delete_the_last_copy` |
 
 **A large plan.** Those frames were limited, but nothing was set aside for them or for what they become. A job over
 21,000 files with paths of about 170 bytes raised the peak of a follower from 43 to 55 MiB, and of the leader to 60 MiB,

@@ -58,8 +58,8 @@ to write, their heartbeats were held too, the leader stepped down, and nothing w
 heartbeats now wait only for the term.
 
 The log on disk is a file of checksummed records, not `redb`. The whole log is in memory and the file is
-read once, so an index and a cache would buy nothing. A torn or corrupt record needs no repair either:
-what precedes it is an old disk, which every restart already assumes. This was not measured against `redb`.
+read once, so an index and a cache would buy nothing. This was not measured against `redb`. It was also assumed that
+a torn or corrupt record needs no repair, since what precedes it is an old disk. [That was wrong](damaged-logs.md).
 
 ## With 1,000 real processes
 

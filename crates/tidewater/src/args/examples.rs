@@ -64,7 +64,8 @@ Examples:
     tidewater recover --data /var/lib/tidewater --output rescued
     tidewater table put totals rescued/tables/totals --cluster 10.0.1.1:7440
 
-  For folders on several machines, run that on each, copy the outputs into one, and finish there:
+  For folders on several machines, recover on each, copy the outputs into one,
+  and finish there:
     tidewater recover --output rescued";
 
 pub const TABLE: &str = "\
