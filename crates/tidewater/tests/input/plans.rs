@@ -104,3 +104,21 @@ fn a_value_that_is_hot_late_in_every_file_is_seen() {
     let plan = &ran.succeeded().stdout;
     assert!(plan.contains("Its 1 hot value"), "{plan}");
 }
+
+/// If two jobs divided keys alike, an input could be chosen to fall in one range.
+#[test]
+fn each_job_divides_the_keys_among_its_ranges_differently() {
+    let cluster = Cluster::start(3);
+    let path = cluster.path("t.parquet");
+    duckdb(&format!("COPY (SELECT i FROM range(1000000) t(i)) TO '{path}'"));
+    let table = format!("t={path}");
+    let sums_of_files = |name| {
+        let output = cluster.path(name);
+        let sql = "SELECT i, count(*) FROM t GROUP BY i";
+        cluster
+            .run(&["run", sql, "--table", &table, "--task-memory", "4MiB", "--output", &output])
+            .succeeded();
+        duckdb(&format!("SELECT sum(i) FROM '{output}/*.parquet' GROUP BY filename ORDER BY 1"))
+    };
+    assert_ne!(sums_of_files("first"), sums_of_files("second"));
+}
