@@ -27,6 +27,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
+| [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
 | [Queries that are extreme in one way](hostile-queries.md) | Count what grows with the query, and refuse early what cannot fit | |
 | [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |

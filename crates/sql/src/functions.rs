@@ -1,4 +1,4 @@
-//! The scalar functions, which are DataFusion's.
+//! The scalar functions, which are DataFusion's but for a few [`kernels`].
 //!
 //! They are listed by name so that a worker builds only those that its query calls. Building all of
 //! them would bring a page of program text into memory for each.
@@ -8,6 +8,8 @@ use std::sync::Arc;
 use datafusion_common::config::ConfigOptions;
 use datafusion_expr::ScalarUDF;
 use datafusion_functions::{core, datetime, encoding, math, regex, string, unicode};
+
+use crate::kernels::{self, Kernel};
 
 type Builder = fn(&ConfigOptions) -> Arc<ScalarUDF>;
 
@@ -33,7 +35,7 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
     regex: regexp_count regexp_instr regexp_like regexp_replace;
     string: ascii bit_length btrim chr concat concat_ws contains ends_with levenshtein lower ltrim
         octet_length repeat replace rtrim split_part starts_with to_hex upper uuid;
-    unicode: character_length find_in_set initcap left lpad reverse right rpad strpos substr substr_index
+    unicode: character_length find_in_set left lpad reverse right rpad strpos substr substr_index
         translate;
     @configured from_unixtime now to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
         to_timestamp_seconds
@@ -41,11 +43,13 @@ const FUNCTIONS: &[(&str, Builder)] = functions! {
 
 /// By its own name, not an alias.
 pub(crate) fn named(name: &str, options: &ConfigOptions) -> Option<Arc<ScalarUDF>> {
-    FUNCTIONS.iter().find(|(known, _)| *known == name).map(|(_, build)| build(options))
+    let found = FUNCTIONS.iter().find(|(known, _)| *known == name);
+    found.map(|(_, build)| build(options)).or_else(|| kernels::named(name))
 }
 
+/// Those that a query may call.
 pub(crate) fn all(options: &ConfigOptions) -> Vec<Arc<ScalarUDF>> {
-    FUNCTIONS.iter().map(|(_, build)| build(options)).collect()
+    FUNCTIONS.iter().map(|(_, build)| build(options)).chain(kernels::PUBLIC.map(Kernel::function)).collect()
 }
 
 #[cfg(test)]

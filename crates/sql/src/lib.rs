@@ -18,6 +18,7 @@ mod compile;
 mod evaluate;
 mod footprint;
 mod functions;
+mod kernels;
 mod like;
 #[cfg(feature = "fault-injection")]
 mod misbehave;

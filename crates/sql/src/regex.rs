@@ -1,6 +1,6 @@
 //! Keeps regular expressions within a known amount of memory.
 //!
-//! A short pattern can compile to megabytes, since a class such as `\w` has hundreds of Unicode ranges and a
+//! A short pattern can compile to megabytes, since a class such as `\pL` has hundreds of Unicode ranges and a
 //! counted repetition copies what it repeats. So a pattern's size is estimated from its syntax before DataFusion
 //! compiles it. The planner sets memory aside for the largest constant pattern, and a fixed amount for patterns
 //! that come from the data. Only one pattern is compiled at any time.
@@ -101,7 +101,7 @@ impl RegexOperation {
         }
         exec_err!(
             "the regular expression '{}...' is too large for the memory cap, which leaves {} for a pattern that is \
-             not a constant: repeat less, or write ASCII classes such as [0-9a-z] in place of \\w",
+             not a constant: repeat less, or write ASCII classes such as [0-9a-z] in place of \\pL",
             &pattern[..pattern.floor_char_boundary(40)].replace('\n', " "),
             ByteCount(MAX_VARIABLE_PATTERN_BYTES as u64)
         )

@@ -126,6 +126,8 @@ fn growth_of(function: &str) -> Option<Growth> {
         "translate" => |sizes| (WIDEST - 1) * sizes[0],
         // `%+` is a whole timestamp.
         "to_char" => |sizes| 20 * sizes[1],
+        // Our kernels that translate patterns. `\W` becomes `[[:^word:]]`.
+        _ if function.ends_with("_pattern") => |sizes| 5 * sizes[0],
         _ => return None,
     })
 }

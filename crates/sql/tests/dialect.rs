@@ -78,8 +78,11 @@ fn check_failures(kind: FailureKind, cases: &[(&str, &str)]) {
 
 const SCALARS: &[(&str, &str)] = &[
     ("i * 2 + 1", "1 15 NULL"),
-    ("i / 2", "0 3 NULL"),
+    ("i / 2", "0.0 3.5 NULL"),
     ("i // 2", "0 3 NULL"),
+    ("u // 2", "0 0 9223372036854775807"),
+    ("wide // -7", "-8571428571428571428571428571428571428 0 0"),
+    ("charge / 3", "0.5 -0.08333333333333333 0.0"),
     ("-i % 4", "0 -3 NULL"),
     ("u + 1", "1 2 18446744073709551616"),
     ("u > i", "false false NULL"),
@@ -113,7 +116,7 @@ const SCALARS: &[(&str, &str)] = &[
     ("b IS NOT TRUE", "false true true"),
     ("NOT b OR i IS NULL", "false true true"),
     ("CASE i WHEN 0 THEN 'none' WHEN 7 THEN depot END", "none hub NULL"),
-    ("CASE WHEN i <> 0 THEN 14 / i ELSE -1 END", "-1 2 -1"),
+    ("CASE WHEN i <> 0 THEN 14 // i ELSE -1 END", "-1 2 -1"),
     ("CASE WHEN i > 9 THEN 1 / 0 END", "NULL NULL NULL"),
     ("ifnull(i, low)", "0 7 2"),
     ("TRY_CAST(DEPOT AS INT)", "12 NULL NULL"),
@@ -122,7 +125,7 @@ const SCALARS: &[(&str, &str)] = &[
     ("substr(depot, 1, 1) = 'h'", "false true NULL"),
     ("substr(depot, 1, 1) IN ('h', 'x')", "false true NULL"),
     ("lpad(depot, 4, repeat('0', 2))", "0012 0hub NULL"),
-    ("repeat(depot, i / 3)", " hubhub NULL"),
+    ("repeat(depot, i // 3)", " hubhub NULL"),
     ("length(rpad(depot, 500000))", "500000 500000 NULL"),
     ("length(trim(depot))", "2 3 NULL"),
     ("position('u' IN depot)", "0 2 NULL"),
@@ -171,6 +174,10 @@ fn nothing_wraps() {
             ("SELECT sum(f::INT) FROM t", "Cast error"),
             ("SELECT count(*) FROM t WHERE depot::INT > 1", "WHERE CAST(Depot AS Int32) > 1: Cast error"),
             ("SELECT count(*) FROM t GROUP BY 7 / i", "7 / i: Divide by zero"),
+            ("SELECT count(*) FROM t GROUP BY 7 / charge", "Divide by zero"),
+            ("SELECT count(*) FROM t GROUP BY 7 // i", "Divide by zero"),
+            ("SELECT sum((i * 0 - 9223372036854775807 - 1) // -1) FROM t", "overflow"),
+            ("SELECT max(date_format(d, depot)) FROM t", "date pattern 'hub'"),
         ],
     );
 }
@@ -219,6 +226,7 @@ fn rows_that_grow_come_in_slices() {
 fn refusals_say_why() {
     let deep = format!("SELECT sum(i{}) FROM t", "+1".repeat(100_000));
     let doubling: String = (0..40).map(|n| format!(", a{n} + a{n} AS a{}", n + 1)).collect();
+    let from_the_end = format!("SELECT max({}depot{}) FROM t", "substr(".repeat(20), ", -2)".repeat(20));
     let vast = format!("SELECT sum(i) AS a0{doubling} FROM t");
     check_failures(
         FailureKind::Invalid,
@@ -251,6 +259,7 @@ fn refusals_say_why() {
             ("SELECT count(*) FROM t LIMIT -1", "LIMIT"),
             ("SELECT count(*) FROM t UNION SELECT count(*) FROM t", "UNION"),
             (&deep, "deep"),
+            (&from_the_end, "too large"),
             (&vast, "too large"),
         ],
     );
@@ -288,9 +297,9 @@ fn grouping_sets() {
 
 #[test]
 fn a_filter_keeps_its_argument_from_the_rows_that_it_drops() {
-    let found = rows("SELECT sum(14 / i) FILTER (WHERE i <> 0), count(*) FILTER (WHERE b) FROM t").unwrap();
+    let found = rows("SELECT sum(14 // i) FILTER (WHERE i <> 0), count(*) FILTER (WHERE b) FROM t").unwrap();
     assert_eq!([show(&found.arguments[0]), show(&found.arguments[1])], ["NULL 2 NULL", "1 NULL NULL"]);
-    let nested = "WITH s AS (SELECT 14 / i AS q FROM t WHERE i <> 0) SELECT sum(q) FROM s WHERE q > 1";
+    let nested = "WITH s AS (SELECT 14 // i AS q FROM t WHERE i <> 0) SELECT sum(q) FROM s WHERE q > 1";
     assert_eq!(table_name(nested).unwrap(), "t");
     assert_eq!(show(&rows(nested).unwrap().arguments[0]), "2");
     assert_eq!(rows("SELECT count(*) FROM t WHERE low > 0").unwrap().count, 2);

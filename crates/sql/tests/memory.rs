@@ -73,8 +73,8 @@ fn listed(count: usize, separator: &str, form: &str) -> String {
 #[test]
 fn constant_regular_expressions_fit_their_estimate() {
     let patterns = [
-        r"'\w{100}'",
-        r"repeat('\w', 100)",
+        r"'\pL{100}'",
+        r"repeat('\pL', 100)",
         r"repeat('(?i)\pL', 100)",
         r"repeat('(0?)', 400)",
         r"repeat('(.)', 150)",
@@ -87,16 +87,16 @@ fn constant_regular_expressions_fit_their_estimate() {
     ];
     for pattern in patterns {
         check(8, 20_000, &format!("s ~* {pattern}"));
-        check(8, 1000, &format!("regexp_replace(s, {pattern}, '\\1')"));
+        check(8, 1000, &format!("regexp_replace(s, {pattern}, '\\1', '')"));
         check(8, 20_000, &format!("regexp_count(s, {pattern})"));
     }
 }
 
 #[test]
 fn patterns_from_the_data_are_compiled_one_at_a_time() {
-    check(40, 100, r"regexp_like(s, '\w{20}' || i)");
+    check(40, 100, r"regexp_like(s, '\pL{20}' || i)");
     check(40, 20_000, r"regexp_count(s, '0.{20}1' || i)");
-    check(40, 100, r"regexp_count(s, '\w{8}', 1, repeat('i', i % 2))");
+    check(40, 100, r"regexp_count(s, '\pL{8}', 1, repeat('i', i % 2))");
 }
 
 #[test]

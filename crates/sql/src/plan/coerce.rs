@@ -14,7 +14,8 @@ use datafusion_expr::expr::{Between, BinaryExpr, InList};
 use datafusion_expr::{Expr, ExprSchemable, Operator, cast};
 use datafusion_optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
-use super::lower::text_of;
+use super::dialect::{after_coercion, align_times, before_coercion};
+use super::lower::{COMPARING, text_of};
 use crate::compile::cause;
 
 /// Functions that give one of their arguments.
@@ -26,8 +27,9 @@ const INTEGER_DIGITS: i16 = 20;
 pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let mut rewriter = TypeCoercionRewriter::new(schema);
     let coerced = expr.transform_up(|expr| {
+        let expr = before_coercion(expr, schema)?;
         let is_coarse = takes_no_nanoseconds(&expr, schema);
-        let coerced = rewriter.f_up(align(expr, schema)?)?.data;
+        let coerced = after_coercion(rewriter.f_up(align(expr, schema)?)?.data, schema)?;
         Ok(Transformed::yes(match is_coarse.then(|| coerced.get_type(schema)) {
             Some(Ok(DataType::Timestamp(TimeUnit::Nanosecond, zone))) => {
                 cast(coerced, DataType::Timestamp(TimeUnit::Microsecond, zone))
@@ -56,8 +58,11 @@ pub fn coerced_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
 /// Casts operands that must share a type, where DataFusion would choose the wrong one.
 fn align(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     match &mut expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
+            unify(vec![left, right], true, schema)?
+        }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if *op != Operator::StringConcat => {
-            unify(vec![left, right], op.negate().is_some(), schema)?
+            cast_to_common_type(vec![left, right], false, schema)?
         }
         Expr::Between(Between { expr, low, high, .. }) => unify(vec![expr, low, high], true, schema)?,
         Expr::InList(InList { expr, list, .. }) => {
@@ -70,7 +75,10 @@ fn align(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             unify(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), false, schema)?
         }
         Expr::ScalarFunction(call) if CHOOSING.contains(&call.name()) => {
-            unify(call.args.iter_mut().collect(), false, schema)?;
+            let are_compared = COMPARING.contains(&call.name());
+            let mut operands: Vec<_> = call.args.iter_mut().collect();
+            align_times(&mut operands, are_compared, schema)?;
+            cast_to_common_type(operands, false, schema)?;
             type_nulls(&mut call.args, schema)?
         }
         Expr::ScalarFunction(call) if call.name() == "now" => {
@@ -81,7 +89,12 @@ fn align(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(expr)
 }
 
-fn unify(operands: Vec<&mut Expr>, are_compared: bool, schema: &DFSchema) -> Result<()> {
+fn unify(mut operands: Vec<&mut Expr>, are_compared: bool, schema: &DFSchema) -> Result<()> {
+    align_times(&mut operands, are_compared, schema)?;
+    cast_to_common_type(operands, are_compared, schema)
+}
+
+fn cast_to_common_type(operands: Vec<&mut Expr>, are_compared: bool, schema: &DFSchema) -> Result<()> {
     let mut types = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
     types.retain(|data_type| !data_type.is_null());
     let wide = || wide_decimal(&types).filter(|_| are_compared);

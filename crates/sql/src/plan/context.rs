@@ -190,6 +190,11 @@ impl TypePlanner for TypeNames {
             ast::DataType::Blob(None) | ast::DataType::Binary(None) | ast::DataType::Varbinary(None) => {
                 DataType::Binary
             }
+            // Spark would keep no decimal places, DuckDB three, and DataFusion ten.
+            ast::DataType::Decimal(ast::ExactNumberInfo::None)
+            | ast::DataType::Numeric(ast::ExactNumberInfo::None) => {
+                return plan_err!("give {name} a precision and a scale, as in {name}(18, 2)");
+            }
             ast::DataType::HugeInt => DataType::Decimal128(38, 0),
             ast::DataType::UTinyInt => DataType::UInt8,
             ast::DataType::USmallInt => DataType::UInt16,

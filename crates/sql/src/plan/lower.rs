@@ -31,7 +31,7 @@ const MOST_NODES: usize = 50_000;
 const REWRITTEN: [&str; 5] = ["coalesce", "nvl", "now", "current_date", "current_time"];
 
 /// Functions that compare their arguments.
-const COMPARING: [&str; 3] = ["nullif", "greatest", "least"];
+pub const COMPARING: [&str; 3] = ["nullif", "greatest", "least"];
 
 /// Lowers expressions over one set of columns.
 pub struct Lowerer<'a> {
@@ -246,6 +246,8 @@ pub fn text_of(expr: &Expr) -> String {
     let plain = expr.clone().transform_up(|expr| {
         Ok(match &expr {
             Expr::Literal(ScalarValue::Utf8(Some(text)), _) => Transformed::yes(column(&format!("'{text}'"))),
+            // DataFusion names a call after the synonym that it was written with.
+            Expr::Alias(alias) => Transformed::yes(*alias.expr.clone()),
             Expr::Literal(..) => Transformed::yes(column(&expr.human_display().to_string())),
             _ => Transformed::no(expr),
         })

@@ -7,11 +7,13 @@
 //! 2. `scope` resolves names, and folds the inner SELECTs into expressions over the table.
 //! 3. `select` reads the outermost SELECT's clauses.
 //! 4. `aggregation` cuts each expression where grouping happens.
-//! 5. `coerce` adds the implicit casts on both sides, and `lower` turns the result into plain data.
+//! 5. `coerce` adds the implicit casts on both sides, with `dialect` correcting what DataFusion means
+//!    by each operator and function, and `lower` turns the result into plain data.
 
 mod aggregation;
 mod coerce;
 mod context;
+mod dialect;
 mod lower;
 mod parameters;
 mod scope;

@@ -19,6 +19,9 @@ use super::context::Context;
 use super::lower::check_size;
 use super::syntax::{Layer, number};
 
+const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
+                              write TRIM(BOTH 'x' FROM s), or LEADING or TRAILING in place of BOTH";
+
 /// The columns that one SELECT can see.
 pub struct Scope<'a> {
     pub context: &'a Context,
@@ -205,6 +208,12 @@ impl VisitorMut for Resolver<'_> {
             ast::Expr::Function(call) if call.over.is_some() => {
                 not_impl_err!("window functions, as in {call}")
             }
+            ast::Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } => {
+                plan_err!(
+                    "^ is XOR in Spark and a power in DuckDB: write xor(a, b) or power(a, b) for {expr}"
+                )
+            }
+            ast::Expr::Trim { trim_characters: Some(_), .. } => plan_err!("{AMBIGUOUS_TRIM}"),
             _ => Ok(()),
         })
     }
@@ -236,14 +245,52 @@ impl Resolver<'_> {
                     });
                 }
             }
-            ast::Expr::BinaryOp { op: op @ ast::BinaryOperator::DuckIntegerDivide, .. } => {
-                *op = ast::BinaryOperator::Divide
+            ast::Expr::BinaryOp { left, op: ast::BinaryOperator::DuckIntegerDivide, right } => {
+                *expr = call_of("div", [&**left, &**right])
             }
-            ast::Expr::Function(call) => respell_call(call)?,
+            ast::Expr::Function(call) => match as_operator(call) {
+                Some(operation) => *expr = operation,
+                None => respell_call(call)?,
+            },
             _ => {}
         }
         Ok(())
     }
+}
+
+fn call_of(name: &str, operands: [&ast::Expr; 2]) -> ast::Expr {
+    let args = operands.map(|operand| FunctionArg::Unnamed(FunctionArgExpr::Expr(operand.clone())));
+    let list =
+        ast::FunctionArgumentList { duplicate_treatment: None, args: args.into(), clauses: Vec::new() };
+    ast::Expr::Function(ast::Function {
+        name: vec![Ident::new(name)].into(),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(list),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}
+
+/// The operator that a call of `xor` or `mod` stands for.
+fn as_operator(call: &ast::Function) -> Option<ast::Expr> {
+    // An alias is resolved again wherever it is used, so `xor` must not become the `^` that is refused.
+    let op = match call.name.to_string().to_lowercase().as_str() {
+        "xor" => ast::BinaryOperator::PGBitwiseXor,
+        "mod" => ast::BinaryOperator::Modulo,
+        _ => return None,
+    };
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let operand = |argument: &FunctionArg| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => {
+            Some(Box::new(ast::Expr::Nested(expr.clone().into())))
+        }
+        _ => None,
+    };
+    let [left, right] = list.args.as_slice() else { return None };
+    Some(ast::Expr::BinaryOp { left: operand(left)?, op, right: operand(right)? })
 }
 
 fn respell_call(call: &mut ast::Function) -> Result<()> {
@@ -258,6 +305,12 @@ fn respell_call(call: &mut ast::Function) -> Result<()> {
         }
         (_, [FunctionArg::Unnamed(FunctionArgExpr::Wildcard | FunctionArgExpr::QualifiedWildcard(_))]) => {
             return plan_err!("{call} needs a column or an expression in place of *");
+        }
+        ("ltrim" | "rtrim", [_, _]) => return plan_err!("{AMBIGUOUS_TRIM}"),
+        // As in Spark, what is sought comes first. To DataFusion it is another name for `strpos`.
+        ("position", [_, _]) => {
+            list.args.swap(0, 1);
+            call.name = vec![Ident::new("strpos")].into();
         }
         ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute", [_]) => {
             list.args.insert(0, unnamed(ast::Expr::value(ast::Value::SingleQuotedString(name))));

@@ -11,26 +11,37 @@ use std::process::Command;
 
 #[test]
 fn answers_agree_with_duckdb() {
-    check_chosen_seeds("run.py", "160");
+    check_chosen_seeds("run.py", "160", &[]);
 }
 
 #[test]
 fn pruning_never_loses_a_row() {
-    check_chosen_seeds("pruning.py", "300");
+    check_chosen_seeds("pruning.py", "300", &[]);
+}
+
+#[test]
+fn every_scalar_function_agrees_with_spark_or_duckdb_or_is_refused() {
+    let cluster = common::Cluster::start(1);
+    common::Running::start(&mut cluster.python("differential", "import scalars")).wait().succeeded();
+}
+
+#[test]
+fn division_and_our_other_own_scalars_agree_with_duckdb() {
+    check_chosen_seeds("run.py", "60", &["DialectGenerator"]);
 }
 
 /// One worker with the smallest cap runs these in turn.
 #[test]
 fn the_code_of_many_expressions_stays_within_the_cap() {
-    check("run.py", "1320", "10");
+    check("run.py", "1320", "10", &[]);
 }
 
-fn check_chosen_seeds(script: &str, cases: &str) {
+fn check_chosen_seeds(script: &str, cases: &str, more: &[&str]) {
     let chosen = |name, otherwise: &str| env::var(name).unwrap_or(otherwise.into());
-    check(script, &chosen("TIDEWATER_SEED", "0"), &chosen("TIDEWATER_CASES", cases));
+    check(script, &chosen("TIDEWATER_SEED", "0"), &chosen("TIDEWATER_CASES", cases), more);
 }
 
-fn check(script: &str, first_seed: &str, cases: &str) {
+fn check(script: &str, first_seed: &str, cases: &str, more: &[&str]) {
     let scratch = common::scratch();
     let status = Command::new(common::python_path())
         .arg("-B")
@@ -38,6 +49,7 @@ fn check(script: &str, first_seed: &str, cases: &str) {
         .arg(common::BINARY)
         .arg(scratch.path())
         .args([first_seed, cases])
+        .args(more)
         .status()
         .unwrap();
     assert!(status.success(), "some cases failed: see above");

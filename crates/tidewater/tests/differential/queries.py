@@ -147,7 +147,7 @@ class Generator:
     def keys(self):
         """At most one for each column, so that no key is a part of another."""
         columns = self.random.sample(self.columns, min(self.random.choice([0, 1, 1, 1, 2, 2, 3, 4]), len(self.columns)))
-        return [Generator(self.random, [column]).term().sql for column in columns]
+        return [type(self)(self.random, [column]).term().sql for column in columns]
 
     def order(self, query, identity):
         """`identity` is the outputs that tell any two different rows apart."""
@@ -184,3 +184,18 @@ class Generator:
         if self.chance(0.6 if query.settled else 0.05):
             query.limit, query.offset = random.choice([None, 0, 1, 10, 10, 5_000]), random.choice([0, 0, 3, 2_000])
         return query
+
+
+class DialectGenerator(Generator):
+    """Also uses the operators and functions that we define ourselves. It is apart so that old seeds keep their queries."""
+
+    def term(self, columns=None):
+        column = self.random.choice(columns or self.columns)
+        c, kind, forms = column.name, column.type, []
+        if types.is_integer(kind):
+            forms += [(f"{c} / {self.random.choice([2, 7, -3])}", pa.float64()), (f"{c} // 3", kind), (f"trunc({c})", kind)]
+        if types.is_decimal(kind) and kind.precision <= 12:
+            forms += [(f"{c} / 3", pa.float64()), (f"{c} / 0.25", pa.float64())]
+        if types.is_string(kind):
+            forms += [(sql, kind) for sql in [f"substr({c}, -3)", f"substr({c}, -2, 1)", f"regexp_replace({c}, '\\w', '_', 'g')"]]
+        return Term(*self.random.choice(forms)) if forms and self.chance(0.6) else super().term(columns)

@@ -1,4 +1,4 @@
-"""Runs the cases: run.py BINARY SCRATCH FIRST_SEED COUNT.
+"""Runs the cases: run.py BINARY SCRATCH FIRST_SEED COUNT [GENERATOR].
 
 A seed gives a query and the planner's settings. Ten seeds in a row share a table and a cluster.
 """
@@ -23,8 +23,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 import answers
+import queries
 import tables
-from queries import Generator
 
 SEEDS_PER_TABLE = 10
 HANG_SECONDS = 180
@@ -119,7 +119,7 @@ class Setting:
         return answers.difference(query, rows, pa.concat_tables(map(pq.read_table, sorted(output.glob("*.parquet")))))
 
 
-def run_cases(binary, scratch, seeds):
+def run_cases(binary, scratch, generator, seeds):
     tally = Counter()
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         setting = Setting(binary, Path(folder), seeds[0] // SEEDS_PER_TABLE)
@@ -127,7 +127,7 @@ def run_cases(binary, scratch, seeds):
             setting.start()
             for seed in seeds:
                 random = Random(f"case {seed}")
-                query, flags = Generator(random, setting.columns).query(), setting.random_flags(random)
+                query, flags = generator(random, setting.columns).query(), setting.random_flags(random)
                 try:
                     complaint = setting.complaint(query, flags, tally) or setting.tight_complaint(query, flags, tally)
                 except (duckdb.Error, pa.ArrowException, subprocess.TimeoutExpired) as error:
@@ -140,12 +140,12 @@ def run_cases(binary, scratch, seeds):
     return tally
 
 
-def main(binary, scratch, first, count):
+def main(binary, scratch, first, count, generator="Generator"):
     seeds = range(int(first), int(first) + int(count))
     batches = [list(batch) for _, batch in itertools.groupby(seeds, lambda seed: seed // SEEDS_PER_TABLE)]
     processes = min(max(len(os.sched_getaffinity(0)) // 2, 2), 8)
     with ProcessPoolExecutor(processes, get_context("spawn")) as pool:
-        tally = sum(pool.map(partial(run_cases, binary, scratch), batches), Counter())
+        tally = sum(pool.map(partial(run_cases, binary, scratch, getattr(queries, generator)), batches), Counter())
     print(", ".join(f"{number} {what}" for what, number in tally.items()))
     return tally["passed"] != len(seeds)
 

@@ -82,3 +82,8 @@ fn grouping_sets() {
 fn numbers() {
     check("numbers.slt");
 }
+
+#[test]
+fn dates() {
+    check("dates.slt");
+}

@@ -1,0 +1,110 @@
+//! Division, rounding, the length of an interval, and the range of the calendar.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, PrimitiveArray};
+use arrow::compute::{max, min, try_binary};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, DurationMicrosecondType,
+    Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit,
+};
+use arrow::error::ArrowError;
+use datafusion_common::{Result, exec_err};
+
+use super::convert;
+
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
+/// Arrow can take apart any date within this many days of 1970, in any time zone.
+const MAX_DAYS: i64 = 95_000_000;
+/// As in DuckDB and PostgreSQL.
+const DAYS_PER_MONTH: i64 = 30;
+/// Every double from this one up is a whole number.
+const MIN_ALWAYS_WHOLE: f64 = (1u64 << 52) as f64;
+
+fn as_type<T: ArrowPrimitiveType>(array: &ArrayRef, data_type: &DataType) -> Result<PrimitiveArray<T>> {
+    Ok(convert(array, data_type)?.as_primitive().clone())
+}
+
+fn pairwise<T: ArrowPrimitiveType>(
+    operands: &[ArrayRef],
+    data_type: DataType,
+    operation: impl Fn(T::Native, T::Native) -> Result<T::Native, ArrowError>,
+) -> Result<ArrayRef> {
+    let left = as_type::<T>(&operands[0], &data_type)?;
+    let right = as_type::<T>(&operands[1], &data_type)?;
+    Ok(Arc::new(try_binary::<_, _, _, T>(&left, &right, operation)?.with_data_type(data_type)))
+}
+
+/// `/` of integers or decimals. Unlike that of floats, it fails on a divisor of zero.
+pub fn divide(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    pairwise::<Float64Type>(operands, DataType::Float64, |dividend, divisor| dividend.div_checked(divisor))
+}
+
+pub fn quotient_type(operands: &[DataType]) -> DataType {
+    match operands.iter().any(|operand| operand.is_decimal() || *operand == DataType::UInt64) {
+        true => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
+        false => DataType::Int64,
+    }
+}
+
+/// Integer division, which truncates toward zero.
+pub fn quotient(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let types: Vec<_> = operands.iter().map(|operand| operand.data_type().clone()).collect();
+    match quotient_type(&types) {
+        DataType::Int64 => pairwise::<Int64Type>(operands, DataType::Int64, i64::div_checked),
+        decimal => pairwise::<Decimal128Type>(operands, decimal, i128::div_checked),
+    }
+}
+
+/// Takes the value and the number of decimal places.
+pub fn round(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    pairwise::<Float64Type>(operands, DataType::Float64, |value, places| {
+        Ok(round_half_up(value, places as i32))
+    })
+}
+
+/// Rounds a double as it is printed, as Spark does: 1.005 is a tie, although its binary value is less.
+fn round_half_up(value: f64, places: i32) -> f64 {
+    let power = 10f64.powi(places.saturating_abs().min(f64::MAX_10_EXP));
+    let unscaled = |scaled: f64| if places < 0 { scaled * power } else { scaled / power };
+    let scaled = if places < 0 { value.abs() / power } else { value.abs() * power };
+    if scaled.is_nan() || scaled >= MIN_ALWAYS_WHOLE {
+        return value;
+    }
+    let below = scaled.floor();
+    let rounded = if value.abs() >= unscaled(below + 0.5) { below + 1.0 } else { below };
+    unscaled(rounded).copysign(value)
+}
+
+/// Arrow compares intervals field by field, which makes a day longer than any number of hours.
+pub fn interval_length(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let intervals = as_type::<IntervalMonthDayNanoType>(&operands[0], &IntervalMonthDayNanoType::DATA_TYPE)?;
+    let lengths = intervals.try_unary::<_, DurationMicrosecondType, _>(|interval| {
+        let days = i64::from(interval.months) * DAYS_PER_MONTH + i64::from(interval.days);
+        days.mul_checked(MICROSECONDS_PER_DAY)?.add_checked(interval.nanoseconds / 1000)
+    });
+    Ok(Arc::new(lengths?))
+}
+
+/// Gives dates or times back, or fails if one is beyond Arrow's calendar, where its fields would be NULL.
+pub fn in_calendar(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let times = &operands[0];
+    let ticks_per_day = |unit: &TimeUnit| match unit {
+        TimeUnit::Second => MICROSECONDS_PER_DAY / 1_000_000,
+        TimeUnit::Millisecond => MICROSECONDS_PER_DAY / 1000,
+        TimeUnit::Microsecond => MICROSECONDS_PER_DAY,
+        TimeUnit::Nanosecond => MICROSECONDS_PER_DAY * 1000,
+    };
+    let calendar = |per_day: i64| per_day.saturating_mul(-MAX_DAYS)..=per_day.saturating_mul(MAX_DAYS);
+    let allowed = match times.data_type() {
+        DataType::Date32 => calendar(1),
+        DataType::Timestamp(unit, _) => calendar(ticks_per_day(unit)),
+        DataType::Time64(unit) => 0..=ticks_per_day(unit) - 1,
+        other => return exec_err!("{other} is not a date or a time"),
+    };
+    let ticks = as_type::<Int64Type>(times, &DataType::Int64)?;
+    if [min(&ticks), max(&ticks)].iter().flatten().any(|end| !allowed.contains(end)) {
+        return exec_err!("a date is over 260,000 years from 1970, or a time of day is not before 24:00");
+    }
+    Ok(times.clone())
+}

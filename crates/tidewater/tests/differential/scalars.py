@@ -1,0 +1,124 @@
+"""Compares the cases in `scalar_cases` with DuckDB and Spark. It runs in a scratch folder, beside a cluster."""
+
+import datetime
+import math
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+from pathlib import Path
+
+import duckdb
+import harness
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import scalar_cases as cases
+
+os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+from pyspark.sql import SparkSession
+
+ROWS = """
+SELECT id, n::BIGINT AS n, m::BIGINT AS m, small::INT AS small, big::BIGINT AS big, price::DECIMAL(9, 2) AS price,
+    x::DOUBLE AS x, single::FLOAT AS single, s, digits, d::DATE AS d, ts::TIMESTAMP AS ts,
+    TIMESTAMP '2024-03-01 00:00:00' AS start, loose, pattern
+FROM (VALUES
+    (1, 7, 2, 3, 9007199254740993, '2.50', '2.675', '2.675', 'hello', '007', '2024-03-03', '2024-03-05 01:02:03',
+        '2024-3-5', 'yyyy'),
+    (2, -7, -3, -2, -9007199254740995, '-2.75', '-2.5', '0.1', ' héllo wORLD-x ', '10', '2024-01-31',
+        '2024-03-01 13:45:59.5', ' 2024-03-05 ', 'MM/dd'),
+    (3, 1250, 1, 5, 10, '100.05', '1.005', '-1.5', 'a,b,٣', ' 9 ', '2021-01-01', '1969-12-31 23:59:58.00012',
+        '2024-03-05 1:02:03', 'd'),
+    (4, 15, -8, 1, 0, '0.01', '1234.25', '3', '', '-1', '2000-02-29', '2024-11-03 12:00:00', '2024-03-05T23:00:00', 'y'),
+    (5, NULL, 4, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)
+) AS rows(id, n, m, small, big, price, x, single, s, digits, d, ts, loose, pattern)
+"""
+SPARK_SETTINGS = {
+    "spark.sql.session.timeZone": "UTC",
+    "spark.local.dir": "spark",
+    "spark.ui.enabled": "false",
+    "spark.ui.showConsoleProgress": "false",
+    "spark.driver.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+}
+# Libraries of mathematical functions differ in the last bit or two.
+FLOAT_TOLERANCE = 1e-14
+FUNCTIONS_SOURCE = Path(__file__).parents[3] / "sql/src/functions.rs"
+# The cases call these by another name, or through an operator.
+OTHER_SPELLINGS = {"character_length": "char_length", "substr_index": "substring_index"}
+
+
+def plain(value):
+    """Engines may differ in a result's type, such as a date or its midnight, but not in its value."""
+    if isinstance(value, pa.MonthDayNano):
+        return datetime.timedelta(days=30 * value.months + value.days, microseconds=value.nanoseconds // 1000)
+    if isinstance(value, datetime.datetime):
+        return value.astimezone(datetime.UTC).replace(tzinfo=None) if value.tzinfo else value
+    if isinstance(value, datetime.date):
+        return datetime.datetime.combine(value, datetime.time())
+    return value
+
+
+def is_same(ours, theirs):
+    if isinstance(ours, float) and isinstance(theirs, (float, Decimal)):
+        return math.isclose(ours, theirs, rel_tol=FLOAT_TOLERANCE)
+    return ours == theirs
+
+
+def values(table):
+    return [plain(value) for value in table.sort_by("id")["v"].to_pylist()]
+
+
+def run(expression):
+    """Gives the values, or else the exit code and the message."""
+    with tempfile.TemporaryDirectory(dir=".") as folder:
+        sql = f"SELECT DISTINCT id, {expression} AS v FROM t"
+        command = [harness.BINARY, "run", sql, "--table", "t=t.parquet", "--output", folder]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=harness.HANG_S)
+        return values(pq.read_table(folder)) if done.returncode == 0 else (done.returncode, done.stderr)
+
+
+def untested_functions(expressions):
+    listing = re.search(r"= functions! \{(.*?)\};", FUNCTIONS_SOURCE.read_text(), re.DOTALL)[1]
+    names = re.sub(r"\w+:|@\w+|;", "", listing).split()
+    words = set(re.findall(r"\w+", " ".join(expressions)))
+    return [name for name in names if OTHER_SPELLINGS.get(name, name) not in words]
+
+
+def main():
+    database = duckdb.connect()
+    database.execute(f"SET TimeZone = 'UTC'; CREATE TABLE t AS {ROWS}; COPY t TO 't.parquet'")
+    builder = SparkSession.builder.master("local[1]").config(map=SPARK_SETTINGS)
+    spark = builder.getOrCreate()
+    spark.read.parquet("t.parquet").cache().createTempView("t")
+    engines = {"DuckDB": lambda sql: database.sql(sql).to_arrow_table(), "Spark": lambda sql: spark.sql(sql).toArrow()}
+
+    both = cases.listed(cases.SPARK_AND_DUCKDB)
+    comparisons = [(case, "DuckDB", case) for case in both + cases.listed(cases.DUCKDB)]
+    comparisons += [(case, "Spark", case) for case in both + cases.listed(cases.SPARK)]
+    comparisons += [(case, "DuckDB", equivalent) for case, equivalent in cases.DUCKDB_EQUIVALENTS]
+    expressions = sorted({case for case, _, _ in comparisons} | set(cases.REFUSED))
+    with ThreadPoolExecutor(2) as pool:
+        outcomes = dict(zip(expressions, pool.map(run, expressions)))
+
+    complaints = [f"{name} has no case" for name in untested_functions(expressions)]
+    for case, engine, equivalent in comparisons:
+        ours = outcomes[case]
+        try:
+            theirs = values(engines[engine](f"SELECT id, {equivalent} AS v FROM t"))
+        except Exception as error:
+            complaints.append(f"{equivalent}\n  {engine} failed: {str(error)[:200]}")
+            continue
+        if not isinstance(ours, list) or len(ours) != len(theirs) or not all(map(is_same, ours, theirs)):
+            complaints.append(f"{case}\n  Tidewater: {ours}\n  {engine}: {theirs}")
+    for case, words in cases.REFUSED.items():
+        outcome = outcomes[case]
+        if isinstance(outcome, list) or outcome[0] != 2 or words not in outcome[1]:
+            complaints.append(f"{case} must be refused with '{words}'\n  Tidewater: {outcome}")
+    print("\n".join(complaints + [f"{len(expressions)} expressions, {len(complaints)} complaints"]))
+    return bool(complaints)
+
+
+sys.exit(main())
