@@ -2,10 +2,10 @@
 
 use std::fmt::{self, Write};
 
-use arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::util::display::FormatOptions;
 use tidewater_model::Hottest;
 
-use crate::{Batch, Grouping};
+use crate::{Batch, Grouping, ValueFormatter};
 
 /// A key may be a megabyte of text.
 const MOST_KEY_CHARS: usize = 80;
@@ -29,8 +29,7 @@ impl Grouping {
         let (mut words, options) = (Clipped::default(), FormatOptions::new().with_null("NULL"));
         for (at, (field, value)) in self.keys_of(set, &partials.slice(row, 1)).enumerate() {
             let _ = write!(words, "{}{}=", if at > 0 { ", " } else { "" }, field.name());
-            let _ =
-                ArrayFormatter::try_new(&value, &options).and_then(|text| text.value(0).write(&mut words));
+            let _ = ValueFormatter::new(&value, &options).and_then(|text| text.write(0, &mut words));
         }
         words.text
     }

@@ -23,6 +23,7 @@ mod ordinal;
 mod state;
 mod sum;
 mod table;
+mod value_text;
 
 pub use combiner::{Combiner, Emit};
 pub use common::CommonWords;
@@ -32,3 +33,4 @@ pub use hash::{hash_lanes, inverse, random_seed, unhash, word_hasher};
 pub use key::Dictionary;
 pub use lane::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};
 pub use state::state_lanes;
+pub use value_text::ValueFormatter;

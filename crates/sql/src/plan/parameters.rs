@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::DataType;
-use arrow::util::display::array_value_to_string;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::tokenizer::{Token, Tokenizer};
 use tidewater_model::Failure;
@@ -76,7 +76,11 @@ impl<'a> Placeholders<'a> {
 fn literal(value: &dyn Array) -> Result<String, Failure> {
     use DataType::*;
     let unusable = |why| Failure::invalid(format!("a parameter of type {} {why}", value.data_type()));
-    let text = || array_value_to_string(value, 0).map_err(|error| unusable(format!("is not valid: {error}")));
+    let text = || {
+        let formatter = ArrayFormatter::try_new(value, &FormatOptions::new());
+        let text = formatter.and_then(|formatter| formatter.value(0).try_to_string());
+        text.map_err(|error| unusable(format!("is not valid: {error}")))
+    };
     let quoted = || text().map(|text| format!("'{}'", text.replace('\'', "''")));
     let cast = |name: &str| Ok(format!("CAST({} AS {name})", quoted()?));
     match value.data_type() {

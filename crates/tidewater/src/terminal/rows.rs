@@ -4,8 +4,9 @@ use std::io::{self, Write};
 
 use arrow::array::{Array, RecordBatch};
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
-use arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::util::display::FormatOptions;
 use clap::ValueEnum;
+use tidewater_aggregate::ValueFormatter;
 
 use super::grid::Grid;
 
@@ -55,15 +56,16 @@ impl<W: Write> Printer<W> {
         let mut columns = Vec::new();
         for column in batch.columns() {
             columns.push((
-                ArrayFormatter::try_new(column, &options).map_err(io::Error::other)?,
+                ValueFormatter::new(column, &options).map_err(io::Error::other)?,
                 column.logical_nulls(),
             ));
         }
         for row in 0..batch.num_rows() {
             let cells = columns.iter().map(|(text, nulls)| {
-                nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| text.value(row).to_string())
+                nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| text.text(row)).transpose()
             });
-            self.print_row(cells)?;
+            let cells = cells.collect::<Result<Vec<Cell>, _>>().map_err(io::Error::other)?;
+            self.print_row(cells.into_iter())?;
             self.rows += 1;
         }
         Ok(())

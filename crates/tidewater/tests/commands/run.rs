@@ -160,3 +160,37 @@ fn the_report_has_its_fields_on_success_and_on_failure() {
 fn completions_name_the_commands() {
     assert!(tidewater(&["completions", "bash"]).succeeded().stdout.contains("--request-id"));
 }
+
+#[test]
+fn values_beyond_the_usual_calendar_are_printed_in_every_format_and_as_hot_keys() {
+    let cluster = crate::common::Cluster::start(1);
+    let path = cluster.path("far.parquet");
+    let values = "TIMESTAMP '290000-01-02 03:04:05' AS ts, DATE '5000000-06-07' AS d, TIME '24:00:00' AS t";
+    crate::common::duckdb(&format!("COPY (SELECT {values} FROM range(3)) TO '{path}'"));
+    let table = format!("far={path}");
+    let report = cluster.path("report.json");
+    let run =
+        |sql, format| cluster.run(&["run", sql, "--table", &table, "--format", format, "--report", &report]);
+    for format in ["table", "csv", "json"] {
+        let printed =
+            run("SELECT ts, d, t, count(*) FROM far GROUP BY ALL", format).succeeded().stdout.clone();
+        for text in [printed, fs::read_to_string(&report).unwrap()] {
+            let has_values =
+                ["+290000-01-02", "+5000000-06-07", "24:00:00"].iter().all(|it| text.contains(it));
+            assert!(has_values && !text.contains("ERROR"), "{text}");
+        }
+    }
+    for sql in [
+        "SELECT max(CAST(ts AS STRING)) FROM far",
+        "SELECT max(concat(d, '')) FROM far",
+        "SELECT max(t || '') FROM far",
+        "SELECT max(date_format(ts, 'yyyy')) FROM far",
+        "SELECT max(date_format(d, 'yyyy')) FROM far",
+        "SELECT max(year(ts)) FROM far",
+        "SELECT max(year(d)) FROM far",
+        "SELECT max(hour(t)) FROM far",
+    ] {
+        let outcome = run(sql, "csv");
+        assert_eq!((outcome.code, outcome.stdout.as_str()), (Some(1), ""), "{sql}");
+    }
+}
