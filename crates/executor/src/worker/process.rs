@@ -149,6 +149,8 @@ impl Executor {
         match status {
             // The standard library prints this when an allocation fails, and then aborts.
             _ if stderr.starts_with("memory allocation of") => Death::OutOfMemory,
+            // Arrow allocates its buffers itself, and panics when it cannot.
+            _ if stderr.contains("failed to allocate memory for layout") => Death::OutOfMemory,
             _ if !stderr.is_empty() => Death::Crashed(stderr),
             Some(status) if status.signal() == Some(SIGKILL) => Death::Killed,
             Some(status) => Death::Crashed(status.to_string()),
