@@ -27,12 +27,12 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
-| [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | |
+| [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | `06cae0e` |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
 | [Queries that are extreme in one way](hostile-queries.md) | Count what grows with the query, and refuse early what cannot fit | |
 | [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |
 | [Looking for cliffs](cliffs.md) | Memory for large dictionaries, a sort in many tasks, and a staggered sample | `42c1ff0` |
-| [Keys chosen to collide](hash-flooding.md) | Random seeds, and a hash in which no keys collide under every seed | |
+| [Keys chosen to collide](hash-flooding.md) | Random seeds, and a hash in which no keys collide under every seed | `e068e58` |
 | [Thirty-two tasks in one process](many-slots.md) | Reuse finished tasks' pages | `c671a7a` |
 
 ## Reading and writing
@@ -62,7 +62,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [The leader at a thousand workers](a-thousand-workers.md) | Small entries, and patience while it is behind | `bc223c1` |
 | [Long lists of files](long-lists.md) | Packed, and sent in paced instalments | `8412629` |
 | [Never running a job twice](running-once.md) | Remember by count, and refuse what may have been forgotten | `8d7be58` |
-| [A request id reused for another request](reused-request-ids.md) | Keep digests of what was asked, not of the plan | |
+| [A request id reused for another request](reused-request-ids.md) | Keep digests of what was asked, not of the plan | `d1022ef` |
 | [What SIGTERM should do](stopping.md) | Serve until no job needs the worker, within a grace | `4bf19e2` |
 
 ## Consensus and storage
