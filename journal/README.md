@@ -89,6 +89,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Encryption in little memory](encryption.md) | rustls shakes hands, and only its ciphers are kept | `19aed7e` |
 | [Who is trusted with what](trust.md) | A key for each role, and nothing from a client on trust | `40a11b4` |
 | [Finding the leader among frozen workers](finding-the-leader.md) | Probe a few at a time, and wait for none | `d72160c` |
+| [Addresses of two clusters](cluster-identity.md) | Compare them all before the first request, and wait only for strangers | |
 | [Knowing a local cluster's processes](local-cluster-processes.md) | A lock that each holds, in place of a pid file | `8a5ff81` |
 | [Flags, variables and the file](settings.md) | The file adds to the command line | `4ec83d0` |
 

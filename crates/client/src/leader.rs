@@ -14,10 +14,11 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_control::protocol::{Cluster, MOST_MESSAGE_BYTES, Reply, Request, WATCH_WAIT, WorkerState};
 use tidewater_model::{ByteCount, Failure, FailureKind};
-use tidewater_net::{Connection, Credentials, Dialer, Identity, NetError, Service};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tidewater_net::{ClusterId, Connection, Credentials, Dialer, Identity, NOBODY, NetError, Trouble};
+use tokio::sync::{OnceCell, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::binding::ClusterBinding;
 use crate::{Error, Result};
 
 /// How many workers each round of a search asks.
@@ -29,11 +30,18 @@ const ROUND_GAPS: [Duration; 2] = [Duration::from_millis(5), Duration::from_mill
 /// After this much silence from the leader, the others are asked whether it still leads.
 const SUSPICION: Duration = WATCH_WAIT.saturating_mul(3);
 const MOST_IDLE_CONNECTIONS: usize = 8;
+/// How long a silent address is given to name its cluster, if the cluster that did answer does not list it.
+const UNKNOWN_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same if it does list it. The worker is then most likely dead or frozen, and delays every command.
+const MEMBER_ADDRESS_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_HANDSHAKES: usize = 64;
 
 pub(crate) struct Leader {
     pub dialer: Dialer,
     patience: Duration,
     known: Mutex<Known>,
+    binding: watch::Sender<ClusterBinding>,
+    address_check: OnceCell<Result<(), Failure>>,
     /// Told why, whenever the first workers asked have all refused this client for what it is.
     shut_out: watch::Sender<Failure>,
 }
@@ -69,10 +77,71 @@ impl Known {
 }
 
 impl Leader {
-    pub fn new(addresses: Vec<String>, patience: Duration, credentials: Option<Credentials>) -> Self {
+    pub fn new(
+        addresses: Vec<String>,
+        pinned: Option<ClusterId>,
+        patience: Duration,
+        credentials: Option<Credentials>,
+    ) -> Self {
+        let binding = watch::Sender::new(ClusterBinding::new(&addresses, pinned));
         let known = Mutex::new(Known { addresses, ..Known::default() });
-        let dialer = Dialer::secured(Identity::UNKNOWN, None, credentials);
-        Self { dialer, patience, known, shut_out: watch::Sender::new(Failure::invalid("")) }
+        let dialer = Dialer::secured(
+            Identity { cluster: pinned.unwrap_or_default(), worker: NOBODY },
+            None,
+            credentials,
+        );
+        Self {
+            dialer,
+            patience,
+            known,
+            binding,
+            address_check: OnceCell::new(),
+            shut_out: watch::Sender::new(Failure::invalid("")),
+        }
+    }
+
+    pub fn cluster_id(&self) -> Option<ClusterId> {
+        self.binding.borrow().id()
+    }
+
+    /// The outcome stands for the client's life. Later, a worker of another cluster is only passed over.
+    pub async fn check_addresses(&self) -> Result<(), Failure> {
+        let check = || async {
+            let mut binding = self.binding.subscribe();
+            tokio::select! {
+                _ = binding.wait_for(|binding| binding.mismatch().is_some()) => {}
+                () = self.hear_from_addresses() => {}
+            }
+            self.binding.borrow().mismatch().map_or(Ok(()), Err)
+        };
+        self.address_check.get_or_init(check).await.clone()
+    }
+
+    /// Ends when a leader has been found, and each given address has answered or has had its time.
+    async fn hear_from_addresses(&self) {
+        let member_deadline = Instant::now() + MEMBER_ADDRESS_TIMEOUT;
+        let addresses = self.binding.borrow().addresses_to_compare();
+        let unheard = watch::Sender::new(addresses.iter().cloned().collect::<HashSet<_>>());
+        let greet = async |address: String| {
+            let _ = timeout(UNKNOWN_ADDRESS_TIMEOUT, self.connect(&address)).await;
+            unheard.send_modify(|unheard| _ = unheard.remove(&address));
+        };
+        let greetings = async {
+            futures::stream::iter(addresses).for_each_concurrent(MAX_CONCURRENT_HANDSHAKES, greet).await;
+            std::future::pending().await
+        };
+        let enough_are_heard = async {
+            let (_, cluster) = self.search().await;
+            let members: HashSet<_> =
+                cluster.workers.into_iter().map(|worker| worker.member.address).collect();
+            let mut unheard = unheard.subscribe();
+            let _ = unheard.wait_for(|unheard| unheard.is_subset(&members)).await;
+            let _ = timeout_at(member_deadline, unheard.wait_for(HashSet::is_empty)).await;
+        };
+        tokio::select! {
+            () = greetings => {}
+            () = enough_are_heard => {}
+        }
     }
 
     /// Gives the leader's reply. A refusal is an error.
@@ -92,6 +161,7 @@ impl Leader {
         match outcome {
             Ok(Reply::Refused(failure)) => Err(failure.into()),
             Ok(reply) => Ok(reply),
+            Err(_) if let Some(failure) = self.binding.borrow().pin_not_found() => Err(failure.into()),
             Err(_) => Err(Error::NoMajority { patience: self.patience, detail: self.known.lock().explain() }),
         }
     }
@@ -106,6 +176,9 @@ impl Leader {
     }
 
     async fn insist(&self, request: &Request) -> Reply {
+        if let Err(failure) = self.check_addresses().await {
+            return Reply::Refused(failure);
+        }
         loop {
             let remembered = self.known.lock().leader.clone();
             let address = match remembered {
@@ -223,7 +296,7 @@ impl Leader {
     /// Another version or other credentials will not pass with time, so that is said at once. One worker's
     /// word is not enough, since another program may have taken its address.
     async fn connect(&self, address: &str) -> Result<Connection, NetError> {
-        let outcome = self.dialer.connect_to(address, Service::Client).await;
+        let outcome = self.dialer.connect_to_any_cluster(address).await;
         let mut known = self.known.lock();
         known.was_let_in |= outcome.is_ok();
         if let Err(NetError { trouble, .. }) = &outcome
@@ -235,7 +308,26 @@ impl Leader {
                 self.shut_out.send_replace(Failure::invalid(format!("cannot talk to {address}: {trouble}")));
             }
         }
-        outcome
+        drop(known);
+        let (connection, worker) = outcome?;
+        self.check_cluster(address, worker.cluster).map_err(|trouble| NetError { peer: NOBODY, trouble })?;
+        Ok(connection)
+    }
+
+    /// A worker that has no cluster yet is refused too, because it may join any while its connection is idle.
+    fn check_cluster(&self, address: &str, cluster: ClusterId) -> Result<(), Trouble> {
+        if cluster == ClusterId::default() {
+            return Err(Trouble::NotJoined);
+        }
+        let mut is_ours = false;
+        self.binding.send_modify(|binding| {
+            if binding.id().is_none() {
+                // From now on the handshake of every data connection checks the cluster as well.
+                self.dialer.set_identity(Identity { cluster, worker: NOBODY });
+            }
+            is_ours = binding.observe(address, cluster);
+        });
+        if is_ours { Ok(()) } else { Err(Trouble::OtherCluster) }
     }
 
     /// Keeps the dialer's directory current, which also ends any transfer with a worker that has died.

@@ -6,10 +6,12 @@
 //!
 //! - Every call ends. One that finds no leader within the client's patience gives
 //!   [`Error::NoMajority`]. Only that and [`Error::SaveUnconfirmed`] leave an outcome unknown.
+//! - A client talks to one cluster for its whole life, and refuses addresses that disagree about which.
 //! - Every request is safe to repeat, because the client names a job or an upload before it asks.
 //! - A reader sees one version of a table, whole: it holds a lease on that version while it reads.
 //! - Memory does not grow with the size of a table or a result.
 
+mod binding;
 mod error;
 mod fetch;
 mod leader;
@@ -26,7 +28,7 @@ use std::time::Duration;
 
 use tidewater_control::protocol::{Reply, Request};
 use tidewater_model::{Failure, JobId, JobReport, QuorumRisk, WorkerId};
-use tidewater_net::Credentials;
+use tidewater_net::{ClusterId, Credentials};
 use tidewater_store::Remote;
 use tokio::runtime::Handle;
 
@@ -57,8 +59,29 @@ impl Client {
     /// `patience` bounds each request, and should be several times as long as an election.
     /// With credentials, it talks only to workers that prove themselves, and only over TLS.
     pub fn new(addresses: Vec<String>, patience: Duration, credentials: Option<Credentials>) -> Self {
-        let leader = Arc::new(Leader::new(addresses, patience, credentials));
+        Self::pinned(addresses, None, patience, credentials)
+    }
+
+    /// Like [`Client::new`], but if `cluster` is given, workers of any other cluster are ignored.
+    pub fn pinned(
+        addresses: Vec<String>,
+        cluster: Option<ClusterId>,
+        patience: Duration,
+        credentials: Option<Credentials>,
+    ) -> Self {
+        let leader = Arc::new(Leader::new(addresses, cluster, patience, credentials));
         Self { remote: Arc::new(Remote::new(leader.dialer.clone(), Handle::current())), leader }
+    }
+
+    /// None until a worker has answered, unless the id was pinned.
+    pub fn cluster_id(&self) -> Option<ClusterId> {
+        self.leader.cluster_id()
+    }
+
+    /// Waits for as long as the cluster is down. Fails if the addresses belong to different clusters, or
+    /// all to another than the pinned one. Every request makes this check first.
+    pub async fn check_addresses(&self) -> Result<()> {
+        Ok(self.leader.check_addresses().await?)
     }
 
     pub async fn cluster(&self) -> Result<Cluster> {

@@ -142,20 +142,25 @@ impl Dialer {
     /// Makes a new connection to a worker in the directory.
     pub async fn connect(&self, peer: WorkerId, service: Service) -> Result<Connection, NetError> {
         let address = self.address(peer).ok_or(Trouble::Unknown.with(peer))?;
-        self.dial(&address, peer, service).await
+        Ok(self.dial(&address, Hello { service, from: self.identity(), to: peer }).await?.0)
     }
 
     /// Makes a new connection to whichever worker listens at `host:port`.
     pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, NetError> {
-        self.dial(address, NOBODY, service).await
+        Ok(self.dial(address, Hello { service, from: self.identity(), to: NOBODY }).await?.0)
     }
 
-    async fn dial(&self, address: &str, to: WorkerId, service: Service) -> Result<Connection, NetError> {
-        let hello = Hello { service, from: self.identity(), to };
+    /// Connects as a client to a worker of any cluster, and returns who answered, for the caller to check.
+    pub async fn connect_to_any_cluster(&self, address: &str) -> Result<(Connection, Identity), NetError> {
+        self.dial(address, Hello { service: Service::Client, from: Identity::UNKNOWN, to: NOBODY }).await
+    }
+
+    async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, Identity), NetError> {
+        let Hello { service, to, .. } = hello;
         let greeting = async {
             let mut stream = Stream::plain(TcpStream::connect(address).await?)?;
             let listener = hello.say(&mut stream, self.credentials()).await?;
-            Ok(self.wrap(stream, service, listener.worker))
+            Ok((self.wrap(stream, service, listener.worker), listener))
         };
         let mut directory = self.watch_for(service);
         let outcome = tokio::select! {

@@ -41,6 +41,8 @@ pub enum Trouble {
     Slow,
     #[error("it belongs to another cluster")]
     OtherCluster,
+    #[error("it has not joined a cluster yet")]
+    NotJoined,
     #[error("another worker now has its address")]
     OtherWorker,
     #[error("a frame of {size} bytes is over the limit of {limit}")]

@@ -7,6 +7,7 @@
 //! With credentials, only a preface goes in the clear: the magic, the version, and that TLS follows.
 //! The hellos come after the handshake. Neither end ever falls back to doing without.
 
+use std::str::FromStr;
 use std::{fmt, io};
 
 use bytes::{Buf, BufMut};
@@ -56,6 +57,15 @@ pub struct ClusterId(pub u64);
 impl fmt::Display for ClusterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ClusterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = u64::from_str_radix(text, 16).ok().filter(|&id| id != 0);
+        id.map(Self).ok_or("a cluster's id is 16 hexadecimal digits, as `cluster status` shows it")
     }
 }
 

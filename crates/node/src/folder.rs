@@ -87,7 +87,7 @@ impl Layout {
         }
     }
 
-    pub(crate) fn marked_clusters(&self) -> io::Result<Vec<ClusterId>> {
+    pub fn marked_clusters(&self) -> io::Result<Vec<ClusterId>> {
         let parse = |name: OsString| {
             u64::from_str_radix(name.to_str()?.strip_prefix(CLUSTER_MARK_PREFIX)?, 16).ok().map(ClusterId)
         };

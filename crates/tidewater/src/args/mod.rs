@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use tidewater_model::{ByteCount, JobId, MemoryPlan, WorkerId};
+use tidewater_net::ClusterId;
 
 use self::deadline::Deadline;
 use self::security::{CredentialsCommand, Keys, Locks};
@@ -172,6 +173,8 @@ pub struct Run {
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER", help_heading = "Cluster")]
     pub cluster: Option<String>,
     #[command(flatten, next_help_heading = "Cluster")]
+    pub pin: Pin,
+    #[command(flatten)]
     pub size: Size,
     #[command(flatten)]
     pub keys: Keys,
@@ -240,6 +243,13 @@ pub struct Patience {
 }
 
 #[derive(Clone, Copy, Debug, Args)]
+pub struct Pin {
+    /// Talk only to the cluster with this id, which `cluster status` shows [default: a local cluster's own]
+    #[arg(long, value_name = "ID", env = "TIDEWATER_CLUSTER_ID", requires = "cluster")]
+    pub cluster_id: Option<ClusterId>,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
 pub struct Copies {
     /// How many machines keep each saved file
     #[arg(long, value_name = "N", env = "TIDEWATER_COPIES", default_value_t = 3)]
@@ -253,6 +263,8 @@ pub struct Target {
     /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
     pub cluster: String,
+    #[command(flatten)]
+    pub pin: Pin,
     #[command(flatten)]
     pub keys: Keys,
     #[command(flatten)]

@@ -9,13 +9,15 @@ use tidewater_model::ByteCount;
 
 use super::logging::Logging;
 use super::security::Door;
-use super::{Patience, memory_cap, named_path};
+use super::{Patience, Pin, memory_cap, named_path};
 
 #[derive(Debug, Args)]
 pub struct Serve {
     /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
     pub cluster: String,
+    #[command(flatten)]
+    pub pin: Pin,
     /// The address for Arrow Flight SQL
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_FLIGHT", default_value = "127.0.0.1:7441")]
     pub flight: SocketAddr,

@@ -6,6 +6,7 @@ use std::time::Instant;
 use serde::Serialize;
 use tidewater_client::{Cluster, WorkerState};
 use tidewater_model::{ByteCount, QuorumRisk, WorkerId};
+use tidewater_net::ClusterId;
 
 use super::{Place, connect, warn_of_quorum_risk};
 use crate::args::security::Locks;
@@ -54,7 +55,7 @@ async fn up(folder: &Path, size: Size, locks: &Locks) -> Result<()> {
 
 async fn remove(worker: WorkerId, target: &Target) -> Result<()> {
     let place = Place::of(&target.cluster)?;
-    let client = place.connect(&target.keys, target.patience)?;
+    let client = place.connect(target.pin, &target.keys, target.patience)?;
     let leaving = client.cluster().await?.workers.into_iter().find(|known| known.member.id == worker);
     client.remove(worker).await?;
     if let (Place::Local(local), Some(left)) = (place, leaving) {
@@ -66,6 +67,8 @@ async fn remove(worker: WorkerId, target: &Target) -> Result<()> {
 
 #[derive(Serialize)]
 struct Status {
+    /// None when no worker has ever founded the cluster.
+    cluster_id: Option<String>,
     /// None when there is no leader.
     term: Option<u64>,
     copies_share_a_machine: bool,
@@ -107,22 +110,26 @@ struct Process {
 /// With no leader to ask, a local cluster's processes are still listed.
 async fn status(target: &Target) -> Result<()> {
     let place = Place::of(&target.cluster)?;
-    let answer = match &place {
-        Place::Local(local) if local.is_stopped() => Ok(None),
-        _ => place.connect(&target.keys, target.patience)?.cluster().await.map(Some),
+    let (answer, cluster_id) = match &place {
+        Place::Local(local) if local.is_stopped() => (Ok(None), local.id()),
+        _ => {
+            let client = place.connect(target.pin, &target.keys, target.patience)?;
+            (client.cluster().await.map(Some), client.cluster_id())
+        }
     };
     let slots = match (&place, &answer) {
+        (_, Err(tidewater_client::Error::Failed(failure))) => return Err(failure.clone().into()),
         (Place::Local(local), _) => local.slots(),
         (_, Err(error)) => return Err(error.clone().into()),
         (_, Ok(_)) => Vec::new(),
     };
-    let status = Status::new(answer.as_ref().ok().and_then(Option::as_ref), slots);
+    let status = Status::new(cluster_id, answer.as_ref().ok().and_then(Option::as_ref), slots);
     if target.json { print_json(&status) } else { status.print() }?;
     Ok(answer.map(drop)?)
 }
 
 impl Status {
-    fn new(cluster: Option<&Cluster>, slots: Vec<Slot>) -> Self {
+    fn new(id: Option<ClusterId>, cluster: Option<&Cluster>, slots: Vec<Slot>) -> Self {
         let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| Worker {
             id: worker.member.id.to_string(),
             state: worker.state,
@@ -140,7 +147,13 @@ impl Status {
         });
         let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
         let warnings = cluster.and_then(Cluster::quorum_risk).iter().map(QuorumRisk::to_string).collect();
-        let mut status = Self { term, copies_share_a_machine: !slots.is_empty(), warnings, workers };
+        let mut status = Self {
+            cluster_id: id.map(|id| id.to_string()),
+            term,
+            copies_share_a_machine: !slots.is_empty(),
+            warnings,
+            workers,
+        };
         slots.into_iter().for_each(|slot| status.add(slot));
         status
     }
@@ -184,6 +197,9 @@ impl Status {
             ]
         });
         print(table(&["worker", "state", "address", "label", ">cores", ">peak memory", ">free disk"], rows))?;
+        if let Some(id) = &self.cluster_id {
+            note(format!("The cluster's id is {id}."));
+        }
         if self.copies_share_a_machine {
             note(format!("This is a local cluster. {SHARED_MACHINE}"));
         }

@@ -19,7 +19,7 @@ use tidewater_client::{Client, Output, Snapshot};
 use tidewater_model::QuorumRisk;
 
 use crate::args::security::Keys;
-use crate::args::{Patience, Target};
+use crate::args::{Patience, Pin, Target};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
 use crate::terminal::rows::{Format, Printer};
@@ -42,20 +42,27 @@ impl Place {
         LocalCluster::open(Path::new(cluster)).map(Self::Local)
     }
 
-    fn connect(&self, keys: &Keys, Patience { patience }: Patience) -> Result<Client> {
+    fn connect(
+        &self,
+        Pin { cluster_id }: Pin,
+        keys: &Keys,
+        Patience { patience }: Patience,
+    ) -> Result<Client> {
         match self {
             Self::Local(local) if local.is_stopped() => Err(Error::Unknown(
                 "no majority can be reached, as no worker is running: `tidewater cluster up` starts them"
                     .into(),
             )),
-            Self::Local(local) => local.connect(keys, patience),
-            Self::Addresses(addresses) => Ok(Client::new(addresses.clone(), patience, keys.of_client()?)),
+            Self::Local(local) => local.connect(cluster_id, keys, patience),
+            Self::Addresses(addresses) => {
+                Ok(Client::pinned(addresses.clone(), cluster_id, patience, keys.of_client()?))
+            }
         }
     }
 }
 
 fn connect(target: &Target) -> Result<Client> {
-    Place::of(&target.cluster)?.connect(&target.keys, target.patience)
+    Place::of(&target.cluster)?.connect(target.pin, &target.keys, target.patience)
 }
 
 /// A cluster of one worker can make only one copy, and that must not pass for safe.

@@ -98,7 +98,7 @@ impl Running {
         let Some(cluster) = &self.args.cluster else { return self.prepare_alone(query?).await };
         // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
         let query = if self.name.repeatable { query } else { Ok(query?) };
-        let client = Place::of(cluster)?.connect(&self.args.keys, self.args.patience)?;
+        let client = Place::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.patience)?;
         match while_doing(PLANNING, async { client.prepare(query?, self.options()).await }).await {
             Ok(prepared) => {
                 if self.name.repeatable && prepared.explain != Explain::Plan {

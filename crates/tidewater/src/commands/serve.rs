@@ -21,7 +21,7 @@ pub async fn serve(args: Serve) -> Result<()> {
     args.logging.start();
     check_table_names(&args.tables)?;
     let token = read_token(&args)?;
-    let client = Place::of(&args.cluster)?.connect(&args.door.locks.keys, args.patience)?;
+    let client = Place::of(&args.cluster)?.connect(args.pin, &args.door.locks.keys, args.patience)?;
     let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
     // It reads only the tables that its operator has named, wherever those are.
     let allowed = args.door.locks.allowed(true)?;
@@ -36,9 +36,19 @@ pub async fn serve(args: Serve) -> Result<()> {
         tracing::info!("stopping");
     };
     let describe = |report: &_| describe_within(report, usize::MAX);
-    Gateway { client, token, tables: args.tables, allowed, most_queries: args.max_queries, describe }
-        .serve(flight, http, stop)
-        .await;
+    let gateway = Gateway {
+        client: client.clone(),
+        token,
+        tables: args.tables,
+        allowed,
+        most_queries: args.max_queries,
+        describe,
+    };
+    // The gateway starts even while its cluster is down, so wrong addresses may show only later.
+    tokio::select! {
+        () = gateway.serve(flight, http, stop) => {}
+        Err(error) = client.check_addresses() => return Err(error.into()),
+    }
     Ok(QueuedStderr.flush()?)
 }
 

@@ -16,6 +16,7 @@ mod process;
 mod start;
 mod temporary;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -28,7 +29,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
 use tidewater_format::Allowed;
 use tidewater_model::{ByteCount, Failure, FailureKind, Member, WorkerId};
-use tidewater_node::{departure_mark, mark_departure};
+use tidewater_net::ClusterId;
+use tidewater_node::{Layout, departure_mark, mark_departure};
 
 pub use process::{die_with, hold};
 pub use start::Started;
@@ -155,10 +157,30 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// The cluster that most of the data folders belong to. Nothing else records it, so it cannot go stale
+    /// when the cluster is founded afresh.
+    pub fn id(&self) -> Option<ClusterId> {
+        let mut folders = BTreeMap::<u64, usize>::new();
+        for slot in self.slots() {
+            for cluster in Layout::new(&slot.data).marked_clusters().unwrap_or_default() {
+                *folders.entry(cluster.0).or_default() += 1;
+            }
+        }
+        let marks: usize = folders.values().sum();
+        folders.into_iter().find(|&(_, count)| 2 * count > marks).map(|(id, _)| ClusterId(id))
+    }
+
+    /// The client is pinned to this cluster's id, unless another is given.
+    ///
     /// The cluster's own credentials serve unless others are given. One that has none is reached without.
-    pub fn connect(&self, given: &Keys, patience: Duration) -> Result<Client> {
+    pub fn connect(&self, pinned: Option<ClusterId>, given: &Keys, patience: Duration) -> Result<Client> {
         let credentials = self.roster.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
-        Ok(Client::new(self.addresses(), patience, Keys { credentials }.of_client()?))
+        Ok(Client::pinned(
+            self.addresses(),
+            pinned.or_else(|| self.id()),
+            patience,
+            Keys { credentials }.of_client()?,
+        ))
     }
 
     fn save(&self) -> std::io::Result<()> {

@@ -65,7 +65,7 @@ impl Started {
     }
 
     async fn bring_up(&mut self) -> Result<()> {
-        let client = self.cluster.connect(&Keys::default(), LOOK)?;
+        let client = self.cluster.connect(None, &Keys::default(), LOOK)?;
         let limit = STARTING * (1 + self.cluster.roster.addresses.len() as u32 / 250);
         let began = Instant::now();
         loop {

@@ -5,6 +5,7 @@ mod common;
 
 mod cluster;
 mod crashes;
+mod identity;
 mod jobs;
 mod request_ids;
 mod run;

@@ -1,0 +1,136 @@
+//! A client talks to one cluster, whatever else answers at its addresses.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use tidewater_client::{Client, Error, Readable};
+
+use crate::cluster::save_trips;
+use crate::common::{Cluster, Outcome, Running, Signal, Worker, command, eventually, tidewater};
+
+const MIXED: &str = "belong to different clusters";
+
+fn id_of(cluster: &Cluster) -> String {
+    cluster.ask(&["cluster", "status"])["cluster_id"].as_str().unwrap().into()
+}
+
+fn list_tables(addresses: &[&str]) -> Command {
+    command(&["table", "list", "--json", "--cluster", &addresses.join(",")])
+}
+
+fn finish(command: &mut Command) -> Outcome {
+    Running::start(command).wait()
+}
+
+fn count_tables(command: &mut Command) -> usize {
+    finish(command).json().as_array().unwrap().len()
+}
+
+/// Stops a worker, and starts the only worker of another cluster at its address.
+fn usurp(worker: &Worker, data: &str) -> Running {
+    worker.kill();
+    let node = ["node", "--data", data, "--listen", &worker.address, "--memory", "64MiB"];
+    let node = Running::start(&mut command(&node));
+    finish(&mut list_tables(&[&worker.address])).succeeded();
+    node
+}
+
+#[test]
+fn addresses_of_two_clusters_are_refused_in_any_order() {
+    let ours = Cluster::start(3);
+    let theirs = Cluster::start(1);
+    let workers = ours.workers();
+    let stranger = theirs.leader();
+    for position in 0..=workers.len() {
+        let mut addresses: Vec<_> = workers.iter().map(|worker| &*worker.address).collect();
+        addresses.insert(position, &stranger.address);
+        finish(&mut list_tables(&addresses)).ended_with(2, MIXED).ended_with(2, &id_of(&theirs));
+    }
+
+    let mixed = format!("{},{}", workers[0].address, stranger.address);
+    let token = ours.path("token");
+    fs::write(&token, "a-token-for-the-tests").unwrap();
+    let serve = ["serve", "--flight", "127.0.0.1:0", "--http", "127.0.0.1:0", "--token-file", &token];
+    tidewater(&[&serve[..], &["--cluster", &mixed]].concat()).ended_with(2, MIXED);
+
+    // The stranger answers only after our cluster has.
+    stranger.signal(Signal::STOP);
+    let listing = Running::start(&mut list_tables(&[&mixed]));
+    std::thread::sleep(Duration::from_millis(300));
+    stranger.signal(Signal::CONT);
+    listing.wait().ended_with(2, MIXED);
+
+    // Our cluster has no leader, and the stranger's has.
+    workers[1..].iter().for_each(Worker::kill);
+    finish(&mut list_tables(&[&mixed])).ended_with(2, MIXED);
+}
+
+#[test]
+fn dead_and_frozen_addresses_do_not_stop_a_command() {
+    let ours = Cluster::start(5);
+    let theirs = Cluster::start(1);
+    save_trips(&ours);
+    let workers = ours.workers();
+    let stranger = theirs.leader();
+    workers[0].kill();
+    workers[1].signal(Signal::STOP);
+    stranger.signal(Signal::STOP);
+    let addresses: Vec<_> = [&stranger].into_iter().chain(&workers).map(|worker| &*worker.address).collect();
+    assert_eq!(count_tables(&mut list_tables(&addresses)), 1);
+}
+
+#[test]
+fn the_id_can_be_pinned_by_flag_variable_or_file() {
+    let ours = Cluster::start(1);
+    let theirs = Cluster::start(1);
+    save_trips(&ours);
+    let id = id_of(&ours);
+    ours.run(&["cluster", "status"]).ended_with(0, &id);
+    let both = [&*theirs.leader().address, &*ours.leader().address].join(",");
+    let settings = ours.path("settings.toml");
+    fs::write(&settings, format!("cluster-id = '{id}'")).unwrap();
+    assert_eq!(count_tables(list_tables(&[&both]).args(["--cluster-id", &id])), 1);
+    assert_eq!(count_tables(list_tables(&[&both]).env("TIDEWATER_CLUSTER_ID", &id)), 1);
+    assert_eq!(count_tables(list_tables(&[&both]).args(["--config", &settings])), 1);
+    assert_eq!(count_tables(list_tables(&[&both]).args(["--cluster-id", &id_of(&theirs)])), 0);
+
+    let not_found = format!("no worker of cluster {id} was found");
+    theirs.run(&["cluster", "status", "--cluster-id", &id]).ended_with(2, &not_found);
+    theirs.run(&["run", "SELECT count(*) FROM t", "--cluster-id", &id]).ended_with(2, &not_found);
+    ours.run(&["cluster", "down"]).succeeded();
+    assert_eq!(id_of(&ours), id);
+    finish(list_tables(&[&both]).args(["--cluster-id", &id, "--patience", "3s"])).ended_with(2, &not_found);
+}
+
+#[test]
+fn a_local_clusters_folder_pins_its_id() {
+    let cluster = Cluster::start(3);
+    save_trips(&cluster);
+    let _stranger = usurp(&cluster.workers()[0], &cluster.path("stranger"));
+    for _ in 0..5 {
+        assert_eq!(cluster.ask(&["table", "list"]).as_array().unwrap().len(), 1);
+    }
+}
+
+#[test]
+fn a_client_stays_with_its_cluster_when_another_takes_the_address() {
+    let cluster = Cluster::start(1);
+    save_trips(&cluster);
+    let worker = cluster.leader();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let client = Client::new(vec![worker.address.clone()], Duration::from_secs(3), None);
+    let table = || runtime.block_on(client.open(Readable::Table("t".into()))).ok();
+    let snapshot = eventually("the table", table);
+
+    let _stranger = usurp(&worker, &cluster.path("stranger"));
+    let error = runtime.block_on(client.tables()).unwrap_err();
+    assert!(
+        matches!(error, Error::NoMajority { .. }) && error.to_string().contains("another cluster"),
+        "{error}"
+    );
+    // The stranger's worker has the same id as the file's holder.
+    let error = snapshot.batches().find_map(Result::err).unwrap().to_string();
+    assert!(error.contains("another cluster"), "{error}");
+}
