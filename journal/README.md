@@ -55,6 +55,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [The task graph](task-graph.md) | One shape for every stage, and nothing in the log | `004f5c2` |
+| [Splitting the scheduler](scheduler-parts.md) | One shared core, and policies that each own their state | |
 | [How the leader and its workers talk](sessions.md) | One numbered channel each way | `8d7be58` |
 | [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
 | [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |

@@ -1,189 +1,227 @@
-//! Evening out the work between crews, and the bytes between workers.
+//! Load balancing: evening out the tasks between locality groups, and the bytes between workers.
 //!
-//! A worker that has run out of work may be asked to help another crew, as its *guest*. That has a
-//! price: a guest of a map crew reads the input over the network, and a guest of a column adds pairs.
-//! So guests go only where they shorten the job, or where no member is left to do the work.
+//! A worker that has run out of tasks may be assigned to another group, as a *remote worker*. That has a
+//! cost: in the map it reads the input over the network, and in a column it needs new connections. So
+//! remote workers go only where they shorten the job, or where no member is left to run the tasks.
 
 use std::time::Duration;
 
 use tidewater_model::ByteCount;
 
-use crate::Schedule;
-use crate::compact::Bits;
-use crate::crew::Place;
-use crate::stage::TaskId;
-use crate::workers::Who;
+use crate::compact::BitSet;
+use crate::connections::ConnectionBudget;
+use crate::execution::Execution;
+use crate::graph::{Membership, TaskGraph, TaskId};
+use crate::workers::{WorkerIdx, Workers};
 
-/// Sending a split can cost its holder as much as mapping it, so every holder must be this far behind.
-const ROUNDS_FOR_REMOTE_READS: f64 = 4.0;
-/// With less than this left, a column's own members start its last tasks about as soon as a guest.
-const ROUNDS_FOR_GUESTS: f64 = 0.5;
-/// A fast worker stops reducing when it has received this much more than the median worker will.
-const MOST_OVER_MEDIAN: f64 = 1.35;
-/// Below this, an uneven share costs nothing that is worth waiting for.
-const SMALL_SHARE: ByteCount = ByteCount::mib(8);
+/// Sending a split can cost its holder as much as mapping it. So a split is read remotely only if every
+/// holder has more than this many tasks left for each slot.
+const MIN_BACKLOG_FOR_REMOTE_MAP: f64 = 4.0;
+/// With less than this left, a column's own members start its last tasks about as soon as a remote worker.
+const MIN_BACKLOG_FOR_REMOTE_REDUCE: f64 = 0.5;
+/// A fast worker stops reducing when it has received this many times what the median worker will.
+const MAX_RECEIVED_OVER_MEDIAN: f64 = 1.35;
+/// While the median is below this, an uneven share costs nothing that is worth waiting for.
+const MIN_BYTES_TO_BALANCE: ByteCount = ByteCount::mib(8);
 
-/// A crew that could use guests.
-struct Opening {
-    stage: usize,
-    crew: usize,
-    /// The workers that a guest would read from.
-    sources: Bits,
-    is_deserted: bool,
+#[derive(Debug, Default)]
+pub struct LoadBalancer {
+    pub budget: ConnectionBudget,
+    /// The bytes that the median worker has received for each slot, as of the last tick.
+    median_received: u64,
 }
 
-impl Schedule {
-    /// Wakes the members of every crew that has work, and finds guests among those who are still idle.
-    pub(crate) fn balance(&mut self, now: Duration) {
-        let mut openings = Vec::new();
-        for stage in 0..self.stages.len() - usize::from(!self.can_save()) {
-            for crew in 0..self.stages[stage].crews.len() {
-                if self.wants_guests(stage, crew, now) {
-                    let is_deserted = self.is_deserted(stage, crew, now);
-                    openings.push(Opening { stage, crew, sources: Bits::default(), is_deserted });
+/// A group that could use remote workers.
+struct OverloadedGroup {
+    stage: usize,
+    group: usize,
+    /// The workers that a remote worker would read from.
+    sources: BitSet,
+    has_no_members: bool,
+}
+
+impl LoadBalancer {
+    /// Assigns idle workers to the overloaded groups of the first `open_stages` stages, and wakes every
+    /// idle worker that has something to do.
+    pub fn rebalance(&mut self, execution: &mut Execution, open_stages: usize, now: Duration) {
+        let mut overloaded = Vec::new();
+        for stage in 0..open_stages {
+            for group in 0..execution.graph[stage].groups.len() {
+                if needs_remote_workers(execution, stage, group, now) {
+                    let has_no_members = are_all_members_absent(execution, stage, group, now);
+                    overloaded.push(OverloadedGroup {
+                        stage,
+                        group,
+                        sources: BitSet::default(),
+                        has_no_members,
+                    });
                 }
             }
         }
-        let is_free = |&who: &Who| self.workers[who].idle && self.workers[who].guest_of.is_none();
-        let mut free: Vec<Who> = self.workers.usable().filter(is_free).collect();
+        let workers = &execution.workers;
+        let is_free = |&worker: &WorkerIdx| workers[worker].idle && workers[worker].remote_group.is_none();
+        let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
         if !free.is_empty() {
-            openings.iter_mut().for_each(|it| it.sources = self.holders_for(it.stage, it.crew));
+            overloaded
+                .iter_mut()
+                .for_each(|it| it.sources = input_holders(&execution.graph, it.stage, it.group));
         }
-        let rounds = |this: &Self, it: &Opening| this.stages[it.stage].crews[it.crew].rounds();
         while !free.is_empty()
-            && let Some(neediest) = (0..openings.len())
-                .max_by(|&a, &b| rounds(self, &openings[a]).total_cmp(&rounds(self, &openings[b])))
+            && let Some(worst) = most_overloaded(&execution.graph, &overloaded)
         {
-            if !self.enlist(&openings[neediest], &mut free, now) {
-                openings.swap_remove(neediest);
+            if !self.assign_remote_worker(execution, &overloaded[worst], &mut free, now) {
+                overloaded.swap_remove(worst);
             }
         }
-        for who in self.workers.all() {
-            let worker = &self.workers[who];
-            let has_work =
-                |place: &Place| self.stages[usize::from(place.stage)].crews[place.crew as usize].ready > 0;
-            let is_called = worker.guest_of.is_some() || !worker.errands.is_empty();
-            if worker.idle && (is_called || worker.places.iter().any(has_work)) {
-                self.wake(who, now);
-            }
-        }
-        self.measure_median();
+        wake_workers_with_tasks(execution, now);
+        self.median_received = median_received(&execution.workers);
     }
 
-    /// Makes a guest of the free worker that would add the fewest pairs, if there is one that may go.
-    fn enlist(&mut self, opening: &Opening, free: &mut Vec<Who>, now: Duration) -> bool {
-        let &Opening { stage, crew, is_deserted, .. } = opening;
-        let host = &self.stages[stage].crews[crew];
-        // Its members must serve whatever is read, so more guests than this would only use up pairs.
-        let is_full = stage > 0 && !is_deserted && host.guest_slots >= host.slots;
-        if is_full || host.ready <= host.guest_slots || !self.wants_guests(stage, crew, now) {
+    /// Assigns the free worker that would need the fewest new connections. Returns whether one could go.
+    fn assign_remote_worker(
+        &mut self,
+        execution: &mut Execution,
+        overloaded: &OverloadedGroup,
+        free: &mut Vec<WorkerIdx>,
+        now: Duration,
+    ) -> bool {
+        let &OverloadedGroup { stage, group, has_no_members, ref sources } = overloaded;
+        let target = &execution.graph[stage].groups[group];
+        // Its members must serve whatever is read, so more remote workers would only use up connections.
+        let is_full = stage > 0 && !has_no_members && target.remote_slots >= target.slots;
+        if is_full
+            || target.ready <= target.remote_slots
+            || !needs_remote_workers(execution, stage, group, now)
+        {
             return false;
         }
-        let mut best: Option<(u32, usize)> = None;
-        for (at, &who) in free.iter().enumerate() {
-            if !self.workers[who].is_in(stage, crew) && (is_deserted || self.is_through(who, stage)) {
-                let offer = (self.budget.planned.cost(who, &opening.sources), at);
-                best = Some(best.map_or(offer, |best| best.min(offer)));
-            }
-        }
-        let after_loss = self.has_had_a_loss();
-        let Some((_, at)) = best.filter(|&(pairs, _)| is_deserted || self.budget.affords(pairs, after_loss))
-        else {
-            return false;
+        let may_go = |worker| {
+            !execution.workers[worker].is_in(stage, group)
+                && (has_no_members || has_finished_stage(execution, worker, stage))
         };
-        let who = free.swap_remove(at);
-        self.budget.planned.link(who, &opening.sources);
-        self.workers[who].guest_of = Some((stage, crew));
-        self.stages[stage].crews[crew].guest_slots += self.workers[who].slots;
+        let candidates = free.iter().enumerate().filter(|&(_, &worker)| may_go(worker));
+        let cheapest = candidates.map(|(at, &worker)| (self.budget.planned.cost(worker, sources), at)).min();
+        let is_affordable =
+            |&(cost, _): &(u32, usize)| has_no_members || self.budget.affords(cost, &execution.workers);
+        let Some((_, at)) = cheapest.filter(is_affordable) else { return false };
+        let worker = free.swap_remove(at);
+        self.budget.planned.add(worker, sources);
+        execution.assign_remote_group(worker, stage, group);
         true
     }
 
-    /// Whether a worker's own columns have nothing left to start. One that is only held up will have.
-    fn is_through(&self, who: Who, stage: usize) -> bool {
-        let this = &self.stages[stage];
-        let is_over =
-            |crew: usize| this.batches.get(crew).is_none_or(|it| it.wanted <= this.crews[crew].running);
-        self.workers[who].places_in(stage).all(|place| is_over(place.crew as usize))
-    }
-
-    fn wants_guests(&self, stage: usize, crew: usize, now: Duration) -> bool {
-        let this = &self.stages[stage];
-        let host = &this.crews[crew];
-        if host.ready == 0 || self.must_ease_off(stage, crew) {
+    /// Whether one more range would put a worker too far above the median in bytes received.
+    pub fn has_received_enough(
+        &self,
+        execution: &Execution,
+        worker: WorkerIdx,
+        membership: Membership,
+    ) -> bool {
+        let worker = &execution.workers[worker];
+        let stage = &execution.graph[usize::from(membership.stage)];
+        let group = execution.graph.group(membership);
+        if stage.is_map() || group.running == 0 || self.median_received < MIN_BYTES_TO_BALANCE.0 {
             return false;
         }
-        let is_behind =
-            |who| !self.workers[who].is_usable() || self.backlog(who, 0) > ROUNDS_FOR_REMOTE_READS;
-        let is_late = match this.is_map() {
-            true => host.workers().all(is_behind),
-            false => !this.is_merge() && host.rounds() > ROUNDS_FOR_GUESTS,
-        };
-        is_late || self.is_deserted(stage, crew, now)
+        let range_bytes = (stage.batches[membership.group as usize].bytes / u64::from(stage.width)) as f64;
+        let median = self.median_received as f64 + range_bytes * (group.tasks_per_slot() + 1.0);
+        let own = worker.received.0 as f64 + range_bytes * (worker.attempts.len() + 1) as f64;
+        own / f64::from(worker.slots) > median * MAX_RECEIVED_OVER_MEDIAN
     }
+}
 
-    fn is_deserted(&self, stage: usize, crew: usize, now: Duration) -> bool {
-        let patience = self.patience();
-        self.stages[stage].crews[crew].workers().all(|who| self.workers[who].is_absent(now, patience))
-    }
+/// A task of the group that a worker has been assigned to help.
+///
+/// A worker that is helping a column already has connections to it, so it stays until that column has no
+/// tasks left. Each remote read of a split has its own cost, so in the map the need is checked every time.
+pub fn take_remote_task(
+    execution: &mut Execution,
+    worker: WorkerIdx,
+    open_stages: usize,
+    now: Duration,
+) -> Option<TaskId> {
+    let (stage, group) = execution.workers[worker].remote_group?;
+    execution.clear_remote_group(worker);
+    let stays = match stage {
+        0 => needs_remote_workers(execution, stage, group, now),
+        _ => stage < open_stages && !is_throttled(execution, stage, group),
+    };
+    let index = stays.then(|| execution.graph[stage].pop_any(group))??;
+    execution.assign_remote_group(worker, stage, group);
+    Some(TaskId { stage, index })
+}
 
-    /// Whether a column is to run at a third of its pace, because a member is redoing a map. A worker
-    /// serves its readers before it runs its own task, so they could starve what another column awaits.
-    pub(crate) fn must_ease_off(&self, stage: usize, crew: usize) -> bool {
-        let (this, column) = (&self.stages[stage], &self.stages[stage].crews[crew]);
-        let is_mapping = |who: Who| self.workers[who].attempts.iter().any(|(_, task)| task.stage == 0);
-        !(this.is_map() || this.is_merge())
-            && self.attempts.first_key_value().is_some_and(|((task, _), _)| task.stage == 0)
-            && 3 * column.running > column.slots
-            && column.workers().any(is_mapping)
-    }
+/// Whether a column is limited to a third of its slots, because a member is recomputing a map task.
+/// A worker serves its readers before it runs its own task, so they could starve a task that another
+/// column is waiting for.
+pub fn is_throttled(execution: &Execution, stage: usize, group: usize) -> bool {
+    let stage = &execution.graph[stage];
+    let column = &stage.groups[group];
+    !(stage.is_map() || stage.is_merge())
+        && execution.attempts().next().is_some_and(|(task, ..)| task.stage == 0)
+        && 3 * column.running > column.slots
+        && column.workers().any(|worker| execution.workers[worker].runs_stage(0))
+}
 
-    /// The holders of the runs that a column reads.
-    fn holders_for(&self, stage: usize, crew: usize) -> Bits {
-        let this = &self.stages[stage];
-        if this.is_map() || this.is_merge() {
-            return Bits::default();
+fn most_overloaded(graph: &TaskGraph, groups: &[OverloadedGroup]) -> Option<usize> {
+    let backlog = |at: usize| graph[groups[at].stage].groups[groups[at].group].tasks_per_slot();
+    (0..groups.len()).max_by(|&a, &b| backlog(a).total_cmp(&backlog(b)))
+}
+
+fn wake_workers_with_tasks(execution: &mut Execution, now: Duration) {
+    for index in execution.workers.all() {
+        let worker = &execution.workers[index];
+        let is_assigned = worker.remote_group.is_some() || !worker.pinned.is_empty();
+        let has_ready_tasks = |&membership: &Membership| execution.graph.group(membership).ready > 0;
+        if worker.idle && (is_assigned || worker.memberships.iter().any(has_ready_tasks)) {
+            execution.wake(index, now);
         }
-        let inputs = self.inputs(TaskId { stage, index: crew as u32 * this.width });
-        inputs.filter_map(|input| self.accepted(input)).map(|(holder, _)| holder.into()).collect()
     }
+}
 
-    /// A guest of a column has been paid for, and stays to the end. A remote read is paid for each time.
-    pub(crate) fn take_as_guest(&mut self, who: Who, now: Duration) -> Option<TaskId> {
-        let (stage, crew) = self.workers[who].guest_of?;
-        self.dismiss_guest(who);
-        let stays = match stage {
-            0 => self.wants_guests(stage, crew, now),
-            _ => (self.can_save() || !self.is_last(stage)) && !self.must_ease_off(stage, crew),
-        };
-        let index = stays.then(|| self.stages[stage].pop_any(crew))??;
-        self.workers[who].guest_of = Some((stage, crew));
-        self.stages[stage].crews[crew].guest_slots += self.workers[who].slots;
-        Some(TaskId { stage, index })
-    }
+/// Whether a worker's own columns have no task left to start, not even one that is blocked now.
+fn has_finished_stage(execution: &Execution, worker: WorkerIdx, stage: usize) -> bool {
+    let tasks = &execution.graph[stage];
+    let is_finished =
+        |group: usize| tasks.batches.get(group).is_none_or(|it| it.wanted <= tasks.groups[group].running);
+    execution.workers[worker].memberships_in(stage).all(|membership| is_finished(membership.group as usize))
+}
 
-    pub(crate) fn dismiss_guest(&mut self, who: Who) {
-        if let Some((stage, crew)) = self.workers[who].guest_of.take() {
-            self.stages[stage].crews[crew].guest_slots -= self.workers[who].slots;
-        }
+fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
+    let tasks = &execution.graph[stage];
+    let target = &tasks.groups[group];
+    if target.ready == 0 || is_throttled(execution, stage, group) {
+        return false;
     }
+    let is_behind = |worker| {
+        !execution.workers[worker].is_usable() || execution.backlog(worker, 0) > MIN_BACKLOG_FOR_REMOTE_MAP
+    };
+    let is_overloaded = match tasks.is_map() {
+        true => target.workers().all(is_behind),
+        false => !tasks.is_merge() && target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
+    };
+    is_overloaded || are_all_members_absent(execution, stage, group, now)
+}
 
-    fn measure_median(&mut self) {
-        let share = |who| self.workers[who].received.0 / u64::from(self.workers[who].slots);
-        let mut shares: Vec<u64> = self.workers.usable().map(share).collect();
-        let middle = shares.len() / 2;
-        self.median_received = if shares.is_empty() { 0 } else { *shares.select_nth_unstable(middle).1 };
-    }
+fn are_all_members_absent(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
+    let timeout = execution.absence_timeout();
+    execution.graph[stage].groups[group]
+        .workers()
+        .all(|worker| execution.workers[worker].is_absent(now, timeout))
+}
 
-    /// Whether one more range would put a worker too far above the median.
-    pub(crate) fn has_received_enough(&self, who: Who, place: Place) -> bool {
-        let (worker, stage) = (&self.workers[who], &self.stages[usize::from(place.stage)]);
-        let crew = &stage.crews[place.crew as usize];
-        if stage.is_map() || crew.running == 0 || self.median_received < SMALL_SHARE.0 {
-            return false;
-        }
-        let range = (stage.batches[place.crew as usize].bytes / u64::from(stage.width)) as f64;
-        let median = self.median_received as f64 + range * (crew.rounds() + 1.0);
-        let own = worker.received.0 as f64 + range * (worker.attempts.len() + 1) as f64;
-        own / f64::from(worker.slots) > median * MOST_OVER_MEDIAN
+/// The holders of the runs that a column reads.
+fn input_holders(graph: &TaskGraph, stage: usize, group: usize) -> BitSet {
+    if graph[stage].is_map() || graph[stage].is_merge() {
+        return BitSet::default();
     }
+    let inputs = graph.inputs(TaskId { stage, index: group as u32 * graph[stage].width });
+    inputs.filter_map(|input| graph.accepted(input)).map(|(holder, _)| holder.into()).collect()
+}
+
+fn median_received(workers: &Workers) -> u64 {
+    let per_slot = |worker| workers[worker].received.0 / u64::from(workers[worker].slots);
+    let mut shares: Vec<u64> = workers.usable().map(per_slot).collect();
+    let middle = shares.len() / 2;
+    if shares.is_empty() { 0 } else { *shares.select_nth_unstable(middle).1 }
 }

@@ -5,14 +5,15 @@ use std::ops::Range;
 
 /// A set of small numbers, one bit each. It grows as needed.
 #[derive(Clone, Debug, Default)]
-pub struct Bits {
+pub struct BitSet {
     words: Vec<u64>,
 }
 
-impl Bits {
+impl BitSet {
     /// Whether it was new.
     pub fn insert(&mut self, bit: u32) -> bool {
-        let (word, mask) = (bit as usize / 64, 1 << (bit % 64));
+        let word = bit as usize / 64;
+        let mask = 1 << (bit % 64);
         if word >= self.words.len() {
             self.words.resize(word + 1, 0);
         }
@@ -26,12 +27,12 @@ impl Bits {
     }
 
     /// How many of `other` are not in this set.
-    pub fn lacks(&self, other: &Bits) -> u32 {
+    pub fn lacks(&self, other: &BitSet) -> u32 {
         other.words.iter().enumerate().map(|(at, word)| (word & !self.word(at)).count_ones()).sum()
     }
 
     /// Adds all of `other`, and says how many were new.
-    pub fn absorb(&mut self, other: &Bits) -> u32 {
+    pub fn absorb(&mut self, other: &BitSet) -> u32 {
         let new = self.lacks(other);
         self.words.resize(self.words.len().max(other.words.len()), 0);
         self.words.iter_mut().zip(&other.words).for_each(|(word, more)| *word |= more);
@@ -43,7 +44,7 @@ impl Bits {
     }
 }
 
-impl FromIterator<u32> for Bits {
+impl FromIterator<u32> for BitSet {
     fn from_iter<I: IntoIterator<Item = u32>>(bits: I) -> Self {
         let mut set = Self::default();
         bits.into_iter().for_each(|bit| _ = set.insert(bit));
@@ -53,12 +54,12 @@ impl FromIterator<u32> for Bits {
 
 /// A queue of task numbers, in which consecutive ones take no extra space.
 #[derive(Clone, Debug, Default)]
-pub struct Queue {
+pub struct TaskQueue {
     spans: VecDeque<Range<u32>>,
     len: u32,
 }
 
-impl Queue {
+impl TaskQueue {
     pub fn len(&self) -> u32 {
         self.len
     }

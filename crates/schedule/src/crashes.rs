@@ -14,11 +14,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_model::{StageId, TaskKey, WorkerId};
+use tidewater_model::TaskKey;
 
-use crate::Schedule;
-use crate::stage::{State, TaskId};
-use crate::workers::Who;
+use crate::execution::Execution;
+use crate::graph::{TaskId, TaskState};
+use crate::retry::RetryTracker;
+use crate::workers::WorkerIdx;
 
 /// The wait after a task's second lost worker. It doubles with each further one.
 const MIN_BACKOFF: Duration = Duration::from_secs(5);
@@ -31,7 +32,7 @@ const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(600);
 #[derive(Debug, Default)]
 pub struct CrashTracker {
     /// The workers that reported a crash while they ran each task.
-    crashed: BTreeMap<TaskKey, BTreeSet<Who>>,
+    crashed: BTreeMap<TaskKey, BTreeSet<WorkerIdx>>,
     /// Those of the tasks above that have not succeeded since.
     suspects: BTreeSet<TaskKey>,
     /// Whether a suspect is running or waiting for a worker, as of the last tick or crash.
@@ -42,12 +43,12 @@ pub struct CrashTracker {
 /// The workers that disappeared while they ran one task, and have not come back.
 #[derive(Debug, Default)]
 struct UnexplainedLosses {
-    workers: BTreeSet<Who>,
+    workers: BTreeSet<WorkerIdx>,
     backoff_until: Duration,
 }
 
 impl CrashTracker {
-    pub fn has_crashed(&self, key: TaskKey, worker: Who) -> bool {
+    pub fn has_crashed(&self, key: TaskKey, worker: WorkerIdx) -> bool {
         self.crashed.get(&key).is_some_and(|workers| workers.contains(&worker))
     }
 
@@ -55,16 +56,69 @@ impl CrashTracker {
         !self.is_retrying_suspect
     }
 
+    /// Returns whether the crash is news.
+    pub fn record_crash(&mut self, key: TaskKey, worker: WorkerIdx) -> bool {
+        let is_new = self.crashed.entry(key).or_default().insert(worker);
+        if is_new {
+            self.suspects.insert(key);
+        }
+        is_new
+    }
+
     pub fn task_succeeded(&mut self, task: TaskId, key: TaskKey) {
         self.suspects.remove(&key);
         self.unexplained.remove(&task);
     }
 
-    fn backoff_until(&self, task: TaskId) -> Duration {
-        self.unexplained.get(&task).map_or(Duration::ZERO, |losses| losses.backoff_until)
+    /// Turns each ready task that has crashed a worker into a retry. Returns whether any task ever has.
+    pub fn hold_suspects(
+        &mut self,
+        execution: &mut Execution,
+        retries: &mut RetryTracker,
+        now: Duration,
+    ) -> bool {
+        let suspects: Vec<_> =
+            self.suspects.iter().flat_map(|&key| execution.graph.tasks_with_key(key)).collect();
+        self.is_retrying_suspect = suspects.iter().any(|&task| execution.graph.state(task).has_its_inputs());
+        for task in suspects {
+            if execution.graph.state(task) == TaskState::Ready {
+                retries.hold(execution, task, now);
+            }
+        }
+        !self.crashed.is_empty()
     }
 
-    fn record_loss(&mut self, task: TaskId, key: TaskKey, worker: Who, now: Duration) {
+    /// The time until which a chosen task must be held instead, if it may not start on this worker now.
+    pub fn deferral(
+        &self,
+        execution: &Execution,
+        task: TaskId,
+        worker: WorkerIdx,
+        now: Duration,
+    ) -> Option<Duration> {
+        let key = execution.graph.key_of(task);
+        let has_crashed = |worker| self.has_crashed(key, worker);
+        let must_move = has_crashed(worker) && !execution.workers.usable().all(has_crashed);
+        let backoff_until = self.unexplained.get(&task).map_or(Duration::ZERO, |it| it.backoff_until);
+        (must_move || now < backoff_until).then_some(now.max(backoff_until))
+    }
+
+    pub fn worker_fell_silent(
+        &mut self,
+        execution: &Execution,
+        worker: WorkerIdx,
+        last_heard: Duration,
+        now: Duration,
+    ) {
+        for &(_, task) in &execution.workers[worker].attempts {
+            let attempt = execution.attempt(task, worker);
+            if !attempt.is_queued && attempt.started <= last_heard + MAX_HEARTBEAT_GAP {
+                self.record_loss(task, execution.graph.key_of(task), worker, now);
+            }
+        }
+    }
+
+    fn record_loss(&mut self, task: TaskId, key: TaskKey, worker: WorkerIdx, now: Duration) {
         let losses = self.unexplained.entry(task).or_default();
         if !losses.workers.insert(worker) {
             return;
@@ -76,111 +130,14 @@ impl CrashTracker {
         }
     }
 
-    /// Returns the tasks whose backoff has been cut short, with the time at which each now ends.
-    fn record_return(&mut self, worker: Who, now: Duration) -> Vec<(Duration, TaskId)> {
+    /// Cuts short the backoff of the tasks that were waiting for this worker to come back.
+    pub fn worker_returned(&mut self, retries: &mut RetryTracker, worker: WorkerIdx, now: Duration) {
         let soon = now + CRASH_REPORT_DELAY;
-        let mut released = Vec::new();
         for (&task, losses) in &mut self.unexplained {
             if losses.workers.remove(&worker) && losses.workers.len() < 2 && losses.backoff_until > soon {
                 losses.backoff_until = soon;
-                released.push((soon, task));
+                retries.retry_at(soon, task);
             }
         }
-        released
-    }
-}
-
-impl Schedule {
-    /// A worker has reported that it crashed while it ran this task. Running attempts at the task are
-    /// started again, so that the caller can isolate them. Repeats are safe.
-    pub fn task_crashed(&mut self, key: TaskKey, worker: WorkerId, now: Duration) {
-        let Some(who) = self.heed(worker) else { return };
-        if !self.crashes.crashed.entry(key).or_default().insert(who) {
-            return;
-        }
-        self.crashes.suspects.insert(key);
-        for task in self.tasks_with_key(key) {
-            self.cancel_all(task, now);
-            self.restart_if_stopped(task, now);
-        }
-        self.retry_suspects_first(now);
-    }
-
-    /// Takes each ready task that has crashed a worker out of its queue, and assigns it like a retry.
-    pub(crate) fn retry_suspects_first(&mut self, now: Duration) {
-        if !self.started || self.crashes.crashed.is_empty() {
-            return;
-        }
-        let suspects: Vec<_> =
-            self.crashes.suspects.iter().flat_map(|&key| self.tasks_with_key(key)).collect();
-        let is_runnable =
-            |&task: &TaskId| matches!(self.state(task), State::Ready | State::Held | State::Running);
-        self.crashes.is_retrying_suspect = suspects.iter().any(is_runnable);
-        for task in suspects {
-            if self.state(task) == State::Ready {
-                self.stages[task.stage].set_state(task.index, State::Held);
-                self.retries.insert((now, task));
-            }
-        }
-        self.send_retries(now);
-    }
-
-    /// Call this before [`Schedule::worker_suspected`] and [`Schedule::worker_lost`], with the time of
-    /// the worker's last message. Repeats are safe.
-    pub fn worker_fell_silent(&mut self, worker: WorkerId, last_heard: Duration, now: Duration) {
-        let Some(who) = self.heed(worker) else { return };
-        for &(_, task) in &self.workers[who].attempts {
-            if self.attempts[&(task, who)].was_running_by(last_heard + MAX_HEARTBEAT_GAP) {
-                self.crashes.record_loss(task, self.key_of(task), who, now);
-            }
-        }
-    }
-
-    /// What to call the task with this key in a message.
-    pub fn describe_task(&self, key: TaskKey) -> String {
-        let task = self.tasks_with_key(key).first().copied();
-        task.map_or_else(|| format!("a task of stage {}", key.stage.0), |task| self.describe(task))
-    }
-
-    /// One task, except in a merge stage. In the other stages a task's index is its key's position.
-    fn tasks_with_key(&self, key: TaskKey) -> Vec<TaskId> {
-        let number = usize::from(key.stage.0);
-        let Some(stage) = self.stages.get(number) else { return Vec::new() };
-        let mut candidates = stage.tasks();
-        if !stage.is_merge() {
-            candidates = key.position..candidates.end.min(key.position.saturating_add(1));
-        }
-        candidates
-            .map(|index| TaskId { stage: number, index })
-            .filter(|&task| self.key_of(task) == key)
-            .collect()
-    }
-
-    pub(crate) fn key_of(&self, task: TaskId) -> TaskKey {
-        let stage = &self.stages[task.stage];
-        let position = if stage.is_map() { task.index } else { stage.ranges_of(task.index).start };
-        TaskKey { stage: StageId(task.stage as u8), position }
-    }
-
-    pub(crate) fn worker_returned(&mut self, who: Who, now: Duration) {
-        let released = self.crashes.record_return(who, now);
-        self.retries.extend(released);
-    }
-
-    /// Sets a chosen task aside if it must wait or go to another worker, and returns whether it did.
-    pub(crate) fn defer_if_risky(&mut self, task: TaskId, who: Who, now: Duration) -> bool {
-        let key = self.key_of(task);
-        let has_crashed = |worker| self.crashes.has_crashed(key, worker);
-        let must_move = has_crashed(who) && !self.workers.usable().all(has_crashed);
-        let backoff_until = self.crashes.backoff_until(task);
-        if !must_move && now >= backoff_until {
-            return false;
-        }
-        // A speculative attempt is simply not started.
-        if self.state(task) != State::Running {
-            self.stages[task.stage].set_state(task.index, State::Held);
-            self.retries.insert((now.max(backoff_until), task));
-        }
-        true
     }
 }

@@ -1,63 +1,84 @@
-//! One job's task graph, as the leader keeps it: who runs what, and what is redone after a fault.
+//! One job's scheduler, as the leader runs it: which worker runs which task, and what is recomputed after a
+//! fault.
 //!
 //! There is no I/O and no clock here. Events come in as calls that carry `now`, and tasks and
-//! [`Wish`]es go out, so the same calls always give the same answers. Liveness, messages and sharing
-//! slots between jobs are the caller's business.
+//! [`SchedulerAction`]s go out, so the same calls always give the same answers. Failure detection, messages
+//! and sharing slots between jobs are left to the caller.
 //!
-//! - One attempt at each task is accepted, and only if it is exactly what was asked for.
+//! - One attempt at each task is accepted, and only if it covers exactly what was asked for.
 //! - A run joins one batch, after it is accepted, and stays there. So nothing is counted twice.
-//! - Lost work is redone only while something needs it, in the same pieces, and before other work.
-//! - Every retry has a limit, every attempt a deadline, and the job a [`Schedule::time_bound`].
-//! - A job succeeds only when each range covers each piece once, the rows add up, and the result
-//!   has its copies.
+//! - A lost run is recomputed only while something needs it, from the same inputs, and before other tasks.
+//! - Retries have a limit, every attempt has a timeout, and the job has a [`Schedule::time_bound`].
+//! - A job succeeds only when each range covers each piece once, the rows add up, and the result has its
+//!   replicas.
 //!
-//! In reading order: `stage`, `crew` and `workers` are the state; `grid` lays it out; `lineage` and
-//! `adopt` decide what is to be done; `dispatch`, `balance` and `pairs` decide where; `attempts`,
-//! `blame`, `loss` and `crashes` see it through; `result` and `report` end it.
+//! [`Schedule`] only passes events to its parts, here and in `faults`. No part refers back to it.
+//!
+//! | Module | Owns or decides |
+//! |---|---|
+//! | `job` | The plan and the time bound, which never change |
+//! | `graph`, `workers` | Each task's state and queue; each worker's status |
+//! | `execution` | Both of those, the running attempts, and lineage. The parts below act on it |
+//! | `layout` | Which workers are in which locality group |
+//! | `adoption` | Which runs from earlier leaders are kept |
+//! | `dispatch` | Which task a worker gets next, with work stealing |
+//! | `balance`, `connections` | Which workers help other groups, within a budget of connections |
+//! | `speculation` | Speculative attempts and timeouts |
+//! | `retry`, `exclusion`, `crashes` | The failure history of tasks, of workers, and of tasks that crash workers |
+//! | `result` | The result's files and their replicas |
+//! | `metrics` | The counts for the receipt, the report and the progress bar |
 
-mod adopt;
-mod attempts;
+mod adoption;
 mod balance;
-mod blame;
 mod compact;
+mod connections;
 mod crashes;
-mod crew;
 mod dispatch;
-mod grid;
-mod lineage;
-mod loss;
-mod pairs;
+mod exclusion;
+mod execution;
+mod faults;
+mod graph;
+mod job;
+mod layout;
+mod metrics;
 mod placement;
-mod report;
 mod result;
-mod stage;
+mod retry;
+mod speculation;
 mod workers;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use placement::Placement;
 use tidewater_model::{
-    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, Manifest, Member, MemoryPlan,
-    Receipt, Sealed, Splits, StoredFile, Task, TaskError, WorkerId,
+    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Manifest, Member,
+    MemoryPlan, Receipt, RedoneReport, Sealed, StageId, Task, TaskError, TaskKey, WorkerId,
 };
 
-use crate::stage::{Stage, TaskId};
-use crate::workers::{Standing, Who, Workers};
-
-/// A job gets this long, and the time for each worker to group its share of the input at this rate.
-const LEAST_TIME_BOUND: Duration = Duration::from_secs(15 * 60);
-const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
+use crate::adoption::{Adoption, Verdict};
+use crate::balance::LoadBalancer;
+use crate::connections::ConnectionBudget;
+use crate::crashes::CrashTracker;
+use crate::dispatch::Dispatcher;
+use crate::exclusion::ExclusionTracker;
+use crate::execution::Execution;
+use crate::graph::{Stage, TaskGraph, TaskId, TaskState};
+use crate::job::Job;
+use crate::layout::Layout;
+use crate::metrics::JobMetrics;
+use crate::result::ResultFiles;
+use crate::retry::RetryTracker;
+use crate::workers::WorkerIdx;
 
 /// Something for the caller to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wish {
-    /// This worker was refused a task, and may now have one: ask again.
+pub enum SchedulerAction {
+    /// This worker was refused a task, and may now get one: call [`Schedule::next_task`] again.
     Wake(WorkerId),
-    /// Stop this attempt. It has already been written off, and its end need not be reported.
+    /// Stop this attempt. The schedule has already forgotten it, and its end need not be reported.
     Cancel(WorkerId, AttemptId),
-    /// Delete this attempt's run, and forget its sealed work. Never given for files of the result.
+    /// Delete this attempt's run, and forget that it was sealed. Never given for files of the result.
     Drop(WorkerId, AttemptId),
 }
 
@@ -68,233 +89,158 @@ pub struct Finished {
     pub receipt: Receipt,
 }
 
-/// It *starts* at the first call of [`Schedule::next_task`] or [`Schedule::tick`]. Until then it only
-/// gathers what it is told, about workers and about work from earlier terms.
+/// A schedule *starts* at the first call of [`Schedule::next_task`] or [`Schedule::tick`]. Until then it
+/// only collects what it is told about workers and about runs from earlier terms.
 #[derive(Debug)]
 pub struct Schedule {
-    job: JobId,
-    term: u32,
-    plan: Arc<JobPlan>,
-    splits: Splits,
-    input_size: ByteCount,
-    created: Duration,
-    time_bound: Duration,
-    started: bool,
-    /// What waits for the start.
-    candidates: adopt::Candidates,
-    moved_files: BTreeMap<FileId, Vec<WorkerId>>,
-
-    stages: Vec<Stage>,
-    workers: Workers,
-    directory: grid::Directory,
-    budget: pairs::Budget,
-    /// Bytes for each slot, as of the last tick.
-    median_received: u64,
-
-    next_serial: u32,
-    attempts: BTreeMap<(TaskId, Who), attempts::Attempt>,
-    mishaps: BTreeMap<TaskId, Vec<blame::Mishap>>,
-    /// Failed tasks, by when their pause ends.
-    retries: BTreeSet<(Duration, TaskId)>,
-    /// When a reader gave up waiting, and for whom. These have yet to be judged.
-    silent_links: Vec<(Duration, Who, Option<Who>)>,
-    crashes: crashes::CrashTracker,
-    /// Workers whose runs have been given up.
-    lost: Vec<WorkerId>,
-    suspects: Vec<WorkerId>,
-    stranded_since: Option<Duration>,
-
-    /// The result's files, by range.
-    results: BTreeMap<u32, Vec<StoredFile>>,
-    placement: Option<Placement>,
-    domains: result::Domains,
-
-    connections: pairs::Pairs,
-    totals: report::Totals,
-    progress: f64,
-    wishes: VecDeque<Wish>,
+    job: Job,
+    execution: Execution,
+    layout: Layout,
+    adoption: Adoption,
+    balancer: LoadBalancer,
+    retries: RetryTracker,
+    exclusions: ExclusionTracker,
+    crashes: CrashTracker,
+    result: ResultFiles,
+    metrics: JobMetrics,
     outcome: Option<Result<Finished, Failure>>,
 }
 
 impl Schedule {
-    /// Give every member, and then call [`Schedule::worker_lost`] for those that are down: they too
-    /// count for the copysets, and for whether the result needs two failure domains.
+    /// Pass every member, and then call [`Schedule::worker_lost`] for those that are down. They too count
+    /// for the copysets, and for whether the result needs two failure domains.
     pub fn new<'a>(
-        job: JobId,
+        id: JobId,
         term: u32,
         plan: Arc<JobPlan>,
         members: impl IntoIterator<Item = &'a Member>,
         now: Duration,
     ) -> Self {
-        let splits = Splits::of(&plan.input);
         let members: Vec<_> = members.into_iter().collect();
-        // Any of them may come to lead.
+        let job = Job::new(id, plan, members.len(), now);
+        // Any member may become the leader, and must then have room for the tasks.
         let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
-        let (stages, outcome) = match Stage::all(&plan, splits.count(), cap.max(MemoryPlan::SMALLEST_CAP)) {
-            Ok(stages) => (stages, None),
-            Err(failure) => (Vec::new(), Some(Err(failure))),
-        };
+        let (stages, outcome) =
+            match Stage::all(&job.plan, job.splits.count(), cap.max(MemoryPlan::SMALLEST_CAP)) {
+                Ok(stages) => (stages, None),
+                Err(failure) => (Vec::new(), Some(Err(failure))),
+            };
         let mut schedule = Self {
+            execution: Execution::new(TaskGraph::new(stages, term), term),
+            layout: Layout::default(),
+            adoption: Adoption::default(),
+            balancer: LoadBalancer::default(),
+            retries: RetryTracker::default(),
+            exclusions: ExclusionTracker::default(),
+            crashes: CrashTracker::default(),
+            result: ResultFiles::new(&job.plan.destination),
+            metrics: JobMetrics::new(&job.plan.input),
             job,
-            term,
-            input_size: plan.input.size(),
-            totals: report::Totals::new(&plan.input),
-            plan,
-            splits,
-            created: now,
-            time_bound: LEAST_TIME_BOUND,
-            started: false,
-            candidates: BTreeMap::new(),
-            moved_files: BTreeMap::new(),
-            stages,
-            workers: Workers::default(),
-            directory: grid::Directory::default(),
-            budget: pairs::Budget::default(),
-            median_received: 0,
-            next_serial: 0,
-            attempts: BTreeMap::new(),
-            mishaps: BTreeMap::new(),
-            retries: BTreeSet::new(),
-            silent_links: Vec::new(),
-            crashes: crashes::CrashTracker::default(),
-            lost: Vec::new(),
-            suspects: Vec::new(),
-            stranded_since: None,
-            results: BTreeMap::new(),
-            placement: None,
-            domains: result::Domains::default(),
-            connections: pairs::Pairs::default(),
-            progress: 0.0,
-            wishes: VecDeque::new(),
             outcome,
         };
-        members.into_iter().for_each(|member| schedule.admit(member, now));
-        schedule.check_copies(now);
-        let share = schedule.input_size.0 / schedule.workers.all().len().max(1) as u64;
-        let work = share.saturating_mul(schedule.plan.grouping_sets.max(1).into());
-        schedule.time_bound += attempts::time_for(work, SLOWEST_BYTES_PER_SECOND);
+        members.into_iter().for_each(|member| schedule.add_member(member, now));
+        schedule.recompute_unreplicated_results(now);
         schedule
     }
 
     /// The longest that this schedule runs before it fails the job: 15 minutes, and a second for each
     /// MiB of input per worker and grouping set.
     pub fn time_bound(&self) -> Duration {
-        self.time_bound
+        self.job.timeout
     }
 
-    /// Keeps work that was sealed under an earlier leader, as far as it fits. Merged runs that come
-    /// after the start seldom do.
+    /// Keeps output that was sealed under an earlier leader, if it matches a task. Merged runs that are
+    /// reported after the start seldom do.
     pub fn adopt(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
-        if let Some(who) = self.heed(worker) {
-            self.consider(who, sealed, now);
+        let Some(worker) = self.find_if_running(worker) else { return };
+        match self.adoption.consider(&self.execution, worker, &sealed) {
+            Verdict::Ignore => {}
+            Verdict::Candidate => {
+                self.metrics.count_traffic(&mut self.execution, sealed.stage.0.into(), worker, &sealed.stats)
+            }
+            Verdict::Accept(task) => self.accept(task, worker, sealed, now),
+            Verdict::Drop => self.execution.drop_run(worker, sealed.attempt),
         }
     }
 
-    /// A task for a worker. `queued` says that its slots are all busy, so that the task would wait.
+    /// A task for a worker. `is_queued` says that its slots are all busy, so that the task would wait.
     ///
-    /// After a refusal, ask again when one of the worker's attempts ends, or on [`Wish::Wake`].
-    pub fn next_task(&mut self, worker: WorkerId, queued: bool, now: Duration) -> Option<Task> {
+    /// After a refusal, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
+    pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<Task> {
         self.start(now);
-        let who = self.heed(worker)?;
-        let is_fit = self.workers[who].is_usable() && !self.workers[who].record.is_resting(now);
-        let task = is_fit.then(|| self.choose(who, queued, now)).flatten();
-        if !queued || task.is_some() {
-            self.workers[who].seen_at = now;
+        let index = self.find_if_running(worker)?;
+        let can_take_task = self.execution.workers[index].can_take_task(now);
+        let task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
+        let worker = &mut self.execution.workers[index];
+        if !is_queued || task.is_some() {
+            worker.seen_at = now;
         }
-        self.workers[who].idle = !queued && task.is_none();
-        Some(self.begin(task?, who, queued, now))
+        worker.idle = !is_queued && task.is_none();
+        Some(self.start_attempt(task?, index, is_queued, now))
     }
 
     /// Repeats, and reports of attempts that were cancelled or belong to other terms, are safe.
     pub fn sealed(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
-        let Some(who) = self.heed(worker) else { return };
-        match self.task_of(who, sealed.attempt) {
-            Some(task) => self.complete(task, who, sealed, now),
-            None => self.consider(who, sealed, now),
+        let Some(index) = self.find_if_running(worker) else { return };
+        match self.execution.task_of(index, sealed.attempt) {
+            Some(task) => self.complete_attempt(task, index, sealed, now),
+            None => self.adopt(worker, sealed, now),
         }
     }
 
-    /// An attempt that never reached its worker fails with [`TaskError::Cancelled`].
-    pub fn failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
-        let Some(who) = self.heed(worker) else { return };
-        if let Some(task) = self.task_of(who, attempt) {
-            let overrun = self.overrun(task, who, now);
-            self.end(task, who, now);
-            self.handle_error(task, who, error, overrun, now);
-        }
+    /// Whether a worker runs an attempt, or holds a run or a replica that the job may need.
+    pub fn uses(&self, id: WorkerId) -> bool {
+        let Some(worker) = self.find_if_running(id) else { return false };
+        let worker = &self.execution.workers[worker];
+        worker.runs > 0
+            || !worker.attempts.is_empty()
+            || worker.suspicion.is_active()
+            || self.execution.attempts().any(|(.., attempt)| attempt.replicas.contains(&id))
+            || self.result.iter().any(|file| file.holders.contains(&id))
     }
 
-    /// A worker has joined, has come back after being lost, or no longer drains.
-    pub fn worker_up(&mut self, member: &Member, now: Duration) {
-        if self.outcome.is_none() {
-            self.admit(member, now);
-            self.check_copies(now);
-        }
-    }
-
-    /// A worker takes no new tasks or copies, but still serves its runs.
-    pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
-        if let Some(who) = self.heed(worker).filter(|&who| self.workers[who].standing == Standing::Up) {
-            self.change(who, now, |worker| worker.standing = Standing::Draining);
-        }
-    }
-
-    /// Whether a worker runs an attempt, or holds a run or a copy that the job may need.
-    pub fn uses(&self, worker: WorkerId) -> bool {
-        let is_busy = |who| {
-            let worker: &workers::Worker = &self.workers[who];
-            worker.runs > 0 || !worker.attempts.is_empty() || worker.suspicion.stands()
-        };
-        let has_copy = || {
-            self.attempts.values().any(|attempt| attempt.copies.contains(&worker))
-                || self.results.values().flatten().any(|file| file.holders.contains(&worker))
-        };
-        self.heed(worker).is_some_and(|who| is_busy(who) || has_copy())
-    }
-
-    /// Repair has changed who holds a file. One that is not in the input is ignored.
+    /// Repair has changed which workers hold a file. A file that is not in the input is ignored.
     pub fn file_moved(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {
-        match self.started {
-            _ if holders.is_empty() => {}
-            true => self.rehome(file, holders, now),
-            false => _ = self.moved_files.insert(file, holders.to_vec()),
+        if !holders.is_empty() {
+            self.layout.file_moved(&self.job, &mut self.execution, file, holders, now);
         }
     }
 
-    /// Sends retries, backups and guests, and checks deadlines. Call it about every 100 ms.
+    /// Checks timeouts, and assigns retries, speculative attempts and remote workers. Call it about every
+    /// 100 ms.
     pub fn tick(&mut self, now: Duration) {
         self.start(now);
         if self.outcome.is_some() {
             return;
         }
-        self.judge_silent_links(now);
-        self.pardon(now);
-        self.watch_attempts(now);
-        self.relieve_the_absent(now);
+        self.check_health(now);
         self.retry_suspects_first(now);
-        self.send_retries(now);
-        self.close_dry_pools(now);
-        self.balance(now);
-        self.measure_progress();
-        self.fail_if_stranded(now);
-        if now > self.created + self.time_bound {
-            let message = format!("the job did not end within its bound of {} s", self.time_bound.as_secs());
+        self.assign_retries(now);
+        self.execution.close_idle_batches(now);
+        let open_stages = self.open_stages();
+        self.balancer.rebalance(&mut self.execution, open_stages, now);
+        self.metrics.update_progress(&self.job, &self.execution.graph);
+        if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
+            self.fail(failure);
+        }
+        if now > self.job.created + self.job.timeout {
+            let message = format!("the job did not end within its bound of {} s", self.job.timeout.as_secs());
             self.fail(Failure::new(FailureKind::Faults, message));
         }
     }
 
     /// Drain these after every other call.
-    pub fn poll_wish(&mut self) -> Option<Wish> {
-        self.wishes.pop_front()
+    pub fn poll_action(&mut self) -> Option<SchedulerAction> {
+        self.execution.poll_action()
     }
 
-    /// Only [`Schedule::reconsider`] changes one. The caller drops all of the job's attempts and runs.
+    /// Only [`Schedule::reconsider`] changes an outcome. The caller drops all of the job's attempts and runs.
     pub fn outcome(&self) -> Option<&Result<Finished, Failure>> {
         self.outcome.as_ref()
     }
 
     /// Tells the schedule something even if it has succeeded, for a caller that has not committed the
-    /// result yet. The success stands unless `change` leaves a file with too few copies.
+    /// result yet. The success stands unless `change` leaves a file with too few replicas.
     pub fn reconsider(&mut self, change: impl FnOnce(&mut Self)) {
         let had_succeeded = self.outcome.take_if(|outcome| outcome.is_ok()).is_some();
         change(self);
@@ -303,20 +249,173 @@ impl Schedule {
         }
     }
 
-    /// The worker, if it is known and the job has not ended.
-    fn heed(&self, worker: WorkerId) -> Option<Who> {
-        self.workers.find(worker).filter(|_| self.outcome.is_none())
+    /// From 0 to 1, roughly in step with time. It never falls, and is 1 only for a job that succeeded.
+    pub fn progress(&self) -> f64 {
+        if matches!(self.outcome, Some(Ok(_))) { 1.0 } else { self.metrics.progress() }
     }
 
-    fn admit(&mut self, member: &Member, now: Duration) {
-        let Some(who) = self.workers.find_or_add(member.id, now) else { return };
-        self.worker_returned(who, now);
-        if self.workers[who].label.as_ref() != Some(&member.label) {
-            self.workers[who].label = Some(member.label.clone());
-            self.placement = None;
+    /// The input of every map attempt that this schedule has begun, including repeated ones.
+    pub fn input_begun(&self) -> ByteCount {
+        self.metrics.input_begun()
+    }
+
+    pub fn redone(&self) -> RedoneReport {
+        self.metrics.redone(&self.execution.workers, self.outcome.is_some())
+    }
+
+    /// Everything but `state`, `error`, `seconds`, `timed_from_s` and the workers' `peak_rss_bytes`.
+    pub fn report(&self) -> JobReport {
+        let receipt = self.outcome.as_ref().and_then(|outcome| Some(&outcome.as_ref().ok()?.receipt));
+        let report = self.metrics.report(&self.job, &self.execution, &self.result, receipt);
+        JobReport { progress: self.progress(), redone: self.redone(), ..report }
+    }
+
+    /// What to call the task with this key in a message.
+    pub fn describe_task(&self, key: TaskKey) -> String {
+        let graph = &self.execution.graph;
+        match graph.tasks_with_key(key).first() {
+            Some(&task) => self.job.describe(graph, task),
+            None => format!("a task of stage {}", key.stage.0),
         }
-        if (self.workers[who].standing, self.workers[who].slots) != (Standing::Up, member.slots()) {
-            self.change(who, now, |worker| (worker.standing, worker.slots) = (Standing::Up, member.slots()));
+    }
+
+    /// The worker's index, if it is known and the job has not ended.
+    fn find_if_running(&self, worker: WorkerId) -> Option<WorkerIdx> {
+        self.execution.workers.find(worker).filter(|_| self.outcome.is_none())
+    }
+
+    /// How many stages may start tasks. The last may not while its files could not be replicated.
+    fn open_stages(&self) -> usize {
+        self.execution.graph.stage_count() - usize::from(!self.result.can_replicate())
+    }
+
+    /// Forms the locality groups from the workers that are usable now, and queues what is left to do.
+    fn start(&mut self, now: Duration) {
+        if self.execution.has_started || self.outcome.is_some() {
+            return;
         }
+        let execution = &mut self.execution;
+        self.layout.form_groups(&self.job, execution, now);
+        self.balancer.budget =
+            ConnectionBudget::for_grid(&execution.graph, execution.workers.usable().count());
+        self.adoption.keep_disjoint_batches(execution);
+        execution.start(now);
+        layout::distribute_splits(&self.job, execution);
+        self.retry_suspects_first(now);
+        self.finish_if_complete();
+    }
+
+    fn assign_retries(&mut self, now: Duration) {
+        let open_stages = self.open_stages();
+        self.retries.assign_due(&mut self.execution, &self.crashes, open_stages, now);
+    }
+
+    fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
+        let open_stages = self.open_stages();
+        loop {
+            let mut dispatcher = Dispatcher {
+                execution: &mut self.execution,
+                balancer: &mut self.balancer,
+                worker,
+                open_stages,
+                now,
+            };
+            let task = match (self.crashes.allows_new_tasks(), is_queued) {
+                (true, false) => dispatcher.take_for_free_slot()?,
+                (true, true) => dispatcher.take_for_queue()?,
+                (false, false) => dispatcher.take_pinned()?,
+                (false, true) => return None,
+            };
+            match self.crashes.deferral(&self.execution, task, worker, now) {
+                None => return Some(task),
+                // A speculative attempt is simply not started.
+                Some(_) if self.execution.graph.state(task) == TaskState::Running => {}
+                Some(until) => self.retries.hold(&mut self.execution, task, until),
+            }
+        }
+    }
+
+    fn start_attempt(&mut self, task: TaskId, worker: WorkerIdx, is_queued: bool, now: Duration) -> Task {
+        let execution = &mut self.execution;
+        let mut copies = Vec::new();
+        if execution.graph.is_last(task.stage) {
+            // Each retry gets another copyset, in case the last one was at fault.
+            let serial = u64::from(task.index) + self.retries.failures(task).len() as u64;
+            copies = self.result.choose_replicas(&execution.workers, worker, serial);
+        }
+        let (sources, holders) = dispatch::sources(execution, task, worker);
+        self.balancer.budget.charge(&execution.graph, task, worker, &holders);
+        self.metrics.connections.add(worker, &holders);
+        self.metrics.count_start(&self.job, &mut execution.graph, task, now);
+        Task {
+            job: self.job.id,
+            attempt: execution.start_attempt(task, worker, copies.clone(), is_queued, now),
+            stage: StageId(task.stage as u8),
+            ranges: execution.graph[task.stage].ranges_of(task.index),
+            covers: execution.graph.covers(task),
+            sources,
+            copies,
+        }
+    }
+
+    /// Takes the output of a running attempt. It fails the job unless it is exactly what was asked for.
+    fn complete_attempt(&mut self, task: TaskId, worker: WorkerIdx, sealed: Sealed, now: Duration) {
+        let execution = &mut self.execution;
+        let attempt = execution.end_attempt(task, worker, now);
+        let ranges = execution.graph[task.stage].ranges_of(task.index);
+        let covers = execution.graph.covers(task);
+        if usize::from(sealed.stage.0) != task.stage || sealed.ranges != ranges || sealed.covers != covers {
+            let message = format!(
+                "{} on {} was to cover {covers} in {ranges}, but covers {} in {}",
+                self.job.describe(&execution.graph, task),
+                execution.workers[worker].id,
+                sealed.covers,
+                sealed.ranges
+            );
+            return self.fail(Failure::internal(message));
+        }
+        let took = now.saturating_sub(attempt.started);
+        execution.graph[task.stage].metrics.record_task_time(took);
+        let stuck = speculation::stuck_runners(execution, task, took, now);
+        execution.workers[worker].reset_backoff();
+        self.accept(task, worker, sealed, now);
+        if self.execution.graph.state(task) == TaskState::Running {
+            let error = TaskError::Local("its result has too few copies".into());
+            self.handle_error(task, worker, error, false, now);
+        }
+        stuck.into_iter().for_each(|other| self.count_worker_failure(other, now));
+    }
+
+    /// Makes sealed output count, unless it is part of the result and has already lost too many replicas.
+    fn accept(&mut self, task: TaskId, worker: WorkerIdx, sealed: Sealed, now: Duration) {
+        let execution = &mut self.execution;
+        let Some(age) = execution.graph.age_of(sealed.attempt) else { return };
+        if execution.graph.is_last(task.stage)
+            && !self.result.add(&execution.workers, task.index, sealed.files)
+        {
+            return;
+        }
+        execution.cancel_all(task, now);
+        execution.mark_done(task, worker, sealed.attempt.serial, age);
+        self.retries.task_succeeded(task);
+        self.crashes.task_succeeded(task, execution.graph.key_of(task));
+        self.metrics.count_sealed(execution, task, worker, &sealed.stats, now);
+        if execution.has_started {
+            execution.publish_run(task, sealed.stats.run_bytes.0, now);
+            self.finish_if_complete();
+        }
+    }
+
+    fn finish_if_complete(&mut self) {
+        let Some(receipt) = self.metrics.receipt(&self.job, &self.execution.graph) else { return };
+        let manifest = || Manifest {
+            schema: self.job.plan.result_schema.clone(),
+            files: self.result.iter().cloned().collect(),
+        };
+        self.outcome.get_or_insert(receipt.map(|receipt| Finished { manifest: manifest(), receipt }));
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.outcome.get_or_insert(Err(failure));
     }
 }

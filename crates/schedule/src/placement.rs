@@ -26,12 +26,12 @@ const MANY_DOMAINS: usize = 8;
 #[derive(Clone, Debug)]
 pub struct Placement {
     /// In the order of their ids.
-    seats: Vec<Seat>,
+    members: Vec<Holder>,
     domains: usize,
 }
 
 #[derive(Clone, Debug)]
-struct Seat {
+struct Holder {
     id: WorkerId,
     domain: u32,
     /// The others in its copyset, for each layout. Its own position stands in where there are too few.
@@ -45,13 +45,13 @@ impl Placement {
 
     pub(crate) fn of(labels: BTreeMap<WorkerId, &str>) -> Self {
         let mut domains = BTreeMap::new();
-        let seat = |(position, (&id, &label))| {
+        let holder = |(position, (&id, &label))| {
             let next = domains.len() as u32;
             let domain = *domains.entry(label).or_insert(next);
-            Seat { id, domain, partners: [[position; SET_SIZE - 1]; LAYOUTS] }
+            Holder { id, domain, partners: [[position; SET_SIZE - 1]; LAYOUTS] }
         };
-        let seats = (0..).zip(&labels).map(seat).collect();
-        let mut placement = Self { seats, domains: domains.len() };
+        let members = (0..).zip(&labels).map(holder).collect();
+        let mut placement = Self { members, domains: domains.len() };
         (0..LAYOUTS).for_each(|layout| placement.lay_out(layout));
         placement
     }
@@ -72,39 +72,39 @@ impl Placement {
         serial: u64,
         usable: impl Fn(WorkerId) -> bool,
     ) -> Vec<WorkerId> {
-        let count = self.seats.len() as u64;
-        let position = |id: &WorkerId| self.seats.binary_search_by_key(id, |seat| seat.id).ok();
+        let count = self.members.len() as u64;
+        let position = |id: &WorkerId| self.members.binary_search_by_key(id, |holder| holder.id).ok();
         let mut taken: Vec<usize> = holders.iter().filter_map(position).collect();
         let mut added = Vec::new();
         let first_layout = (if holders.is_empty() { serial / count.max(1) } else { serial }) as usize;
         while holders.len() + added.len() < copies {
             let fits = |&at: &usize| {
-                let seat = &self.seats[at];
-                taken.iter().all(|&other| self.seats[other].domain != seat.domain) && usable(seat.id)
+                let holder = &self.members[at];
+                taken.iter().all(|&other| self.members[other].domain != holder.domain) && usable(holder.id)
             };
             let partners = taken.iter().flat_map(|&at| {
                 let layouts = (0..LAYOUTS).map(move |step| (first_layout % LAYOUTS + step) % LAYOUTS);
-                layouts.flat_map(move |layout| self.seats[at].partners[layout].map(|other| other as usize))
+                layouts.flat_map(move |layout| self.members[at].partners[layout].map(|other| other as usize))
             });
             let start = if taken.is_empty() { serial } else { mix(serial) };
             let anyone = (0..count).map(|step| ((start % count + step) % count) as usize);
             let Some(next) = partners.chain(anyone).find(fits) else { break };
             taken.push(next);
-            added.push(self.seats[next].id);
+            added.push(self.members[next].id);
         }
         added
     }
 
     fn lay_out(&mut self, layout: usize) {
-        let hash = |seat: &Seat| mix(seat.id.0 ^ mix(layout as u64));
-        let mut order: Vec<usize> = (0..self.seats.len()).collect();
-        order.sort_by_key(|&at| hash(&self.seats[at]));
+        let hash = |holder: &Holder| mix(holder.id.0 ^ mix(layout as u64));
+        let mut order: Vec<usize> = (0..self.members.len()).collect();
+        order.sort_by_key(|&at| hash(&self.members[at]));
         let mut start = 0;
         for end in 1..=order.len() {
             let long_enough =
                 self.domains >= MANY_DOMAINS && (end - start).min(order.len() - end) >= 4 * SET_SIZE;
             if end == order.len()
-                || (long_enough && mix(hash(&self.seats[order[end]])).is_multiple_of(STRETCH))
+                || (long_enough && mix(hash(&self.members[order[end]])).is_multiple_of(STRETCH))
             {
                 self.cut(layout, &order[start..end]);
                 start = end;
@@ -116,7 +116,7 @@ impl Placement {
     /// two for partners, so that all carry the same load. Where labels forbid that, they borrow partners.
     fn cut(&mut self, layout: usize, stretch: &[usize]) {
         let differs = |set: &[usize], at: usize| {
-            set.iter().all(|&other| self.seats[other].domain != self.seats[at].domain)
+            set.iter().all(|&other| self.members[other].domain != self.members[at].domain)
         };
         let mut free: VecDeque<usize> = stretch.iter().copied().collect();
         let mut lenders = stretch.iter().copied().cycle();
@@ -150,7 +150,7 @@ impl Placement {
         for (ring, owners) in rings {
             for (position, &owner) in ring[..owners].iter().enumerate() {
                 let next = |step: usize| ring[(position + step + 1) % ring.len()] as u32;
-                self.seats[owner].partners[layout] = std::array::from_fn(next);
+                self.members[owner].partners[layout] = std::array::from_fn(next);
             }
         }
     }
@@ -169,7 +169,8 @@ mod tests {
     }
 
     fn table(placement: &Placement) -> impl Iterator<Item = Vec<WorkerId>> {
-        (0..(placement.seats.len() * LAYOUTS) as u64).map(|serial| placement.choose(&[], 3, serial, |_| true))
+        (0..(placement.members.len() * LAYOUTS) as u64)
+            .map(|serial| placement.choose(&[], 3, serial, |_| true))
     }
 
     fn copysets(placement: &Placement) -> BTreeSet<BTreeSet<WorkerId>> {

@@ -1,151 +1,124 @@
-//! The result's files and their copies, and the last checks before a job may commit.
+//! The result's files: where their replicas go, and whether enough of those are still alive.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_model::{
-    self as model, ExchangeReceipt, Failure, FailureKind, Manifest, Receipt, StoredFile, WorkerId,
-};
+use tidewater_model::{Destination, Failure, FailureKind, StoredFile, WorkerId};
 
-use crate::stage::TaskId;
-use crate::workers::{Standing, Who, Worker};
-use crate::{Finished, Placement, Schedule};
+use crate::Placement;
+use crate::workers::{Worker, WorkerIdx, WorkerStatus, Workers};
 
 /// How long a job waits for workers to come back, when those that are left cannot finish it.
-const STRANDED_LIMIT: Duration = Duration::from_secs(60);
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
-impl Schedule {
-    /// A table is never confirmed with one copy, whatever the plan says.
-    fn copies_wanted(&self) -> usize {
-        let destination = &self.plan.destination;
-        usize::from(destination.copies).max(1 + usize::from(destination.table.is_some()))
-    }
+#[derive(Debug)]
+pub struct ResultFiles {
+    /// By range.
+    files: BTreeMap<u32, Vec<StoredFile>>,
+    replicas_wanted: usize,
+    /// Built when it is first needed after a change of labels.
+    placement: Option<Placement>,
+    /// Whether there are two failure domains among all the workers, and among those that are alive.
+    has_two_domains: bool,
+    has_two_live_domains: bool,
+    stalled_since: Option<Duration>,
+}
 
-    fn needs_two_copies(&self) -> bool {
-        self.copies_wanted() > 1 && self.domains.known
-    }
-
-    /// Whether a task of the last stage could make enough copies now.
-    pub(crate) fn can_save(&self) -> bool {
-        !self.needs_two_copies() || self.domains.alive
-    }
-
-    /// Call this whenever a worker comes or goes.
-    pub(crate) fn check_copies(&mut self, now: Duration) {
-        self.domains.known = self.workers.span_domains(|_| true);
-        self.domains.alive = self.workers.span_domains(|worker| worker.standing != Standing::Down);
-        let stage = self.stages.len().saturating_sub(1);
-        let mut results = std::mem::take(&mut self.results);
-        results.retain(|&index, files| {
-            let is_safe = self.is_safe(files);
-            if !is_safe {
-                self.lose(TaskId { stage, index }, now);
-            }
-            is_safe
-        });
-        self.results = results;
-    }
-
-    /// Strikes dead holders from some files, and says whether each still has enough.
-    fn is_safe(&self, files: &mut [StoredFile]) -> bool {
-        let alive = |id: WorkerId| {
-            self.workers.find(id).map(|who| &self.workers[who]).filter(|it| it.standing != Standing::Down)
-        };
-        files.iter_mut().all(|file| {
-            file.holders.retain(|&id| alive(id).is_some());
-            let labels: BTreeSet<_> = file.holders.iter().filter_map(|&id| Some(&alive(id)?.label)).collect();
-            labels.len() > usize::from(self.needs_two_copies())
-        })
-    }
-
-    pub(crate) fn keep_result(&mut self, task: TaskId, mut files: Vec<StoredFile>) -> bool {
-        let is_safe = self.is_safe(&mut files);
-        if is_safe && !files.is_empty() {
-            files.shrink_to_fit();
-            self.results.insert(task.index, files);
+impl ResultFiles {
+    /// A table is never confirmed with one replica, whatever the plan says.
+    pub fn new(destination: &Destination) -> Self {
+        Self {
+            files: BTreeMap::new(),
+            replicas_wanted: usize::from(destination.copies)
+                .max(1 + usize::from(destination.table.is_some())),
+            placement: None,
+            has_two_domains: false,
+            has_two_live_domains: false,
+            stalled_since: None,
         }
-        is_safe
     }
 
-    /// Partners that have given no trouble, or failing those, any living worker for the second copy.
-    pub(crate) fn choose_copies(&mut self, writer: Who, task: TaskId) -> Vec<WorkerId> {
-        let wanted = self.copies_wanted();
-        let workers = &self.workers;
+    pub fn iter(&self) -> impl Iterator<Item = &StoredFile> {
+        self.files.values().flatten()
+    }
+
+    /// Whether a task of the last stage could make enough replicas now.
+    pub fn can_replicate(&self) -> bool {
+        !self.needs_two_replicas() || self.has_two_live_domains
+    }
+
+    fn needs_two_replicas(&self) -> bool {
+        self.replicas_wanted > 1 && self.has_two_domains
+    }
+
+    pub fn labels_changed(&mut self) {
+        self.placement = None;
+    }
+
+    /// Call this whenever a worker comes or goes. It removes the files that no longer have enough
+    /// replicas, and returns their ranges.
+    pub fn workers_changed(&mut self, workers: &Workers) -> Vec<u32> {
+        self.has_two_domains = workers.span_domains(|_| true);
+        self.has_two_live_domains = workers.span_domains(is_alive);
+        let needs_two = self.needs_two_replicas();
+        let lost = self.files.extract_if(.., |_, files| !retain_live_replicas(workers, files, needs_two));
+        lost.map(|(range, _)| range).collect()
+    }
+
+    /// Keeps a range's files if each has enough live replicas, and returns whether it did.
+    pub fn add(&mut self, workers: &Workers, range: u32, mut files: Vec<StoredFile>) -> bool {
+        let has_enough = retain_live_replicas(workers, &mut files, self.needs_two_replicas());
+        if has_enough && !files.is_empty() {
+            files.shrink_to_fit();
+            self.files.insert(range, files);
+        }
+        has_enough
+    }
+
+    /// The workers besides the writer that get a replica. They are usable ones, but if there are none, any
+    /// live worker takes the second replica. Each `serial` gives another copyset.
+    pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx, serial: u64) -> Vec<WorkerId> {
         let placement = self.placement.get_or_insert_with(|| {
             Placement::of(workers.iter().filter_map(|it| Some((it.id, it.label.as_deref()?))).collect())
         });
-        let serial = u64::from(task.index) + self.mishaps.get(&task).map_or(0, |all| all.len() as u64);
         let mut holders = vec![workers[writer].id];
-        let mut add = |copies: usize, admits: fn(&Worker) -> bool| {
-            let usable = |id| workers.find(id).is_some_and(|who| admits(&workers[who]));
-            holders.extend(placement.choose(&holders, copies, serial, usable));
+        let mut add = |replicas: usize, admits: fn(&Worker) -> bool| {
+            let usable = |id| workers.find(id).is_some_and(|worker| admits(&workers[worker]));
+            holders.extend(placement.choose(&holders, replicas, serial, usable));
         };
-        add(wanted, Worker::is_usable);
-        add(wanted.min(2), |worker| worker.standing != Standing::Down);
+        add(self.replicas_wanted, Worker::is_usable);
+        add(self.replicas_wanted.min(2), is_alive);
         holders.split_off(1)
     }
 
-    pub(crate) fn fail_if_stranded(&mut self, now: Duration) {
-        let cause = if self.workers.usable().next().is_none() {
+    /// Fails once the remaining workers have been unable to finish the result for too long.
+    pub fn check_stall(&mut self, workers: &Workers, now: Duration) -> Result<(), Failure> {
+        let cause = if workers.usable().next().is_none() {
             "no worker could take its tasks"
-        } else if !self.can_save() {
+        } else if !self.can_replicate() {
             "its result needs a second copy, and the living workers were all in one failure domain"
         } else {
-            self.stranded_since = None;
-            return;
+            self.stalled_since = None;
+            return Ok(());
         };
-        if now >= *self.stranded_since.get_or_insert(now) + STRANDED_LIMIT {
-            let message =
-                format!("the job was given up after {} s in which {cause}", STRANDED_LIMIT.as_secs());
-            self.fail(Failure::new(FailureKind::Faults, message));
+        if now < *self.stalled_since.get_or_insert(now) + STALL_TIMEOUT {
+            return Ok(());
         }
-    }
-
-    pub(crate) fn fail(&mut self, failure: Failure) {
-        self.outcome.get_or_insert(Err(failure));
-    }
-
-    /// Every accepted reduce task has been checked to cover each piece once. What is left to check is
-    /// that every range has one, and that the rows add up.
-    pub(crate) fn finish_if_complete(&mut self) {
-        let last = &self.stages[self.stages.len() - 1];
-        let mut fixed = self.stages.iter().filter(|stage| !stage.is_merge());
-        if last.done < last.ranges || fixed.any(|stage| stage.tally.counted < stage.tasks().end) {
-            return;
-        }
-        let receipt = self.receipt();
-        if receipt.kept_rows.checked_mul(receipt.grouping_sets.into()) != Some(receipt.grouped_rows) {
-            return self.fail(Failure::internal(format!(
-                "the rows do not add up: {} were kept for each of {} grouping sets, but {} were grouped",
-                receipt.kept_rows, receipt.grouping_sets, receipt.grouped_rows
-            )));
-        }
-        let files = self.results.values().flatten().cloned().collect();
-        let manifest = Manifest { schema: self.plan.result_schema.clone(), files };
-        self.outcome.get_or_insert(Ok(Finished { manifest, receipt }));
-    }
-
-    fn receipt(&self) -> Receipt {
-        let exchanges = self.stages.iter().filter_map(|stage| match stage.kind {
-            model::Stage::Reduce { exchange } => Some(ExchangeReceipt {
-                name: self.plan.exchanges[exchange].name.clone(),
-                ranges: stage.tally.counted,
-                pieces: stage.pieces,
-            }),
-            _ => None,
-        });
-        Receipt {
-            exchanges: exchanges.collect(),
-            kept_rows: self.totals.kept_rows,
-            grouping_sets: self.plan.grouping_sets,
-            grouped_rows: self.totals.grouped_rows,
-        }
+        let message = format!("the job was given up after {} s in which {cause}", STALL_TIMEOUT.as_secs());
+        Err(Failure::new(FailureKind::Faults, message))
     }
 }
 
-/// Whether the workers are in more than one failure domain: all that are known, and those alive.
-#[derive(Debug, Default)]
-pub struct Domains {
-    known: bool,
-    alive: bool,
+fn is_alive(worker: &Worker) -> bool {
+    worker.status != WorkerStatus::Down
+}
+
+/// Removes dead holders from the files, and returns whether each file is still in enough failure domains.
+fn retain_live_replicas(workers: &Workers, files: &mut [StoredFile], needs_two: bool) -> bool {
+    let alive = |id: WorkerId| workers.find(id).map(|worker| &workers[worker]).filter(|it| is_alive(it));
+    files.iter_mut().all(|file| {
+        file.holders.retain(|&id| alive(id).is_some());
+        let labels: BTreeSet<_> = file.holders.iter().filter_map(|&id| Some(&alive(id)?.label)).collect();
+        labels.len() > usize::from(needs_two)
+    })
 }

@@ -1,52 +1,75 @@
 //! The workers, as one job sees them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use tidewater_model::{AttemptId, ByteCount, WorkerId};
 
-use crate::blame::Record;
-use crate::crew::Place;
-use crate::loss::Suspicion;
-use crate::stage::TaskId;
+use crate::graph::{Membership, TaskId};
+use crate::retry::backoff;
 
-/// A worker's position in [`Workers`], small enough to keep for every task.
-pub type Who = u16;
+/// A worker's index in [`Workers`], small enough to store for every task.
+pub type WorkerIdx = u16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum WorkerStatus {
     Up,
     /// It serves its runs and finishes its attempts, but takes nothing new.
     Draining,
     Down,
 }
 
-/// A task for one chosen worker: a retry, or a backup of a straggler.
+/// A task that only one chosen worker may take: a retry, or a speculative attempt.
 #[derive(Clone, Copy, Debug)]
-pub struct Errand {
+pub struct PinnedTask {
     pub task: TaskId,
-    pub backup: bool,
+    pub is_speculative: bool,
+}
+
+/// Whether a worker is suspected to be dead. A job suspects each worker at most once.
+#[derive(Debug, Default)]
+pub enum Suspicion {
+    #[default]
+    Never,
+    /// With the runs that it held, which are taken back if it turns out to be alive.
+    Active(Vec<(TaskId, AttemptId)>),
+    Over,
+}
+
+impl Suspicion {
+    pub fn is_active(&self) -> bool {
+        matches!(self, Self::Active(_))
+    }
+
+    /// Returns the runs that were set aside, if the suspicion was active.
+    pub fn end(&mut self) -> Vec<(TaskId, AttemptId)> {
+        let Self::Active(runs) = self else { return Vec::new() };
+        let runs = std::mem::take(runs);
+        *self = Self::Over;
+        runs
+    }
 }
 
 #[derive(Debug)]
 pub struct Worker {
     pub id: WorkerId,
-    /// Unknown for one that has only been named as a holder of input.
+    /// Its failure domain. Unknown for a worker that has only been named as a holder of input.
     pub label: Option<String>,
     pub slots: u32,
-    pub standing: Standing,
-    /// Until then it is not used, although it is alive, because it kept failing.
-    pub benched_until: Option<Duration>,
-    pub record: Record,
+    pub status: WorkerStatus,
+    /// Until then it is not used although it is alive, because it kept failing.
+    pub excluded_until: Option<Duration>,
     pub suspicion: Suspicion,
+    consecutive_failures: usize,
+    backoff_until: Duration,
     /// In the order of their stages.
-    pub places: Vec<Place>,
-    /// The stage and the crew, not its own, that it has been asked to help.
-    pub guest_of: Option<(usize, usize)>,
-    pub errands: VecDeque<Errand>,
+    pub memberships: Vec<Membership>,
+    /// The stage and the group, not its own, that it has been assigned to help.
+    pub remote_group: Option<(usize, usize)>,
+    pub pinned: VecDeque<PinnedTask>,
     pub attempts: Vec<(AttemptId, TaskId)>,
-    /// The accepted runs that it holds.
+    /// How many accepted runs it holds.
     pub runs: u32,
     /// It has a free slot, was refused a task, and has not been woken since.
     pub idle: bool,
@@ -58,26 +81,48 @@ pub struct Worker {
 
 impl Worker {
     pub fn is_usable(&self) -> bool {
-        self.standing == Standing::Up && !self.is_out()
+        self.status == WorkerStatus::Up && !self.is_unavailable()
     }
 
-    /// Whether its runs have been given up.
-    pub fn is_out(&self) -> bool {
-        self.standing == Standing::Down || self.benched_until.is_some() || self.suspicion.stands()
+    /// Whether the job does without its runs.
+    pub fn is_unavailable(&self) -> bool {
+        self.status == WorkerStatus::Down || self.excluded_until.is_some() || self.suspicion.is_active()
+    }
+
+    pub fn can_take_task(&self, now: Duration) -> bool {
+        self.is_usable() && now >= self.backoff_until
     }
 
     /// Whether it should have asked for a task by now. It may hang, or be busy with another job.
-    pub fn is_absent(&self, now: Duration, patience: Duration) -> bool {
-        !self.is_usable() || (!self.idle && now > self.seen_at + patience)
+    pub fn is_absent(&self, now: Duration, timeout: Duration) -> bool {
+        !self.is_usable() || (!self.idle && now > self.seen_at + timeout)
     }
 
-    pub fn places_in(&self, stage: usize) -> impl Iterator<Item = Place> + '_ {
-        let first = self.places.partition_point(|place| usize::from(place.stage) < stage);
-        self.places[first..].iter().copied().take_while(move |place| usize::from(place.stage) == stage)
+    /// Without a backoff, a worker that fails at once would fail every task in its queues within moments.
+    pub fn back_off(&mut self, now: Duration) {
+        self.backoff_until = now + backoff(self.consecutive_failures);
+        self.consecutive_failures += 1;
     }
 
-    pub fn is_in(&self, stage: usize, crew: usize) -> bool {
-        self.places_in(stage).any(|place| place.crew as usize == crew)
+    pub fn reset_backoff(&mut self) {
+        self.consecutive_failures = 0;
+    }
+
+    pub fn consecutive_failures(&self) -> usize {
+        self.consecutive_failures
+    }
+
+    pub fn memberships_in(&self, stage: usize) -> impl Iterator<Item = Membership> + '_ {
+        let first = self.memberships.partition_point(|membership| usize::from(membership.stage) < stage);
+        self.memberships[first..].iter().copied().take_while(move |it| usize::from(it.stage) == stage)
+    }
+
+    pub fn is_in(&self, stage: usize, group: usize) -> bool {
+        self.memberships_in(stage).any(|membership| membership.group as usize == group)
+    }
+
+    pub fn runs_stage(&self, stage: usize) -> bool {
+        self.attempts.iter().any(|(_, task)| task.stage == stage)
     }
 }
 
@@ -85,32 +130,36 @@ impl Worker {
 #[derive(Debug, Default)]
 pub struct Workers {
     list: Vec<Worker>,
-    positions: BTreeMap<WorkerId, Who>,
+    indexes: BTreeMap<WorkerId, WorkerIdx>,
+    /// Those whose runs have been given up since the job started, and those that are suspected now.
+    pub lost: Vec<WorkerId>,
+    pub suspects: Vec<WorkerId>,
 }
 
 impl Workers {
-    pub fn find(&self, id: WorkerId) -> Option<Who> {
-        self.positions.get(&id).copied()
+    pub fn find(&self, id: WorkerId) -> Option<WorkerIdx> {
+        self.indexes.get(&id).copied()
     }
 
-    /// A worker that is new starts as down. None if the job has heard of too many.
-    pub fn find_or_add(&mut self, id: WorkerId, now: Duration) -> Option<Who> {
-        if let Some(who) = self.find(id) {
-            return Some(who);
+    /// A new worker starts as down. Returns None if the job has heard of too many.
+    pub fn find_or_add(&mut self, id: WorkerId, now: Duration) -> Option<WorkerIdx> {
+        if let Some(index) = self.find(id) {
+            return Some(index);
         }
-        let who = Who::try_from(self.list.len()).ok().filter(|&who| who < Who::MAX)?;
-        self.positions.insert(id, who);
+        let index = WorkerIdx::try_from(self.list.len()).ok().filter(|&index| index < WorkerIdx::MAX)?;
+        self.indexes.insert(id, index);
         self.list.push(Worker {
             id,
             label: None,
             slots: 1,
-            standing: Standing::Down,
-            benched_until: None,
-            record: Record::default(),
+            status: WorkerStatus::Down,
+            excluded_until: None,
             suspicion: Suspicion::Never,
-            places: Vec::new(),
-            guest_of: None,
-            errands: VecDeque::new(),
+            consecutive_failures: 0,
+            backoff_until: Duration::ZERO,
+            memberships: Vec::new(),
+            remote_group: None,
+            pinned: VecDeque::new(),
             attempts: Vec::new(),
             runs: 0,
             idle: false,
@@ -118,11 +167,11 @@ impl Workers {
             spilled: ByteCount(0),
             received: ByteCount(0),
         });
-        Some(who)
+        Some(index)
     }
 
-    pub fn all(&self) -> std::ops::Range<Who> {
-        0..self.list.len() as Who
+    pub fn all(&self) -> Range<WorkerIdx> {
+        0..self.list.len() as WorkerIdx
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Worker> {
@@ -130,8 +179,16 @@ impl Workers {
     }
 
     /// In the order of their ids.
-    pub fn usable(&self) -> impl Iterator<Item = Who> + '_ {
-        self.positions.values().copied().filter(|&who| self[who].is_usable())
+    pub fn usable(&self) -> impl Iterator<Item = WorkerIdx> + '_ {
+        self.indexes.values().copied().filter(|&index| self[index].is_usable())
+    }
+
+    pub fn any_usable_besides(&self, worker: WorkerIdx) -> bool {
+        self.usable().any(|other| other != worker)
+    }
+
+    pub fn has_had_a_loss(&self) -> bool {
+        !(self.lost.is_empty() && self.suspects.is_empty())
     }
 
     /// Whether the workers that `counts` admits are in more than one failure domain.
@@ -142,16 +199,16 @@ impl Workers {
     }
 }
 
-impl Index<Who> for Workers {
+impl Index<WorkerIdx> for Workers {
     type Output = Worker;
 
-    fn index(&self, who: Who) -> &Worker {
-        &self.list[usize::from(who)]
+    fn index(&self, worker: WorkerIdx) -> &Worker {
+        &self.list[usize::from(worker)]
     }
 }
 
-impl IndexMut<Who> for Workers {
-    fn index_mut(&mut self, who: Who) -> &mut Worker {
-        &mut self.list[usize::from(who)]
+impl IndexMut<WorkerIdx> for Workers {
+    fn index_mut(&mut self, worker: WorkerIdx) -> &mut Worker {
+        &mut self.list[usize::from(worker)]
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use common::{exchange, member, plan, seal, table};
 use tidewater_model::{ByteCount, JobId, TaskStats};
-use tidewater_schedule::{Schedule, Wish};
+use tidewater_schedule::{Schedule, SchedulerAction};
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -58,7 +58,7 @@ fn the_largest_job_fits_in_a_leader() {
         }
         now += Duration::from_millis(100);
         schedule.tick(now);
-        while let Some(Wish::Wake(worker)) = schedule.poll_wish() {
+        while let Some(SchedulerAction::Wake(worker)) = schedule.poll_action() {
             turns.push_back(worker);
         }
     }

@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_model::{
     ByteCount, Exchange, FailureKind, InputFile, JobId, JobPlan, Location, Member, WorkerId,
 };
-use tidewater_schedule::{Schedule, Wish};
+use tidewater_schedule::{Schedule, SchedulerAction};
 use world::{Fault, Health, World};
 
 fn seeds(default: u64) -> Range<u64> {
@@ -266,9 +266,9 @@ fn a_guest_that_never_comes_is_replaced() {
     let mut woken = Vec::new();
     for second in 0..10 {
         schedule.tick(Duration::from_secs(second));
-        woken.extend(schedule.poll_wish());
+        woken.extend(schedule.poll_action());
     }
-    assert_eq!(woken, [Wish::Wake(WorkerId(3)), Wish::Wake(WorkerId(4))]);
+    assert_eq!(woken, [SchedulerAction::Wake(WorkerId(3)), SchedulerAction::Wake(WorkerId(4))]);
     assert!(schedule.next_task(WorkerId(4), false, Duration::from_secs(10)).is_some());
 }
 

@@ -16,7 +16,7 @@ use tidewater_model::{
     AttemptId, ByteCount, Coverage, Failure, FileId, JobId, JobPlan, Location, Member, Sealed, Splits, Stage,
     StoredFile, Task, TaskError, TaskStats, WorkerId,
 };
-use tidewater_schedule::{Finished, Placement, Schedule, Wish};
+use tidewater_schedule::{Finished, Placement, Schedule, SchedulerAction};
 
 const TICK_MS: u64 = 100;
 const DEATH_NOTICED_MS: u64 = 3_000;
@@ -272,10 +272,10 @@ impl World {
     }
 
     fn obey(&mut self) {
-        while let Some(order) = self.schedule.poll_wish() {
+        while let Some(order) = self.schedule.poll_action() {
             match order {
-                Wish::Wake(worker) => self.fill(worker.0 as usize),
-                Wish::Cancel(worker, attempt) => {
+                SchedulerAction::Wake(worker) => self.fill(worker.0 as usize),
+                SchedulerAction::Cancel(worker, attempt) => {
                     let worker = worker.0 as usize;
                     if self.machines[worker].health != Health::HungDisk
                         && self.remove(worker, attempt).is_some()
@@ -283,7 +283,7 @@ impl World {
                         self.after(1, Event::Report(worker, attempt, Err(TaskError::Cancelled)));
                     }
                 }
-                Wish::Drop(worker, run) => {
+                SchedulerAction::Drop(worker, run) => {
                     // The order can be lost with its leader, and the next one then finds the run.
                     if self.random.random_bool(0.5) {
                         self.machines[worker.0 as usize].runs.remove(&run);

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_model::{
     AttemptId, ByteCount, JobId, JobPlan, JobReport, Sealed, Stage, Task, TaskStats, WorkerId,
 };
-use tidewater_schedule::{Schedule, Wish};
+use tidewater_schedule::{Schedule, SchedulerAction};
 
 use crate::common::{exchange, member, plan, seal, table};
 
@@ -172,14 +172,14 @@ impl Night {
 
 impl Cluster {
     fn obey(&mut self) {
-        while let Some(order) = self.schedule.poll_wish() {
+        while let Some(order) = self.schedule.poll_action() {
             match order {
-                Wish::Wake(worker) => self.fill(worker.0 as usize),
-                Wish::Cancel(worker, attempt) => {
+                SchedulerAction::Wake(worker) => self.fill(worker.0 as usize),
+                SchedulerAction::Cancel(worker, attempt) => {
                     self.machines[worker.0 as usize].jobs.retain(|job| job.task.attempt != attempt);
                     self.fill(worker.0 as usize);
                 }
-                Wish::Drop(..) => {}
+                SchedulerAction::Drop(..) => {}
             }
         }
     }

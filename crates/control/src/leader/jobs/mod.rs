@@ -19,7 +19,7 @@ use tidewater_model::{
     AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, LEADER_RESTS_FROM, RedoneReport,
     Sealed, TaskError, WorkerId,
 };
-use tidewater_schedule::{Finished, Schedule, Wish};
+use tidewater_schedule::{Finished, Schedule, SchedulerAction};
 
 use self::crashes::Isolation;
 use self::running::Running;
@@ -220,13 +220,13 @@ impl Jobs {
             self.admit(cx, links);
             self.fail_crashing_jobs(cx, links);
         }
-        self.grant_wishes(links);
+        self.apply_scheduler_actions(links);
         self.end_isolation_if_over(cx, links);
         while links.has_room_for_tasks()
             && let Some(worker) = self.offers.pop_first()
         {
             self.fill(cx, links, worker);
-            self.grant_wishes(links);
+            self.apply_scheduler_actions(links);
         }
         self.isolation.start_held_attempts(cx, links);
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
@@ -273,16 +273,16 @@ impl Jobs {
         })
     }
 
-    fn grant_wishes(&mut self, links: &mut Links) {
+    fn apply_scheduler_actions(&mut self, links: &mut Links) {
         for (&id, job) in &mut self.running {
-            while let Some(wish) = job.schedule.poll_wish() {
-                match wish {
-                    Wish::Wake(worker) => drop(self.offers.insert(worker)),
-                    Wish::Cancel(worker, attempt) => {
+            while let Some(action) = job.schedule.poll_action() {
+                match action {
+                    SchedulerAction::Wake(worker) => drop(self.offers.insert(worker)),
+                    SchedulerAction::Cancel(worker, attempt) => {
                         self.isolation.release(id, attempt);
                         links.order(worker, Order::Cancel(id, attempt));
                     }
-                    Wish::Drop(worker, attempt) => links.order(worker, Order::Drop(id, attempt)),
+                    SchedulerAction::Drop(worker, attempt) => links.order(worker, Order::Drop(id, attempt)),
                 }
             }
         }

@@ -12,14 +12,14 @@ use std::ops::Range;
 
 use tidewater_model::{self as model, ByteCount, Failure, JobPlan, Ranges};
 
-use crate::compact::Bits;
-use crate::crew::Crew;
-use crate::report::Tally;
-use crate::workers::Who;
+use super::locality::LocalityGroup;
+use crate::compact::BitSet;
+use crate::metrics::StageMetrics;
+use crate::workers::WorkerIdx;
 
 /// More than any cluster needs. It keeps a malformed plan from using up the leader's memory.
-const MOST_RANGES: u32 = 1 << 20;
-const MOST_STAGES: usize = 32;
+const MAX_RANGES: u32 = 1 << 20;
+const MAX_STAGES: usize = 32;
 /// A job may have a task for each so many bytes of the leader's cap. One takes about 28.
 const CAP_BYTES_PER_TASK: u64 = 128;
 const NO_BATCH: u32 = u32::MAX;
@@ -31,34 +31,41 @@ pub struct TaskId {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
+pub enum TaskState {
     /// Its run is lost, but everything that was to be made from it has been made.
     Unneeded,
     /// Its batch is still open, or lacks a run.
     Blocked,
-    /// In one of its crew's queues.
+    /// In one of its group's queues.
     Ready,
-    /// It failed, and waits for a pause to end or for one chosen worker.
+    /// It is to be retried, and waits for its backoff to end or for the worker that it is pinned to.
     Held,
     Running,
     Done,
 }
 
+impl TaskState {
+    /// Whether the task is running, or could be.
+    pub fn has_its_inputs(self) -> bool {
+        matches!(self, Self::Ready | Self::Held | Self::Running)
+    }
+}
+
 /// What is kept for every task: eight bytes. All but `state` describe the accepted attempt.
 #[derive(Clone, Copy, Debug)]
-pub struct Slot {
+pub struct TaskRecord {
     pub serial: u32,
     /// How many terms before this leader's it was handed out.
     pub age: u8,
-    pub holder: Who,
-    pub state: State,
+    pub holder: WorkerIdx,
+    pub state: TaskState,
 }
 
 #[derive(Debug, Default)]
 pub struct Batch {
     /// The part of the level before that it reads. Zero in an exchange's first stage.
     pub part: u32,
-    pub crew: u32,
+    pub group: u32,
     pub inputs: Vec<u32>,
     pub pieces: u32,
     pub closed: bool,
@@ -81,20 +88,20 @@ pub struct Stage {
     pub width: u32,
     pub fan_in: u32,
     pub batch_pieces: u32,
-    pub slots: Vec<Slot>,
+    pub records: Vec<TaskRecord>,
     /// For each task, the batch of the next stage that it has joined.
     readers: Vec<u32>,
     pub batches: Vec<Batch>,
     /// For each part of the level before, the pieces that are in some batch.
-    pub pooled: Vec<u32>,
-    pub crews: Vec<Crew>,
-    /// In the map stage, the first split of each stretch of input that lies together, and its crew.
-    pub homes: Vec<(u32, u32)>,
-    /// Tasks that have been started, and that have been accepted, at least once.
-    pub tried: Bits,
-    pub counted: Bits,
+    pub batched: Vec<u32>,
+    pub groups: Vec<LocalityGroup>,
+    /// In the map stage, the first split of each span of input that is stored together, and its group.
+    pub split_groups: Vec<(u32, u32)>,
+    /// The tasks that have been started at least once, and those that have been accepted at least once.
+    pub started: BitSet,
+    pub ever_accepted: BitSet,
     pub done: u32,
-    pub tally: Tally,
+    pub metrics: StageMetrics,
 }
 
 impl Stage {
@@ -130,27 +137,27 @@ impl Stage {
             width: parts / parts_before,
             fan_in: u32::MAX,
             batch_pieces: pieces,
-            slots: Vec::new(),
+            records: Vec::new(),
             readers: Vec::new(),
             batches: Vec::new(),
-            pooled: vec![0; parts_before as usize],
-            crews: Vec::new(),
-            homes: Vec::new(),
-            tried: Bits::default(),
-            counted: Bits::default(),
+            batched: vec![0; parts_before as usize],
+            groups: Vec::new(),
+            split_groups: Vec::new(),
+            started: BitSet::default(),
+            ever_accepted: BitSet::default(),
             done: 0,
-            tally: Tally::default(),
+            metrics: StageMetrics::default(),
         }
     }
 
     fn add_tasks(&mut self, count: u32) {
-        let total = self.slots.len() + count as usize;
-        self.slots.resize(total, Slot { serial: 0, age: 0, holder: 0, state: State::Blocked });
+        let total = self.records.len() + count as usize;
+        self.records.resize(total, TaskRecord { serial: 0, age: 0, holder: 0, state: TaskState::Blocked });
         self.readers.resize(total, NO_BATCH);
     }
 
-    pub fn add_batch(&mut self, part: u32, crew: u32) -> u32 {
-        self.batches.push(Batch { part, crew, wanted: self.width, ..Batch::default() });
+    pub fn add_batch(&mut self, part: u32, group: u32) -> u32 {
+        self.batches.push(Batch { part, group, wanted: self.width, ..Batch::default() });
         self.add_tasks(self.width);
         self.batches.len() as u32 - 1
     }
@@ -164,27 +171,27 @@ impl Stage {
     }
 
     pub fn tasks(&self) -> Range<u32> {
-        0..self.slots.len() as u32
+        0..self.records.len() as u32
     }
 
-    pub fn state(&self, task: u32) -> State {
-        self.slots[task as usize].state
+    pub fn state(&self, task: u32) -> TaskState {
+        self.records[task as usize].state
     }
 
-    /// The only way in which a state changes, so that the counts always agree with the slots.
-    pub fn set_state(&mut self, task: u32, new: State) {
-        let old = std::mem::replace(&mut self.slots[task as usize].state, new);
-        let shift = |count: &mut u32, counts: fn(State) -> bool| {
+    /// The only way in which a state changes, so that the counts always agree with the records.
+    pub fn set_state(&mut self, task: u32, new: TaskState) {
+        let old = std::mem::replace(&mut self.records[task as usize].state, new);
+        let shift = |count: &mut u32, counts: fn(TaskState) -> bool| {
             *count = *count + u32::from(counts(new)) - u32::from(counts(old));
         };
-        shift(&mut self.done, |state| state == State::Done);
-        if old == State::Ready || new == State::Ready {
-            let crew = self.crew_of(task);
-            shift(&mut self.crews[crew].ready, |state| state == State::Ready);
+        shift(&mut self.done, |state| state == TaskState::Done);
+        if old == TaskState::Ready || new == TaskState::Ready {
+            let group = self.group_of(task);
+            shift(&mut self.groups[group].ready, |state| state == TaskState::Ready);
         }
         if !self.is_map() {
             let batch = &mut self.batches[(task / self.width) as usize];
-            shift(&mut batch.wanted, |state| !matches!(state, State::Unneeded | State::Done));
+            shift(&mut batch.wanted, |state| !matches!(state, TaskState::Unneeded | TaskState::Done));
         }
     }
 
@@ -206,15 +213,15 @@ impl Stage {
         assert_eq!(old, NO_BATCH, "a task joins one batch");
     }
 
-    pub fn crew_of(&self, task: u32) -> usize {
+    pub fn group_of(&self, task: u32) -> usize {
         match self.batch_of(task) {
-            Some(batch) => batch.crew as usize,
-            None => self.homes[self.home_of(task)].1 as usize,
+            Some(batch) => batch.group as usize,
+            None => self.split_groups[self.span_of(task)].1 as usize,
         }
     }
 
-    fn home_of(&self, split: u32) -> usize {
-        self.homes.partition_point(|&(first, _)| first <= split) - 1
+    fn span_of(&self, split: u32) -> usize {
+        self.split_groups.partition_point(|&(first, _)| first <= split) - 1
     }
 
     /// Which of this stage's slices of the hash space a task reads.
@@ -223,7 +230,8 @@ impl Stage {
     }
 
     pub fn ranges_of(&self, task: u32) -> Ranges {
-        let (part, length) = (self.part_of(task), self.ranges / self.parts);
+        let part = self.part_of(task);
+        let length = self.ranges / self.parts;
         Ranges { start: part * length, end: (part + 1) * length }
     }
 
@@ -242,17 +250,18 @@ impl Stage {
 }
 
 fn check_tasks(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
-    let (mut tasks, mut pieces) = (u64::from(splits), u64::from(splits));
+    let mut tasks = u64::from(splits);
+    let mut pieces = u64::from(splits);
     for shape in &plan.exchanges {
         let merges =
             |level: &model::Level| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
         tasks += shape.merges.iter().map(merges).sum::<u64>() + u64::from(shape.ranges);
         pieces = shape.ranges.into();
     }
-    let most = cap.0 / CAP_BYTES_PER_TASK;
-    if tasks > most {
+    let limit = cap.0 / CAP_BYTES_PER_TASK;
+    if tasks > limit {
         return Err(Failure::invalid(format!(
-            "the job has {tasks} tasks, and a leader of {cap} has room for {most}: use a larger --split-size"
+            "the job has {tasks} tasks, and a leader of {cap} has room for {limit}: use a larger --split-size"
         )));
     }
     Ok(())
@@ -262,14 +271,14 @@ fn check(plan: &JobPlan) -> Result<(), Failure> {
     let divides = |shape: &model::Exchange| {
         let parts = shape.merges.iter().map(|level| level.parts).chain([shape.ranges]);
         let mut steps = parts.scan(1, |before, parts| Some((std::mem::replace(before, parts), parts)));
-        shape.ranges <= MOST_RANGES && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
+        shape.ranges <= MAX_RANGES && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
     };
-    if plan.exchanges.is_empty() || plan.stages().count() > MOST_STAGES {
-        return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MOST_STAGES} stages")));
+    if plan.exchanges.is_empty() || plan.stages().count() > MAX_STAGES {
+        return Err(Failure::invalid(format!("a plan needs an exchange, and at limit {MAX_STAGES} stages")));
     }
     match plan.exchanges.iter().find(|shape| !divides(shape)) {
         Some(shape) => Err(Failure::invalid(format!(
-            "exchange '{}' must have at most {MOST_RANGES} ranges, which each level's parts divide",
+            "exchange '{}' must have at limit {MAX_RANGES} ranges, which each level's parts divide",
             shape.name
         ))),
         None => Ok(()),

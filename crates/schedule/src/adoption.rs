@@ -1,0 +1,153 @@
+//! Keeping the runs that were sealed under earlier leaders.
+//!
+//! Task state is not in the replicated log, so a new leader learns it from the workers. Map and reduce tasks
+//! are fixed by the plan, so any attempt at one will do. Batches were the old leader's choice, and two old
+//! leaders may have chosen differently. Merged runs therefore wait as candidates until the schedule starts.
+//! A disjoint set of their batches is then kept, and all other runs are batched afresh.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_model::{AttemptId, Coverage, Sealed};
+
+use crate::execution::Execution;
+use crate::graph::{TaskGraph, TaskId, TaskState};
+use crate::workers::WorkerIdx;
+
+#[derive(Debug, Default)]
+pub struct Adoption {
+    /// The runs that were made from each batch, by its stage, its part of the previous level, and its coverage.
+    candidates: BTreeMap<(usize, u32, Coverage), Vec<Candidate>>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Candidate {
+    slice: u32,
+    holder: WorkerIdx,
+    attempt: AttemptId,
+    run_bytes: u64,
+}
+
+/// What to do with sealed output that no running attempt accounts for.
+pub enum Verdict {
+    /// It is known already, or is part of the result, whose files are never dropped from here.
+    Ignore,
+    /// It is a merged run, and has been kept until the schedule starts.
+    Candidate,
+    Accept(TaskId),
+    Drop,
+}
+
+impl Adoption {
+    pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &Sealed) -> Verdict {
+        let graph = &execution.graph;
+        let task = identify(graph, sealed);
+        if task.is_some_and(|task| graph.accepted(task) == Some((holder, sealed.attempt))) {
+            return Verdict::Ignore;
+        }
+        let stage = usize::from(sealed.stage.0);
+        // This leader's own attempts count only while they run, since a cancelled one may have been deleted.
+        let is_from_earlier_term = graph.age_of(sealed.attempt).is_some_and(|age| age > 0);
+        let is_usable = is_from_earlier_term && !execution.workers[holder].is_unavailable();
+        let merge =
+            graph.stages().get(stage).filter(|it| is_usable && it.is_merge() && !execution.has_started);
+        if let Some((width, part)) = merge.and_then(|it| Some((it.width, it.part_named(sealed.ranges)?))) {
+            let run_bytes = sealed.stats.run_bytes.0;
+            let run = Candidate { slice: part % width, holder, attempt: sealed.attempt, run_bytes };
+            let runs = self.candidates.entry((stage, part / width, sealed.covers.clone())).or_default();
+            if runs.contains(&run) {
+                return Verdict::Ignore;
+            }
+            runs.push(run);
+            return Verdict::Candidate;
+        }
+        match task.filter(|&task| is_usable && graph.state(task) != TaskState::Done) {
+            Some(task) => Verdict::Accept(task),
+            None if graph.is_last(stage) => Verdict::Ignore,
+            None => Verdict::Drop,
+        }
+    }
+
+    pub fn forget_holder(&mut self, holder: WorkerIdx) {
+        self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != holder));
+    }
+
+    /// Keeps the batches with the most finished work first, as far as they are disjoint.
+    pub fn keep_disjoint_batches(&mut self, execution: &mut Execution) {
+        let mut candidates: Vec<_> = std::mem::take(&mut self.candidates).into_iter().collect();
+        candidates.sort_by_key(|((stage, _, covers), runs)| {
+            (*stage, Reverse(runs.len() * covers.count() as usize))
+        });
+        for ((stage, part, covers), runs) in candidates {
+            keep_batch(execution, stage, part, &covers, runs);
+        }
+    }
+}
+
+/// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
+fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Coverage, runs: Vec<Candidate>) {
+    let inputs = unbatched_inputs(&execution.graph, stage, part, covers).filter(|_| !runs.is_empty());
+    let batch = inputs.map(|inputs| {
+        let group = execution.nearest_group(runs[0].holder, stage, part);
+        let graph = &mut execution.graph;
+        let batch = graph[stage].add_batch(part, group as u32);
+        for input in inputs {
+            graph[input.stage].started.insert(input.index);
+            graph.join_batch(input, batch, graph[input.stage].metrics.mean_run_bytes());
+        }
+        graph[stage].batches[batch as usize].closed = true;
+        batch
+    });
+    for run in runs {
+        let graph = &execution.graph;
+        let task = batch.map(|batch| TaskId { stage, index: batch * graph[stage].width + run.slice });
+        match task.filter(|&task| graph.state(task) != TaskState::Done).zip(graph.age_of(run.attempt)) {
+            Some((task, age)) => {
+                execution.mark_done(task, run.holder, run.attempt.serial, age);
+                execution.graph[stage].count_acceptance(task.index, run.run_bytes);
+            }
+            None => execution.drop_run(run.holder, run.attempt),
+        }
+    }
+}
+
+/// The task whose output this is, if it matches one exactly.
+fn identify(graph: &TaskGraph, sealed: &Sealed) -> Option<TaskId> {
+    let number = usize::from(sealed.stage.0);
+    let stage = graph.stages().get(number)?;
+    let part = stage.part_named(sealed.ranges)?;
+    let piece = sealed.covers.iter().next().filter(|&piece| piece < stage.pieces)?;
+    let task = match stage.is_map() {
+        true => TaskId { stage: number, index: piece },
+        false if stage.is_merge() => task_with_piece(graph, number, part, piece)?,
+        false => TaskId { stage: number, index: part },
+    };
+    let is_fixed = !stage.is_merge() || stage.batch_of(task.index).is_some_and(|batch| batch.closed);
+    (is_fixed && graph.covers(task) == sealed.covers).then_some(task)
+}
+
+/// The task of a stage whose run holds one part of a piece, if the piece has been batched that far.
+fn task_with_piece(graph: &TaskGraph, stage: usize, part: u32, piece: u32) -> Option<TaskId> {
+    if !graph[stage].is_merge() {
+        return graph[stage].tasks().contains(&piece).then_some(TaskId { stage, index: piece });
+    }
+    let width = graph[stage].width;
+    let input = task_with_piece(graph, stage - 1, part / width, piece)?;
+    let batch = graph[stage - 1].reader_of(input.index)?;
+    Some(TaskId { stage, index: batch * width + part % width })
+}
+
+/// The tasks of the previous stage that make up exactly this coverage, if none is in a batch yet.
+fn unbatched_inputs(
+    graph: &TaskGraph,
+    stage: usize,
+    part: u32,
+    covers: &Coverage,
+) -> Option<BTreeSet<TaskId>> {
+    let producers = &graph[stage - 1];
+    let inputs: BTreeSet<_> =
+        covers.iter().map(|piece| task_with_piece(graph, stage - 1, part, piece)).collect::<Option<_>>()?;
+    let pieces: u32 = inputs.iter().map(|input| producers.pieces_of(input.index)).sum();
+    let are_unbatched = inputs.iter().all(|input| producers.reader_of(input.index).is_none());
+    (are_unbatched && pieces > 0 && pieces == covers.count()).then_some(inputs)
+}

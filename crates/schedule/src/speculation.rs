@@ -1,0 +1,118 @@
+//! Slow attempts: speculative execution, and timeouts.
+//!
+//! An attempt that takes several times the stage's mean is a straggler. It gets a speculative attempt on an
+//! idle worker, and the first of them to seal wins. A range can legitimately be far larger than the rest, so
+//! an attempt is given up only at a much later timeout, which allows for all the data of its batch.
+
+use std::time::Duration;
+
+use crate::execution::Execution;
+use crate::graph::{TaskGraph, TaskId};
+use crate::job::{Job, time_for};
+use crate::retry::RetryTracker;
+use crate::workers::{PinnedTask, WorkerIdx};
+
+/// A straggler has taken this many times the expected time, plus this margin. Machines differ twofold.
+pub const STRAGGLER_FACTOR: u32 = 3;
+const STRAGGLER_MARGIN: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// Before any task of a stage has ended, the expected time is estimated from these.
+const DEFAULT_TASK_TIME: Duration = Duration::from_secs(2);
+const DEFAULT_BYTES_PER_SECOND: u64 = 16 << 20;
+/// An attempt's timeout is the sum of this, this many times the mean, and its input's time at this rate.
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
+const TIMEOUT_FACTOR: u32 = 20;
+const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
+/// Longer than it takes to declare a silent worker dead, which is the better remedy.
+pub const MIN_ABSENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct SlowAttempts {
+    /// With how long each has run.
+    pub timed_out: Vec<(TaskId, WorkerIdx, Duration)>,
+    pub stragglers: Vec<(TaskId, WorkerIdx)>,
+}
+
+pub fn find_slow_attempts(
+    job: &Job,
+    execution: &Execution,
+    retries: &RetryTracker,
+    now: Duration,
+) -> SlowAttempts {
+    let graph = &execution.graph;
+    let mut slow = SlowAttempts::default();
+    for (task, worker, attempt) in execution.attempts() {
+        let elapsed = now.saturating_sub(attempt.started);
+        if elapsed < STRAGGLER_MARGIN {
+            continue;
+        }
+        // A queued attempt must also wait for the one before it.
+        let tasks = if attempt.is_queued { 2 } else { 1 };
+        let threshold = expected_time(job, graph, task) * STRAGGLER_FACTOR * tasks + STRAGGLER_MARGIN;
+        if elapsed > MIN_ATTEMPT_TIMEOUT && elapsed > timeout(job, graph, retries, task) * tasks {
+            slow.timed_out.push((task, worker, elapsed));
+        } else if elapsed > threshold * (1 << attempt.speculations.min(16)) {
+            slow.stragglers.push((task, worker));
+        }
+    }
+    slow
+}
+
+/// Pins a speculative attempt for each straggler to an idle worker, as far as there are any.
+pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], now: Duration) {
+    if stragglers.is_empty() {
+        return;
+    }
+    let workers = &execution.workers;
+    let is_free = |&worker: &WorkerIdx| workers[worker].idle && workers[worker].pinned.is_empty();
+    let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
+    for &(task, slow) in stragglers {
+        let runners: Vec<WorkerIdx> = execution.runners(task).collect();
+        let youngest = runners.iter().max_by_key(|&&worker| execution.attempt(task, worker).id);
+        if free.is_empty() || runners.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {
+            continue;
+        }
+        let group = execution.graph.group_of(task);
+        let candidates = (0..free.len()).filter(|&at| !runners.contains(&free[at]));
+        let is_remote = |&at: &usize| !execution.workers[free[at]].is_in(task.stage, group);
+        let Some(at) = candidates.min_by_key(is_remote) else { continue };
+        // Delay scheduling: a remote attempt costs connections or a remote read, so wait for a local worker.
+        let waited = now.saturating_sub(execution.attempt(task, slow).started);
+        if is_remote(&at) && waited < execution.absence_timeout() * 2 {
+            continue;
+        }
+        let worker = free.swap_remove(at);
+        execution.count_speculation(task, slow);
+        execution.workers[worker].pinned.push_back(PinnedTask { task, is_speculative: true });
+        execution.wake(worker, now);
+    }
+}
+
+/// The workers whose attempts at a task have run far longer than the one that has just sealed it `took`.
+pub fn stuck_runners(execution: &Execution, task: TaskId, took: Duration, now: Duration) -> Vec<WorkerIdx> {
+    let is_stuck = |&worker: &WorkerIdx| {
+        let attempt = execution.attempt(task, worker);
+        !attempt.is_queued && now > attempt.started + took * STRAGGLER_FACTOR + MIN_ABSENCE_TIMEOUT
+    };
+    execution.runners(task).filter(is_stuck).collect()
+}
+
+pub fn expected_time(job: &Job, graph: &TaskGraph, task: TaskId) -> Duration {
+    let stage = &graph[task.stage];
+    stage.metrics.mean_task_time().unwrap_or_else(|| {
+        let bytes = max_input_bytes(job, graph, task) / u64::from(stage.width);
+        DEFAULT_TASK_TIME + time_for(bytes, DEFAULT_BYTES_PER_SECOND)
+    })
+}
+
+/// Each time that a task times out, its next attempt gets twice as long.
+fn timeout(job: &Job, graph: &TaskGraph, retries: &RetryTracker, task: TaskId) -> Duration {
+    let mean = graph[task.stage].metrics.mean_task_time().unwrap_or_default();
+    let reading = time_for(max_input_bytes(job, graph, task), MIN_BYTES_PER_SECOND);
+    (MIN_ATTEMPT_TIMEOUT + mean * TIMEOUT_FACTOR + reading) * (1 << retries.timeouts(task).min(8))
+}
+
+fn max_input_bytes(job: &Job, graph: &TaskGraph, task: TaskId) -> u64 {
+    let batch = graph[task.stage].batch_of(task.index);
+    batch.map_or_else(|| job.split_bytes(task.index), |batch| batch.bytes)
+}
