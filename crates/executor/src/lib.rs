@@ -20,7 +20,7 @@ mod child;
 mod protocol;
 mod worker;
 
-pub use child::main;
+pub use child::{Allocator, main};
 pub use worker::{Executors, ExecutorsConfig, MemoryUsage, Slot};
 
 /// When this is the program's only argument, the program must call [`main`].

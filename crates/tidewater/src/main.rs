@@ -22,6 +22,9 @@ use crate::error::Result;
 /// Enough to keep a few downloads and their checksums going.
 const CLIENT_THREADS: usize = 4;
 
+#[global_allocator]
+static ALLOCATOR: tidewater_executor::Allocator = tidewater_executor::Allocator;
+
 fn main() -> ExitCode {
     if std::env::args_os().skip(1).eq([tidewater_executor::ARGUMENT]) {
         return tidewater_executor::main();

@@ -3,6 +3,7 @@
 //! Its standard input is the socket to the worker, and its standard output is the shared memory's file.
 //! The worker reads its standard error to learn why it died.
 
+mod allocator;
 mod channel;
 mod services;
 
@@ -17,6 +18,7 @@ use tidewater_engine::PreparedJob;
 use tidewater_machine::{SharedMemory, process};
 use tidewater_model::{ByteCount, JobPlan, MemoryPlan, TaskError};
 
+pub use self::allocator::Allocator;
 use self::channel::Channel;
 use self::services::{RemoteServices, TableFiles};
 use crate::protocol::{self, Call, Launch, Layout, Setup};
@@ -34,6 +36,7 @@ pub fn main() -> ExitCode {
 
 fn serve() -> io::Result<()> {
     process::become_disposable(c"tidewater-task")?;
+    allocator::abort_on_failure();
     // A backtrace would load the program's symbols, for which there is no memory.
     std::panic::set_hook(Box::new(|panic| {
         eprintln!("{panic}");
@@ -68,12 +71,12 @@ fn serve() -> io::Result<()> {
         process::limit_private_memory(limit.0)?;
         let job = job.as_mut().expect("the first attempt comes with its plan");
         let outcome = job.prepare(&memory, budget).and_then(|job| job.run(&task, &services, &scratch));
-        socket = channel.lock();
-        protocol::send(&mut *socket, &Call::Finished(outcome))?;
         // The next task may need in one piece what this one left in the heap.
         if memory.is_tight() {
             process::release_free_memory();
         }
+        socket = channel.lock();
+        protocol::send(&mut *socket, &Call::Finished(outcome))?;
     }
 }
 

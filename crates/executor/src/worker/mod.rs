@@ -167,7 +167,7 @@ impl Slot {
             Ok(finished) => {
                 let output = session.finish(finished);
                 // After a failure, one of the task's threads may still be making calls.
-                self.executor = output.is_ok().then_some(executor);
+                self.executor = (output.is_ok() && !executor.is_bloated()).then_some(executor);
                 Ok(output)
             }
             Err(death) => {

@@ -26,6 +26,8 @@ const SORTED_BYTES_PER_SECOND: u64 = 16 << 20;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The threads that read input need little stack, and all of it counts against the executor's limit.
 const THREAD_STACK_BYTES: usize = 256 << 10;
+/// An executor may keep this fraction of a task's memory allocated between tasks.
+const LEFTOVER_DIVISOR: u64 = 6;
 const MAX_CAUSE_BYTES: u64 = 1000;
 const SIGKILL: i32 = 9;
 
@@ -86,6 +88,18 @@ impl Executor {
 
     pub fn if_alive(mut self) -> Option<Self> {
         matches!(self.child.try_wait(), Ok(None)).then_some(self)
+    }
+
+    /// Whether it still has so much allocated after a task that the next one should get a new executor.
+    ///
+    /// The heap can shrink only from its top, so one small allocation can keep all of it mapped. Those pages count
+    /// against the limit, and are of no use for a task's large buffers, which are mappings of their own.
+    pub fn is_bloated(&self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
+        let field = status.lines().find_map(|line| line.strip_prefix("VmData:"));
+        let kib = field.and_then(|field| field.trim().trim_end_matches(" kB").parse().ok()).unwrap_or(0);
+        let spare = self.memory.spare.0 / u64::from(self.memory.slots);
+        ByteCount::kib(kib).0 > spare + self.memory.task.0 / LEFTOVER_DIVISOR
     }
 
     pub fn shared_memory(&self) -> &SharedMemory {

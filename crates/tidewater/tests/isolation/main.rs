@@ -72,6 +72,7 @@ fn a_task_that_crashes_fails_its_job_and_no_other() {
         ("exit", "exit status: 0"),
         ("recurse", "stack overflow"),
         ("allocate at once", "of memory that a task may use"),
+        ("allocate fallibly", "of memory that a task may use"),
         ("allocate gradually", "of memory that a task may use"),
         ("allocate then touch", "of memory that a task may use"),
     ];
