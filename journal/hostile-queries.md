@@ -42,6 +42,22 @@ files. Keeping the footer on disk would cure that, but the `parquet` crate write
   the ends of chrono's range.
 - **Nested CASE of strings** took time exponential in its depth to find its own type. Forty levels never finished.
 
+## Under a hard limit
+
+An executor's limit counts what is mapped, touched or not, and the fuzzer treats reaching it as a failure. At first about
+one seed in 35 did, and so did CUBE with `min` and `max` of 700 KiB strings.
+
+- **A wrong guess.** The CUBE seemed to need more room for copies of its long rows, but raising that room did not help.
+  A log of live allocations showed a heap of 21 MiB that held 4 MiB. Arrow allocates with `posix_memalign`, and glibc
+  cannot reuse a freed aligned block for another of the same size. Aligning buffers in our own global allocator took that
+  heap to 6 MiB, and the heap of a wide ORDER BY from 31 MiB to 3 MiB.
+- **Leftovers.** A scan of many columns left a heap of 24 MiB mapped, and the next task started with that much less. An
+  executor that keeps more than a sixth of a task's memory is now replaced.
+- **The retry lowered limits.** With half the memory, a retried task allowed strings of half the length, and failed with
+  a message that blamed the data. Limits that fail a job now come from the memory that was planned.
+- **Arrow reports some failed allocations as errors**, which failed the job without a retry. They now end the executor.
+- **Long rows.** The planner sets aside eight times the longest row in its sample, up to half of a task's memory.
+
 ## The planner
 
 `Overhead` adds up what the query itself takes, and that is removed from the task's memory before the rest is divided.

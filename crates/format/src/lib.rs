@@ -36,6 +36,6 @@ pub use listing::{STARTED, SUCCESS};
 pub use open::{Open, Paths, ReadAt};
 pub use sample::{Sample, has_room_for_columns, sample};
 pub use scan::{Scan, Sieve, scan};
-pub use schema::{conform, decode_schema, encode_schema};
+pub use schema::{conform, decode_schema, encode_schema, longest_value};
 pub use source::{Source, cut, pin, pin_for};
 pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::convert::{IpcSchemaEncoder, try_fb_to_schema};
@@ -33,6 +33,17 @@ pub fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, F
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)
         .map_err(|error| Failure::internal(format!("rows do not fit their schema: {error}")))
+}
+
+/// The length of an array's longest string, or zero if it does not hold strings. Every value of a dictionary counts.
+pub fn longest_value(array: &dyn Array) -> usize {
+    let offsets = match array.data_type() {
+        DataType::Utf8 => array.as_string::<i32>().offsets(),
+        DataType::Binary => array.as_binary::<i32>().offsets(),
+        DataType::Dictionary(..) => return longest_value(array.as_any_dictionary().values()),
+        _ => return 0,
+    };
+    offsets.lengths().max().unwrap_or(0)
 }
 
 /// The type to write for a logical one. Parquet has no unit of seconds and one kind of date.

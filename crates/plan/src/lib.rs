@@ -94,6 +94,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open)?;
+    program.task_memory = Shares::beside_long_rows(task_memory, sample.longest_row_bytes);
 
     let split_size =
         overrides.split_size.unwrap_or_else(|| cluster.split_size(size, sample.input_rows, task_memory));

@@ -2,7 +2,7 @@
 
 use tidewater_model::ByteCount;
 
-use crate::{Program, Purpose};
+use crate::{Overrides, Program, Purpose};
 
 /// Batches in flight, and the staging of a spill.
 const WORKING_BYTES: usize = 4 << 20;
@@ -16,6 +16,11 @@ const AMPLE_COMBINER: usize = 64 << 20;
 const INPUT_COLUMN_BYTES: usize = 96 << 10;
 /// And what the scan sets aside for its batches, at most.
 const INPUT_BATCH_BYTES: usize = 5 << 19;
+/// [`WORKING_BYTES`] has room for batches of rows whose strings take up to this much.
+const ORDINARY_ROW_BYTES: usize = 16 << 10;
+/// A longer row is in a batch, in its lanes, in a table that must take it, and in the batch and the block that
+/// leave the table. Some of those buffers grow by doubling.
+const LONG_ROW_COPIES: usize = 8;
 /// A result with more columns than this gets a larger writer. Its row groups would otherwise be very short.
 const WIDE_RESULT_COLUMNS: usize = 200;
 
@@ -45,7 +50,13 @@ pub struct Shares {
 impl Shares {
     /// The most that one record's strings may take. Every buffer has room for one.
     pub fn record(program: &Program) -> usize {
-        program.task_memory.as_usize() / 16
+        (program.full_task_memory.as_usize() / 16).min(program.task_memory.as_usize() / 6)
+    }
+
+    /// What is left of `task_memory` beside the passing copies of rows whose strings take `row_bytes`.
+    pub(crate) fn beside_long_rows(task_memory: ByteCount, row_bytes: usize) -> ByteCount {
+        let copies = (LONG_ROW_COPIES * row_bytes.saturating_sub(ORDINARY_ROW_BYTES)) as u64;
+        ByteCount(task_memory.0 - copies.min(task_memory.0 / 2)).max(Overrides::SMALLEST_TASK)
     }
 
     /// What a task has for the parts, and a way to take a percentage of it.
@@ -73,17 +84,19 @@ impl Shares {
         let (usable, part) = Self::usable(program.task_memory);
         let columns = program.query.columns().fields().len();
         let usual_input = part(if columns <= NARROW_COLUMNS { 27 } else { 30 }).min(4 * AMPLE_READ_AHEAD);
-        let input = usual_input.max(Self::ample_input(columns).min(Self::largest_input(program.task_memory)));
+        let input =
+            usual_input.max(Self::ample_input(columns).min(Self::largest_input(program.full_task_memory)));
+        // A scan cannot do with less, so a task whose memory has been lowered takes it all from the other parts.
+        // Batches of many columns also need more than the usual working memory.
+        let rest = usable.saturating_sub(input + (input - usual_input) / 4).max(usable / 10);
         // The other parts shrink in proportion, to make way for a wide input.
-        let part = |percent| {
-            (part(percent) as u128 * (usable - input) as u128 / (usable - usual_input) as u128) as usize
-        };
+        let part = |percent| (part(percent) as u128 * rest as u128 / (usable - usual_input) as u128) as usize;
         // Those that the sample missed may be a little larger, and the scan sets some of this aside.
         let wanted = program.input_dictionaries.as_usize() / 4 * 5;
         let dictionaries = wanted.saturating_sub(input / 5).min(part(40));
         let combiner = if program.map_combines { part(45) - dictionaries / 2 } else { part(4) };
         let combiner = combiner.min(AMPLE_COMBINER);
-        let buffer = Self::buffer(program, usable - input - dictionaries - combiner);
+        let buffer = Self::buffer(program, rest - dictionaries - combiner);
         Self { input, dictionaries, combiner, buffer, ..Self::default() }
     }
 

@@ -44,7 +44,11 @@ pub struct Program {
     pub dividers: Vec<Vec<u8>>,
     /// Whether the runs of the first exchange are compressed.
     pub compresses: bool,
+    /// What a task divides into its [`Shares`](crate::Shares). It is lowered to leave room for long rows, and by a
+    /// worker that has less, or that retries a task which ran out of memory.
     pub task_memory: ByteCount,
+    /// What `task_memory` was before it was lowered. The limits that would fail a job are taken from this.
+    pub(crate) full_task_memory: ByteCount,
     /// A key or value with this share of the rows is too much to send to one worker.
     pub hot_share: f64,
     /// Drawn at random for each job, so that no input can be made to fall in one range, or in one
@@ -96,6 +100,7 @@ impl Program {
             dividers: Vec::new(),
             compresses,
             task_memory,
+            full_task_memory: task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),
             job_seed: random_seed(),
         }

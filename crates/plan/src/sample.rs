@@ -2,11 +2,12 @@
 
 use std::collections::HashSet;
 
+use arrow::array::RecordBatch;
 use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
-use tidewater_format::{Open, Source};
-use tidewater_model::{Failure, Hottest};
+use tidewater_format::{Open, Source, longest_value};
+use tidewater_model::{Failure, Function, Hottest};
 use tidewater_run::packed_bytes;
-use tidewater_sql::{RowEvaluator, Rows};
+use tidewater_sql::{Query, RowEvaluator, Rows};
 
 use crate::Program;
 use crate::dividers::SortKeys;
@@ -34,6 +35,8 @@ pub struct Sample {
     pub sort_keys: SortKeys,
     /// With their rows in the whole input.
     pub hottest: Hottest,
+    /// The most that the strings of one input row, or of one group's keys and aggregates, could take.
+    pub longest_row_bytes: usize,
 }
 
 pub struct DistinctColumn {
@@ -183,6 +186,7 @@ impl Sample {
             sampled_rows,
             input_rows: sample.estimated_rows as f64,
             is_guess,
+            longest_row_bytes: longest_row_bytes(&program.query, &sample.batches, &evaluated),
             rows: sample.estimated_rows as f64
                 * if kept == 0 { GUESSED_SHARE } else { kept as f64 / sampled_rows as f64 },
             groups,
@@ -195,6 +199,18 @@ impl Sample {
     pub fn result_bytes(&self) -> f64 {
         self.groups.iter().map(|groups| groups.distinct_in(self.rows) * groups.packed_bytes).sum()
     }
+}
+
+/// The longest strings of different columns may be in different rows, but a group can bring them together.
+fn longest_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -> usize {
+    let kept = query.aggregates().iter().filter(|it| it.distinct || it.function != Function::Count);
+    let of_group = |rows: &Rows| {
+        let arguments = kept.clone().filter_map(|aggregate| Some(&rows.arguments[aggregate.argument?]));
+        rows.keys.iter().chain(arguments).map(|array| longest_value(array)).sum::<usize>()
+    };
+    let of_input =
+        |batch: &RecordBatch| batch.columns().iter().map(|array| longest_value(array)).sum::<usize>();
+    evaluated.iter().map(of_group).chain(input.iter().map(of_input)).max().unwrap_or(0)
 }
 
 fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {

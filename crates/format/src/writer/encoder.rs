@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::{
@@ -16,6 +16,8 @@ use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnPath, Type, TypePtr};
+
+use crate::schema::longest_value;
 
 const PAGE_BYTES: Range<usize> = 4 << 10..1 << 20;
 /// A dictionary and statistics each copy a value, and gain little from one that is longer than this.
@@ -112,16 +114,6 @@ pub fn idle_bytes(data_type: &DataType) -> usize {
         _ if is_delta_encoded(data_type) => ENCODER_BYTES,
         _ => ENCODER_BYTES + SNAPPY_TABLE_BYTES,
     }
-}
-
-/// The length of an array's longest string, or zero if it does not hold strings.
-pub fn longest_value(array: &dyn Array) -> usize {
-    let offsets = match array.data_type() {
-        DataType::Utf8 => array.as_string::<i32>().offsets(),
-        DataType::Binary => array.as_binary::<i32>().offsets(),
-        _ => return 0,
-    };
-    offsets.lengths().max().unwrap_or(0)
 }
 
 /// Keeps each finished page in an allocation of its own size.

@@ -25,8 +25,8 @@ use parquet::file::writer::SerializedFileWriter;
 use tidewater_model::{Failure, TaskError};
 
 use self::buffer::ColumnBuffer;
-use self::encoder::{Encoders, idle_bytes, longest_value};
-use crate::schema::{conform, stored_type};
+use self::encoder::{Encoders, idle_bytes};
+use crate::schema::{conform, longest_value, stored_type};
 
 /// What a writer needs for each column beyond its `memory`, not counting the column's name: the schema in
 /// several forms, the headers of buffered arrays, and the footer's entries for the last two row groups.
