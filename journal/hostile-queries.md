@@ -34,7 +34,7 @@ files. Keeping the footer on disk would cure that, but the `parquet` crate write
   expression tells how many arrays it holds at once, so the evaluator takes fewer rows when that number is large.
 - **LIKE.** A short constant is left to Arrow. Any other pattern is matched by a greedy loop that allocates nothing.
 - **Regular expressions.** DataFusion offers no way to set the library's size limits. A pattern's size is estimated
-  from its syntax, and `crates/sql/tests/memory.rs` checks the estimate with a counting allocator: `\w{100}` takes
+  from its syntax, and `crates/sql/tests/memory.rs` checks the estimate with a counting allocator: a Unicode `\w{100}` takes
   22 MB to compile, and is estimated at 25 MB. The old guess was 64 KiB for any pattern. Patterns from the data are
   grouped, and compiled one at a time.
 - **Panics.** Calling every function, operator and cast with every combination of extreme values found three causes:
@@ -56,6 +56,8 @@ one seed in 35 did, and so did CUBE with `min` and `max` of 700 KiB strings.
 - **The retry lowered limits.** With half the memory, a retried task allowed strings of half the length, and failed with
   a message that blamed the data. Limits that fail a job now come from the memory that was planned.
 - **Arrow reports some failed allocations as errors**, which failed the job without a retry. They now end the executor.
+- **Hundreds of keys or DISTINCT columns.** Each key had a dictionary of up to 96 KiB in the plan, and each DISTINCT column a
+  table of its own, with no limit on either total. Both totals are now limited.
 - **Long rows.** The planner sets aside eight times the longest row in its sample, up to half of a task's memory.
 
 ## The planner

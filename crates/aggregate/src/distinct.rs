@@ -9,6 +9,10 @@ use tidewater_model::TaskError;
 use crate::table::{Shape, Sightings, Table};
 use crate::{Batch, Combiner, Emit, Grouping, Stream};
 
+/// Tables are kept for the next batch while they take no more than this together, since a query may have
+/// hundreds of DISTINCT columns.
+const MAX_KEPT_BYTES: usize = 1 << 20;
+
 pub struct DistinctCounter<'a> {
     grouping: &'a Grouping,
     /// For each DISTINCT column, a table that numbers the values of one batch.
@@ -43,6 +47,10 @@ impl<'a> DistinctCounter<'a> {
             let partials = self.grouping.partials_to_count(column, set, rows);
             let stream = self.grouping.id(Stream::Partials { set });
             groups.with_table(stream, &partials, emit, |table| table.add_counting(&partials, &sightings))?;
+        }
+        if self.values.iter().flatten().map(Table::bytes).sum::<usize>() > MAX_KEPT_BYTES {
+            let others = self.values.iter_mut().enumerate().filter(|(other, _)| *other != column);
+            others.for_each(|(_, table)| *table = None);
         }
         Ok(())
     }

@@ -83,6 +83,14 @@ impl Dictionary {
         self.words = CommonWords::learn(&words);
     }
 
+    /// About what it takes on a worker, with the tables that are built from it.
+    pub fn memory(&self) -> usize {
+        const ENTRY_BYTES: usize = 160;
+        const WORD_BYTES: usize = 48;
+        let strings: usize = self.strings.iter().map(|string| string.len() + ENTRY_BYTES).sum();
+        strings + self.words.len() * WORD_BYTES
+    }
+
     /// How many strings it has.
     pub fn entries(&self) -> usize {
         self.strings.len()

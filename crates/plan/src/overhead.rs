@@ -13,9 +13,9 @@ use tidewater_sql::Query;
 const LANE_BYTES: usize = 600;
 /// And in each grouping set's table and packer.
 const LANE_BYTES_PER_SET: usize = 75;
-/// A key has its values and their NULL flags, and a string has a code in the dictionary too.
-const LANES_PER_KEY: usize = 3;
-/// A DISTINCT column has a stream of its own for each grouping set, with a table and a packer.
+/// The most lanes that a key has.
+const LANES_PER_KEY: usize = 2;
+/// Each grouping set is a stream with a table and a packer, and is another for each DISTINCT column.
 const STREAM_BYTES: usize = 400;
 /// A task's working memory has room for this much overhead, which is more than any ordinary query has.
 const FREE_BYTES: usize = 1 << 20;
@@ -38,8 +38,10 @@ impl Overhead {
         let keys = LANES_PER_KEY * query.keys().len();
         let keys_of_sets = LANES_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
         let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();
-        let partials = (states + keys) * LANE_BYTES + states * sets * LANE_BYTES_PER_SET;
-        let pairs = distinct * (sets * STREAM_BYTES + keys_of_sets * LANE_BYTES_PER_SET / 4);
+        let streams = sets * STREAM_BYTES + keys_of_sets * LANE_BYTES_PER_SET;
+        let partials = (states + keys) * LANE_BYTES + states * sets * LANE_BYTES_PER_SET + streams;
+        // A DISTINCT column also has a stream of rows, with all of the keys.
+        let pairs = distinct * (streams + keys * LANE_BYTES_PER_SET);
         let footprint = query.footprint();
         Self {
             lanes: states + keys,

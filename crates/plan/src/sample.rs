@@ -17,6 +17,8 @@ const MOST_ROWS: usize = 128 << 10;
 const MOST_RECORDS: usize = 1 << 20;
 /// Fewer sightings than this may be chance.
 const HOT_SIGHTINGS: usize = 8;
+/// What all of a plan's dictionaries may take on a worker. A column that gets none only costs time.
+const MAX_DICTIONARY_BYTES: usize = 2 << 20;
 const MANY_KEYS: usize = 1024;
 /// What is taken to pass a filter that none of the sample passed.
 const GUESSED_SHARE: f64 = 0.1;
@@ -225,6 +227,13 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {
     for at in counted.filter_map(|aggregate| aggregate.argument).collect::<HashSet<_>>() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
         program.argument_dictionaries[at] = Dictionary::learn(&program.query.arguments()[at], &arrays);
+    }
+    let mut free = MAX_DICTIONARY_BYTES;
+    for dictionary in program.key_dictionaries.iter_mut().chain(&mut program.argument_dictionaries) {
+        match free.checked_sub(dictionary.memory()) {
+            Some(rest) => free = rest,
+            None => *dictionary = Dictionary::default(),
+        }
     }
 }
 

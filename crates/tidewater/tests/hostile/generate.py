@@ -11,16 +11,16 @@ from case import Case, listed, noise, repetitive
 MAX_SQL_BYTES = 250_000
 EXTREME_INTEGERS = [-(2**63), -(2**63) + 1, -(2**32), -(2**31), -1, 0, 2**31 - 1, 2**31, 2**32, 2**62, 2**63 - 1]
 EXTREME_FLOATS = ["nan", "inf", "-inf", "1e308", "-1e308", "5e-324", "-0.0", "9.3e18"]
-REGEXES = [r"\w{9}", r"(a|b)*c", r"[0-7].{14}[a-f]$", r"(?i)\pL+\d", r"(.)(.)(.)", r"^", r"\b\w+\b", r"(\w{30}){30}"]
+REGEXES = [r"\pL{9}", r"(a|b)*c", r"[0-7].{14}[a-f]$", r"(?i)\pL+\d", r"(.)(.)(.)", r"^", r"\b\w+\b", r"(\w{30}){30}"]
 LIKE_PATTERNS = ["%a%", "a_%", "%a_____________b%", "%", "_", "%1%2%3%"]
 
 # For each type of result, the expressions that give it. A letter in braces is an operand: an Integer, a small
 # Number, a Float, a String, a Timestamp, a Boolean, a Regular expression or a LIKE pattern.
 FORMS = {
-    "I": """({I} + {N}); ({I} % 97); ({I} * {N}); ({I} & {I}); ({I} << {N}); ({I} >> {N}); (-{I}); abs({I}); gcd({I}, {I});
+    "I": """({I} + {N}); ({I} % 97); ({I} // {N}); xor({I}, {I}); ({I} * {N}); ({I} & {I}); ({I} << {N}); ({I} >> {N}); (-{I}); abs({I}); gcd({I}, {I});
         lcm({N}, {N}); factorial({N}); ascii({S}); bit_length({S}); octet_length({S}); character_length({S});
         strpos({S}, {S}); find_in_set({S}, {S}); levenshtein({S}, left({S}, 9)); regexp_count({S}, {R});
-        regexp_count({S}, {R}, {N}); regexp_instr({S}, {R}, {N}, {N}); to_unixtime({T}); date_part('year', {T});
+        regexp_count({S}, {R}, {N}); regexp_instr({S}, {R}); to_unixtime({T}); date_part('year', {T});
         greatest({I}, {I}); least({I}, {I}); nullif({I}, {I}); nvl({I}, {I}); TRY_CAST({F} AS BIGINT);
         TRY_CAST({S} AS BIGINT); CASE WHEN {B} THEN {I} ELSE {I} END""",
     "F": """acos({F}); acosh({F}); asin({F}); asinh({F}); atan({F}); atan2({F}, {F}); atanh({F}); cbrt({F}); ceil({F});
@@ -28,18 +28,18 @@ FORMS = {
         nanvl({F}, {F}); pi(); power({F}, {N}); radians({F}); round({F}, {N}); signum({F}); sin({F}); sinh({F});
         sqrt(abs({F})); tan({F}); tanh({F}); trunc({F}, {N}); ({F} * {F}); ({F} / {F}); CAST({I} AS DOUBLE);
         CAST(round(CAST({N} AS DECIMAL(38, 9)), {N}) AS DOUBLE)""",
-    "S": """btrim({S}, 'a1'); ltrim({S}); rtrim({S}, left({S}, 9)); chr({N}); concat({S}, {S}); concat_ws({S}, {S}, 'x');
+    "S": """TRIM(BOTH 'a1' FROM {S}); ltrim({S}); TRIM(TRAILING left({S}, 9) FROM {S}); chr({N}); concat({S}, {S}); concat_ws({S}, {S}, 'x');
         lower({S}); upper({S}); initcap({S}); repeat({S}, {N}); replace({S}, 'a', {S}); split_part({S}, 'a', {N});
         to_hex({I}); left({S}, {N}); right({S}, {N}); lpad({S}, {N}, {S}); rpad({S}, {N}); reverse({S});
         substr({S}, {N}); substr({S}, {N}, {N}); substr_index({S}, 'b', {N}); translate({S}, {S}, 'äb');
-        overlay({S} PLACING {S} FROM {N} FOR {N}); regexp_replace({S}, {R}, 'x'); regexp_replace({S}, {R}, '\\1', 'g');
+        overlay({S} PLACING {S} FROM {N} FOR {N}); regexp_replace({S}, {R}, 'x', ''); regexp_replace({S}, {R}, '\\1', 'g');
         encode({S}, 'hex'); encode(decode(encode({S}, 'base64'), 'base64'), 'hex'); to_char({T}, '%Y-%j');
         ({S} || {S}); CAST({I} AS VARCHAR); CAST({F} AS VARCHAR); CAST({T} AS VARCHAR); coalesce({S}, {S});
         greatest({S}, {S}); CAST(make_time({N}, {N}, {N}) AS VARCHAR); CAST(to_time('01:02:03') AS VARCHAR);
         CASE WHEN {B} THEN {S} ELSE {S} END""",
     "T": """date_trunc('week', {T}); date_bin(INTERVAL '7 minutes', {T}); from_unixtime({N}); to_timestamp({N});
         to_timestamp_micros({I}); to_timestamp_millis({N}); to_timestamp_nanos({I}); to_timestamp_seconds({N});
-        CAST(make_date({N}, {N}, {N}) AS TIMESTAMP); CAST(to_date({N}) AS TIMESTAMP); to_local_time({T});
+        CAST(make_date({N}, {N}, {N}) AS TIMESTAMP); CAST(to_date({T}) AS TIMESTAMP); to_local_time({T});
         ({T} + INTERVAL '1 month'); CAST(current_date() AS TIMESTAMP)""",
     "B": """({I} < {I}); ({S} = {S}); ({F} > {F}); ({B} AND {B}); ({B} OR {B}); (NOT {B}); ({S} LIKE {L}); ({S} ILIKE {L});
         ({S} ~ {R}); ({S} !~* {R}); regexp_like({S}, {R}); contains({S}, {S}); starts_with({S}, {S});
@@ -247,7 +247,7 @@ def large_patterns(rng):
     else:
         count = rng.choice([count, log_uniform(rng, 1, 300), f"{log_uniform(rng, 1, 300)} + i % 3"])
         pattern = f"repeat('{rng.choice(REGEXES + ['a', '(a?)', '[^a]'])}', {count})"
-        forms = ["s0 ~ #", "s0 ~* #", "regexp_count(s0, #)", "regexp_replace(s0, #, '\\1')", "regexp_like(s0, #, 'i')"]
+        forms = ["s0 ~ #", "s0 ~* #", "regexp_count(s0, #)", "regexp_replace(s0, #, '\\1', '')", "regexp_like(s0, #, 'i')"]
         value = rng.choice(forms).replace("#", pattern)
     return made, made.query(made.plain_keys(), [f"max({value})"])
 

@@ -80,18 +80,18 @@ CASES = [
     succeeds("long: CUBE on three workers", strings(120, repetitive(700 << 10, "i")), CUBE, workers=3),
     succeeds(
         "expression: a regular expression for each row",
-        patterns(100, r"'\w{20}' || i"),
+        patterns(100, r"'\pL{20}' || i"),
         "SELECT count(*) FROM t WHERE regexp_like(s, p) OR s ~ p",
         is_compared=False,
     ),
     succeeds(
         "expression: a few regular expressions in turn",
         patterns(5000, r"if(i % 7 = 0, NULL, '[a-f]\w' || i % 5)"),
-        "SELECT i, max(regexp_replace(s, p, '-')) FROM t GROUP BY i",
+        "SELECT i, max(regexp_replace(s, p, '-', '')) FROM t GROUP BY i",
     ),
     Case(
         "expression: a huge regular expression in the data",
-        patterns(20, r"repeat('\w', 20000 + i)"),
+        patterns(20, r"repeat('\pL', 20000 + i)"),
         "SELECT count(*) FROM t WHERE regexp_like(s, p)",
         code=1,
         words="too large for the memory cap",
@@ -99,7 +99,7 @@ CASES = [
     Case(
         "expression: a huge constant regular expression",
         numbers(20),
-        r"SELECT count(*) FROM t WHERE regexp_like(s, repeat('\w', 20000))",
+        r"SELECT count(*) FROM t WHERE regexp_like(s, repeat('\pL', 20000))",
         code=2,
         words="too large a regular expression",
     ),

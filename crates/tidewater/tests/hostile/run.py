@@ -25,6 +25,7 @@ from watch import Watch, is_alive
 CAP_MIB = 64
 # Far longer than any case takes, even on a loaded machine.
 TIMEOUT_S = 300
+DUCKDB_CONFIG = {"threads": 2, "memory_limit": "2GB"}
 # What a job that fails with exit code 1 may say.
 CAUSES = re.compile(r"cannot compute|too large for the memory cap|memory cap leaves room|overflow|out of range")
 DEFECTS = re.compile(r"panic|crash|internal error|that a task may use", re.IGNORECASE)
@@ -53,7 +54,7 @@ class Cluster:
 
 def difference_from_duckdb(case, table, output):
     """Compares the rows as text, since the two give sums and counts different types."""
-    database = duckdb.connect(config={"threads": 2})
+    database = duckdb.connect(config=DUCKDB_CONFIG)
     database.execute(f"CREATE VIEW t AS FROM '{table}'")
 
     def digest(query):
@@ -81,7 +82,7 @@ def check(case, cluster, folder):
     query = folder / "query.sql"
     output = folder / "output"
     shutil.rmtree(output, ignore_errors=True)
-    database = duckdb.connect(config={"threads": 2})
+    database = duckdb.connect(config=DUCKDB_CONFIG)
     database.execute(f"SET enable_progress_bar = false; COPY ({case.table}) TO '{table}' ({case.file_options})")
     database.close()
     query.write_text(case.sql)
