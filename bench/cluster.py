@@ -43,7 +43,7 @@ class Cluster:
 
     def __exit__(self, *_):
         if self.lost:
-            os.kill(self.lost["pid"], signal.SIGKILL)
+            machine.signal_family(self.lost["pid"], signal.SIGKILL)
         subprocess.run(self.command("cluster", "down"), timeout=120, capture_output=True, check=False)
         for group in filter(None, self.cgroups):
             machine.remove_cgroup(group)
@@ -78,9 +78,9 @@ class Cluster:
         return random.Random(loss.seed).choice([w for w in self.status() if w["leader"] == loss.leader])
 
     def lose(self, victim):
-        """A dead machine sends no resets and keeps no disk: freeze the worker, and remove its data."""
+        """A dead machine sends no resets and keeps no disk: freeze the worker and its tasks, and remove its data."""
         self.lost = victim
-        os.kill(victim["pid"], signal.SIGSTOP)
+        machine.signal_family(victim["pid"], signal.SIGSTOP)
         shutil.rmtree(victim["data_dir"], ignore_errors=True)
 
     def run(self, query, data, output, loss=None):
@@ -89,11 +89,12 @@ class Cluster:
         words = ["run", query.sql, "--table", f"{query.table}={data}", "--save", "result", "--report", report]
         victim = loss and self.choose_victim(loss)
         cpu_before = self.cpu_seconds()
-        seconds = self.time_job(words, victim, loss and loss.after_s)
+        with machine.MemorySampler([worker["pid"] for worker in self.workers]) as sampled:
+            seconds = self.time_job(words, victim, loss and loss.after_s)
         self.peak_mib()  # A worker that died has no CPU time to read.
         cpu_seconds = self.cpu_seconds() - cpu_before
         self.call("table", "get", "result", output)
-        measured = {"seconds": seconds, "cpu_seconds": cpu_seconds, "peak_mib": self.peak_mib()}
+        measured = {"seconds": seconds, "cpu_seconds": cpu_seconds, "peak_mib": max(self.peak_mib(), sampled.peak_mib)}
         if measured["peak_mib"] > self.memory_mib:
             measured["outcome"] = "over-cap"
         elif loss and not self.lost:

@@ -1,13 +1,16 @@
 """What the kernel says about a process, and the conditions that every engine starts from."""
 
 import contextlib
+import itertools
 import os
+import threading
 import time
 from pathlib import Path
 
 CORES = sorted(os.sched_getaffinity(0))
 MEMORY_MIB = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") >> 20
 RUN_LIMIT_S = 600
+SAMPLE_INTERVAL_S = 0.02
 
 
 @contextlib.contextmanager
@@ -37,13 +40,69 @@ def make_cold(folder):
             os.posix_fadvise(handle.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def peak_mib(pid):
-    """The high-water mark of a process's resident memory, or None once it has ended."""
+def family(pid):
+    """A process and its descendants. A worker runs its tasks in child processes."""
+    children = []
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        for line in Path(f"/proc/{pid}/status").read_text().splitlines():
-            if line.startswith("VmHWM"):
-                return int(line.split()[1]) / 1024
+        for listing in Path(f"/proc/{pid}/task").glob("*/children"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                children += map(int, listing.read_text().split())
+    return [pid, *(process for child in children for process in family(child))]
+
+
+def signal_family(pid, number):
+    """The parent gets the signal first, so that it cannot start a child that the list lacks, or replace one."""
+    before = family(pid)
+    os.kill(pid, number)
+    for process in {*before, *family(pid)} - {pid}:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process, number)
+
+
+def memory_mib(pid, file, *fields):
+    """The sum of some fields of one of the process's files in /proc, or None once it has ended."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        lines = [line.split() for line in Path(f"/proc/{pid}/{file}").read_text().splitlines()]
+        if found := [int(line[1]) for line in lines if line[0].removesuffix(":") in fields]:
+            return sum(found) / 1024
     return None
+
+
+def peak_mib(pid):
+    """The high-water mark of one process's resident memory, or None once it has ended."""
+    return memory_mib(pid, "status", "VmHWM")
+
+
+def family_mib(pid):
+    """What a process and its descendants hold now. Shared pages and the program's text count once."""
+    processes = family(pid)
+    if len(processes) == 1:
+        return memory_mib(pid, "status", "VmRSS") or 0
+    data = sum(memory_mib(process, "smaps_rollup", "Pss_Anon", "Pss_Shmem") or 0 for process in processes)
+    return data + max(memory_mib(process, "status", "RssFile") or 0 for process in processes)
+
+
+class MemorySampler:
+    """Samples the families of some processes in turn until the block ends. The kernel keeps no peak for a family."""
+
+    def __init__(self, pids):
+        self.peak_mib = 0
+        self.stopped = threading.Event()
+        self.thread = threading.Thread(target=self.sample, args=[pids])
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.stopped.set()
+        self.thread.join()
+
+    def sample(self, pids):
+        for pid in itertools.cycle(pids):
+            self.peak_mib = max(self.peak_mib, family_mib(pid))
+            if self.stopped.wait(SAMPLE_INTERVAL_S):
+                return
 
 
 def started_at(pid):
@@ -55,20 +114,37 @@ def started_at(pid):
 
 
 def cpu_seconds(pid):
-    """User and system time of a process, and of the children that it has waited for."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+    """User and system time of a process and its descendants, both those that run and those that have ended."""
+
+    def ticks(process):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()
+            return sum(map(int, fields[11:15]))
+        return None
+
+    # A child that is reaped between two readings moves its time to its parent, so then all are read again.
+    while True:
+        processes = family(pid)
+        readings = list(map(ticks, processes))
+        if readings[0] is None:
+            raise ProcessLookupError(f"process {pid} has ended")
+        if None not in readings:
+            return sum(readings) / os.sysconf("SC_CLK_TCK")
 
 
-def confine(pid, memory_mib):
-    """Puts a process in a cgroup of its own, so that its page cache counts too. None if that is not allowed."""
+def confine(pid, limit_mib):
+    """Puts a process and its descendants in a new cgroup, so that page cache counts too. None if not allowed."""
     v1 = Path("/sys/fs/cgroup/memory")
     base, limit = (v1, "memory.limit_in_bytes") if v1.is_dir() else (v1.parent, "memory.max")
     group = base / f"tidewater-bench-{pid}"
     try:
         group.mkdir()
-        (group / limit).write_text(str(memory_mib << 20))
+        (group / limit).write_text(str(limit_mib << 20))
+        # Children that start after the first write are born in the cgroup.
         (group / "cgroup.procs").write_text(str(pid))
+        for child in family(pid)[1:]:
+            with contextlib.suppress(ProcessLookupError):
+                (group / "cgroup.procs").write_text(str(child))
     except OSError:
         remove_cgroup(group)
         return None

@@ -85,7 +85,7 @@ def record(args, kind, pid, **more):
 def end(args, kind):
     if pid := recorded(args, kind)["pid"]:
         handle = os.pidfd_open(pid)
-        os.kill(pid, signal.SIGKILL)
+        machine.signal_family(pid, signal.SIGKILL)
         select.select([handle], [], [], 60)  # Its port is free only once its last thread has gone.
 
 
@@ -112,7 +112,7 @@ def lose(args):
     if not worker["pid"] or (args.among is not None and worker["listen"] not in args.among.split(",")):
         return None
     late = sleep_until(args.at)
-    os.kill(worker["pid"], signal.SIGSTOP)
+    machine.signal_family(worker["pid"], signal.SIGSTOP)
     shutil.rmtree(args.data, ignore_errors=True)
     return {"lost": worker["listen"], "late_s": late}
 
@@ -133,9 +133,12 @@ def stop(args):
 
 
 def usage(args):
-    """The worker's peak memory and processor time, by the kernel's word."""
+    """The peak memory and CPU time of the worker and its tasks. The tasks' memory is sampled for --sample-s."""
     pid = recorded(args)["pid"] or sys.exit(f"no worker is running in {args.data}")
-    return {"peak_mib": round(machine.peak_mib(pid), 1), "cpu_seconds": machine.cpu_seconds(pid)}
+    with machine.MemorySampler([pid]) as sampled:
+        time.sleep(args.sample_s)
+    peak_mib = max(machine.peak_mib(pid), sampled.peak_mib)
+    return {"peak_mib": round(peak_mib, 1), "cpu_seconds": machine.cpu_seconds(pid)}
 
 
 def pin(args):
@@ -299,7 +302,8 @@ def parser():
     piece(start, "data", listen=[str], peers=[str], memory="64MiB", at=float)
     piece(pin, "data", leave_mib=256)
     piece(lose, "data", at=float, among=str)
-    for action in [revive, stop, usage]:
+    piece(usage, "data", sample_s=0.0)
+    for action in [revive, stop]:
         piece(action, "data")
     piece(wait, cluster=[str], workers=[int], since=float, limit_s=300)
     piece(table, cluster=[str], name="scans", **night)
