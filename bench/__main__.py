@@ -1,4 +1,4 @@
-"""Times Tidewater against the floor, DuckDB and Spark, and checks every answer against DuckDB's.
+"""Times Tidewater against the floor, DuckDB, Spark, ClickHouse and DataFusion, and checks every answer.
 
   cargo xtask bench                           every case, with the present commit
   cargo xtask bench --binary baseline=OLD --binary now=NEW --only main
@@ -33,7 +33,8 @@ def run(options, results):
     options.workload_rows = options.workload_rows or options.rows // 4
     results.note(
         f"{len(machine.CORES)} cores, {machine.MEMORY_MIB >> 10} GiB,"
-        f" DuckDB {version('duckdb')}, Spark {version('pyspark')}"
+        f" DuckDB {version('duckdb')}, Spark {version('pyspark')},"
+        f" chdb {version('chdb')}, DataFusion {version('datafusion')}"
     )
     chosen = cases.select(options.only)
     options.folder.mkdir(parents=True, exist_ok=True)
@@ -90,6 +91,8 @@ def parse():
     add("--without", nargs="+", default=[], choices=cases.PEERS, help="peers to leave out")
     add("--rows", type=int, default=384_000_000, help="rows of the rollup (%(default)s)")
     add("--workload-rows", type=int, help="rows of the ten other workloads (a quarter of --rows)")
+    add("--wide-rows", type=int, default=50_000_000, help="rows of the 40-column files from Spark (%(default)s)")
+    add("--keep-inputs", type=absolute, metavar="FOLDER", help="make each input once, and keep it here for later runs")
     add("--seed", type=int, default=1)
     add("--repeats", type=int, default=3)
     add("--folder", type=absolute, default=ROOT / "target", help="for input and clusters: about 120 bytes a row")

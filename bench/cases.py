@@ -5,16 +5,19 @@ from dataclasses import dataclass
 import data
 import queries
 from queries import Query
+from wide import WideScans
 
 FLOOR, DUCKDB, DUCKDB_EQUAL, SPARK = "floor", "duckdb", "duckdb-equal", "spark"
-PEERS = (FLOOR, DUCKDB, DUCKDB_EQUAL, SPARK)
+CLICKHOUSE = "clickhouse"
+DATAFUSION = "datafusion"
+PEERS = (FLOOR, DUCKDB, DUCKDB_EQUAL, SPARK, CLICKHOUSE, DATAFUSION)
 
 
 @dataclass(frozen=True)
 class Case:
     name: str
     title: str
-    input: data.Scans | data.Lineitem = data.SCANS
+    input: data.Scans | data.Lineitem | WideScans = data.SCANS
     query: Query = queries.ROLLUP
     peers: tuple[str, ...] = ()
     workers: int = 8
@@ -26,6 +29,10 @@ class Case:
 
 def workload(name, title, peers=(), **fields):
     return Case(name, title, peers=(*peers, DUCKDB, DUCKDB_EQUAL), **fields)
+
+
+def wide_workload(name, title, query, partitions=None):
+    return Case(name, title, WideScans(partitions), query, peers=(DUCKDB, CLICKHOUSE, DATAFUSION))
 
 
 ROLLUP = Case("rollup", "The rollup, 8 workers of 64 MiB", peers=PEERS)
@@ -52,14 +59,27 @@ WORKLOADS = [
     workload("sorted", "Input sorted by key", input=data.Scans(sorted_by="customer_id")),
     workload("tpch-q1", "TPC-H Q1", input=data.Lineitem(), query=queries.TPCH_Q1),
 ]
+UUID_ROLLUP = wide_workload("uuid-rollup", "The rollup with UUID ids and string keys", queries.UUID_ROLLUP)
+WIDE = [
+    UUID_ROLLUP,
+    wide_workload("double-sums", "Four sums of doubles for millions of groups", queries.DOUBLE_SUMS),
+    wide_workload("pivot", "A pivot of sum(CASE ...) over doubles", queries.PIVOT),
+    wide_workload("time-filter", "A narrow time filter on INT96", queries.TIME_FILTER),
+    wide_workload("per-shipment", "One row per shipment, with min and max of strings", queries.PER_SHIPMENT),
+    wide_workload("top-strings", "The top 1,000 of 10 million string groups", queries.TOP_STRINGS),
+    wide_workload("small-partitions", "A thousand small Hive partitions", queries.SMALL_PARTITIONS, partitions=1000),
+]
 
 # In the order in which they run. Neighbours with the same input share one copy of it.
-CASES = {case.name: case for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, CLEAN_NIGHT, *BAD_NIGHTS, *WORKLOADS]}
+CASES = {
+    case.name: case for case in [NO_HUB, ROLLUP, TWO_WORKERS, *LARGE, CLEAN_NIGHT, *BAD_NIGHTS, *WORKLOADS, *WIDE]
+}
 GROUPS = {
     "main": [NO_HUB, ROLLUP, TWO_WORKERS],
     "large": LARGE,
     "bad-night": [CLEAN_NIGHT, *BAD_NIGHTS],
     "workloads": WORKLOADS,
+    "wide": WIDE,
 }
 
 

@@ -12,6 +12,8 @@ PEER_LABELS = {
     cases.DUCKDB: "DuckDB, all memory",
     cases.DUCKDB_EQUAL: "DuckDB, 512 MiB",
     cases.SPARK: "Spark, tuned",
+    cases.CLICKHOUSE: "ClickHouse",
+    cases.DATAFUSION: "DataFusion",
 }
 
 
@@ -41,7 +43,7 @@ def svg(results):
 
 def rollup_bars(scores, names):
     bars = []
-    for engine in [cases.FLOOR, *reversed(names), cases.DUCKDB, cases.DUCKDB_EQUAL, cases.SPARK]:
+    for engine in [cases.FLOOR, *reversed(names), *(peer for peer in cases.PEERS if peer != cases.FLOOR)]:
         runs = scores.runs(cases.ROLLUP, engine)
         if not runs:
             continue

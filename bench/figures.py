@@ -101,6 +101,15 @@ class Scores:
             self.figure(cases.FEW_GROUPS, f"{cases.FEW_GROUPS.title}, in floors", floors, None, 1),
         ]
 
+    def wide(self):
+        def against_duckdb(case):
+            required, stretch = (0.5, 0.33) if case == cases.UUID_ROLLUP else (1, 0.5)
+            return self.figure(case, case.title, self.against(case, cases.DUCKDB), required, stretch)
+
+        hop = self.worst(cases.UUID_ROLLUP, lambda run: max(run.hop_bytes_per_row, default=0))
+        title = "Shuffle bytes an input row with UUID ids, largest hop"
+        return [*map(against_duckdb, cases.WIDE), self.figure(cases.UUID_ROLLUP, title, hop, 32)]
+
     def balance(self):
         def busiest(run):
             return run.busiest_to_median if run.median_received_mib > BALANCE_MATTERS_MIB else None

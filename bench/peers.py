@@ -1,4 +1,4 @@
-"""What Tidewater is measured against: the floor, DuckDB and Spark.
+"""What Tidewater is measured against: the floor, DuckDB, Spark, ClickHouse and DataFusion.
 
 Each run is a process of its own, so that its memory and CPU time are its own and nothing is cached from the
 run before. As with Tidewater's cluster, starting the engine is not timed, and making the result durable is.
@@ -7,10 +7,12 @@ run before. As with Tidewater's cluster, starting the engine is not timed, and m
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import duckdb
 
@@ -35,6 +37,21 @@ SPARK_SETTINGS = {
     "spark.ui.enabled": "false",
     "spark.ui.showConsoleProgress": "false",
 }
+# A peer has all the memory it wants up to this, past which it is stopped before the kernel kills something else.
+MAX_PEER_MIB = machine.MEMORY_MIB // 2
+MEMORY_POLL_S = 0.1
+CLICKHOUSE_SETTINGS = {
+    # As in standard SQL, `sum(charge) AS charge` does not hide the column.
+    "prefer_column_name_to_alias": 1,
+    "session_timezone": "UTC",
+    # Like the other peers, it has all the memory that it wants.
+    "max_bytes_ratio_before_external_group_by": 0,
+    "output_format_parquet_compression_method": "snappy",
+}
+DATAFUSION_SETTINGS = {
+    "datafusion.execution.parquet.pushdown_filters": "true",
+    "datafusion.execution.listing_table_ignore_subdirectory": "false",
+}
 
 
 def run(peer, **job):
@@ -43,15 +60,24 @@ def run(peer, **job):
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen(words, start_new_session=True, **pipes) as process:
         try:
-            out, errors = process.communicate(timeout=machine.RUN_LIMIT_S)
-        except subprocess.TimeoutExpired:
-            raise RunFailed("timed-out", f"{peer} had not ended after {machine.RUN_LIMIT_S} s") from None
+            out, errors = wait_for(peer, process)
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)  # Spark's JVM would outlive its parent.
     if process.returncode != 0:
         raise RunFailed("out-of-memory" if "OutOfMemory" in errors else "failed", errors)
     return json.loads(out.splitlines()[-1])
+
+
+def wait_for(peer, process):
+    """Returns what the process printed, unless it takes too long or too much memory."""
+    deadline = time.monotonic() + machine.RUN_LIMIT_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return process.communicate(timeout=MEMORY_POLL_S)
+        if (machine.peak_mib(process.pid) or 0) > MAX_PEER_MIB:
+            raise RunFailed("out-of-memory", f"{peer} took over {MAX_PEER_MIB} MiB")
+    raise RunFailed("timed-out", f"{peer} had not ended after {machine.RUN_LIMIT_S} s")
 
 
 def measure(pid, work):
@@ -68,6 +94,7 @@ def connect(scratch, cores, **config):
     defaults = {"threads": cores, "preserve_insertion_order": False, "temp_directory": f"{scratch}/spill"}
     db = duckdb.connect(config=defaults | config)
     db.execute("SET enable_progress_bar = false")
+    db.execute("SET TimeZone = 'UTC'")
     return db
 
 
@@ -106,7 +133,51 @@ def spark_rollup(data, output, scratch, cores):
     return measure(spark.sparkContext._gateway.proc.pid, work)
 
 
-PEERS = {"floor": floor, "duckdb": duckdb_query, "spark": spark_rollup}
+def clickhouse_query(parts, table, data, output, scratch, cores):
+    from chdb.session import Session
+
+    session = Session(f"{scratch}/clickhouse")
+    for name, value in (CLICKHOUSE_SETTINGS | {"max_threads": cores, "max_parsing_threads": cores}).items():
+        session.query(f"SET {name} = {value!r}")
+    os.mkdir(output)
+
+    def work():
+        for number, part in enumerate(parts):
+            # A view would hide the columns that come from the names of folders.
+            part = part.replace(f"FROM {table}", f"FROM file('{data}/**/*.parquet', Parquet)")
+            part = re.sub(r"CAST\(NULL AS (\w+)\)", lambda cast: f"CAST(NULL AS Nullable({cast[1].title()}))", part)
+            session.query(f"INSERT INTO FUNCTION file('{output}/{number}.parquet', Parquet) {part}")
+        machine.sync(output)
+
+    return measure(os.getpid(), work)
+
+
+def datafusion_query(parts, table, data, output, scratch, cores):
+    import pyarrow
+    from datafusion import RuntimeEnvBuilder, SessionConfig, SessionContext
+
+    config = SessionConfig(DATAFUSION_SETTINGS).with_target_partitions(cores)
+    context = SessionContext(config, RuntimeEnvBuilder().with_disk_manager_specified(scratch))
+    os.mkdir(output)
+
+    def work():
+        partition_columns = {(folder.name.partition("=")[0], pyarrow.int32()) for folder in Path(data).glob("*=*")}
+        context.register_parquet(table, f"{data}/", table_partition_cols=list(partition_columns))
+        for number, part in enumerate(parts):
+            options = "STORED AS PARQUET OPTIONS ('format.compression' 'snappy')"
+            context.sql(f"COPY ({part}) TO '{output}/{number}.parquet' {options}").collect()
+        machine.sync(output)
+
+    return measure(os.getpid(), work)
+
+
+PEERS = {
+    "floor": floor,
+    "duckdb": duckdb_query,
+    "spark": spark_rollup,
+    "clickhouse": clickhouse_query,
+    "datafusion": datafusion_query,
+}
 
 if __name__ == "__main__":
     print(json.dumps(PEERS[sys.argv[1]](**json.loads(sys.argv[2]))))

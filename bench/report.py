@@ -6,6 +6,7 @@ from figures import BALANCE_MATTERS_MIB, Scores, binaries
 SECTIONS = [
     ("The rollup", "", Scores.main),
     ("Other workloads", "Time against DuckDB with all the memory it wants.", Scores.workloads),
+    ("Wide files from Spark", "Time against DuckDB with all the memory it wants.", Scores.wide),
     (
         "Balance",
         f"Bytes received, busiest worker against median, where the median is over {BALANCE_MATTERS_MIB} MiB.",
@@ -64,7 +65,7 @@ def figure_row(figures):
 
 
 def every_run(results):
-    header = ["Case", "Engine", "Million rows", "Seed", "Seconds", "CPU seconds", "Peak MiB a process"]
+    header = ["Case", "Engine", "Million rows", "Seed", "Seconds", "CPU seconds", "Peak MiB a worker or peer"]
     header += ["Median MiB received", "Busiest to median", "Bytes a row, by hop", "Input read again, %"]
     rows, order = [], list(cases.CASES)
     for (case, engine, size, seed), runs in sorted(results.series().items(), key=lambda item: order.index(item[0][0])):

@@ -6,6 +6,7 @@ import shutil
 import sys
 import tempfile
 import time
+import zlib
 from pathlib import Path
 
 import answers
@@ -49,6 +50,8 @@ class Sitting:
         return len(runs) - early <= repeat and early < MOST_EARLY_ENDS
 
     def rows(self, case):
+        if case in cases.WIDE:
+            return self.options.wide_rows
         return self.options.workload_rows if case in cases.WORKLOADS else self.options.rows
 
     def made(self, case, engine):
@@ -78,8 +81,10 @@ class Sitting:
         match engine:
             case cases.FLOOR:
                 return peers.run("floor", **place) | {"outcome": "read"}
-            case cases.DUCKDB:
-                return peers.run("duckdb", **job)
+            case cases.DUCKDB | cases.CLICKHOUSE:
+                return peers.run(engine, **job)
+            case cases.DATAFUSION:
+                return peers.run(engine, **job | {"parts": case.query.two_level_sets or case.query.parts})
             case cases.DUCKDB_EQUAL:
                 return peers.run("duckdb", memory_mib=case.workers * case.memory_mib, **job)
             case cases.SPARK:
@@ -97,13 +102,23 @@ class Sitting:
         return Loss(case.lose_at * min([clean_s, *early]), leader=repeat == 0, seed=self.options.seed + repeat)
 
     def make_data(self, case):
-        """Only one input is on disk at a time."""
-        wanted = (case.input, self.rows(case))
-        if self.on_disk != wanted:
+        """Only one input is on disk at a time, unless inputs are kept from one benchmark run to the next."""
+        wanted = (case.input, self.rows(case), self.options.seed)
+        if self.on_disk == wanted:
+            return
+        if self.options.keep_inputs:
+            name = f"{type(case.input).__name__}-{zlib.crc32(repr(wanted).encode()):08x}"
+            self.data = self.options.keep_inputs / name
+        else:
             shutil.rmtree(self.data, ignore_errors=True)
+        if not self.data.exists():
+            unfinished = self.data.with_suffix(".unfinished")
+            shutil.rmtree(unfinished, ignore_errors=True)
             *_, generator = self.options.binary.values()
-            case.input.write(self.data, self.rows(case), self.options.seed, generator)
-            self.on_disk, self.answered = wanted, None
+            case.input.write(unfinished, self.rows(case), self.options.seed, generator)
+            unfinished.rename(self.data)
+        self.on_disk = wanted
+        self.answered = None
 
     def is_exact(self, case, engine, output, scratch):
         """The reference is DuckDB's first answer: from a timed run if there is one, or else made now."""

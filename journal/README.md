@@ -109,6 +109,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [A benchmark that is fair to the peers](benchmark.md) | Each in its best form, and every answer checked | `f35a2f7` |
+| [Workloads as teams have them](wide-workloads.md) | Seven queries over 40 columns that Spark writes, and two more peers | |
 | [A reference for billions of rows](reference-answer.md) | Work it out from the seed, and read no file | `1a1baeb` |
 | [The simulator](simulator.md) | The real control code, on virtual time | `aa590fe` |
 | [Checking the promises from outside](audit.md) | Real faults, and a history in which every write is unique | `dc27a19` |

@@ -8,7 +8,7 @@ const USAGE: &str = "\
 Usage: cargo xtask CHORE
 
   test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
-  bench [ARGS]  Time Tidewater against the floor, DuckDB and Spark. See `cargo xtask bench --help`
+  bench [ARGS]  Time Tidewater against DuckDB, Spark and other peers. See `cargo xtask bench --help`
   fuzz TARGET [ARGS]
                 Fuzz a target of crates/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
   setup         Only install what the tests need: Python packages, Java, an S3 server, systemd, Chromium
