@@ -10,6 +10,7 @@ use tidewater_model::{Failure, Folders, Format, Input, InputFile, Location, Mani
 use tidewater_sql::Sieve;
 
 use crate::lease::Lease;
+use crate::upload::READER_MEMORY_PER_COLUMN;
 use crate::{Client, Result, no_table, wrong_reply};
 
 const READER_MEMORY: usize = 64 << 20;
@@ -101,7 +102,8 @@ pub(crate) fn read(
             folders: folders.clone().into(),
         };
         let schema = schema.clone();
-        let mut scan = scan(&input, whole, schema.clone(), READER_MEMORY, open.clone());
+        let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());
+        let mut scan = scan(&input, whole, schema.clone(), memory, open.clone());
         if let Some(sieve) = sieve.clone() {
             scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
         }

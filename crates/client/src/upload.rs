@@ -33,7 +33,7 @@ const FILE_SIZE: ByteCount = ByteCount::mib(128);
 const SPLITS_AT_ONCE: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
 /// An upload reads every column, and each needs buffers of its own.
-const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
+pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
 /// Together these outlast the time in which a dead holder is declared so, and is offered no more.
 const MOST_TRIES: u32 = 12;
 const RETRY_GAP: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! Expressions and aggregates whose values are far larger than the rows that they are made from.
 
 use crate::check_workers;
-use crate::common::{Cluster, duckdb};
+use crate::common::{Cluster, duckdb, scratch};
 
 /// Each makes 20 kB or more of a row, which is 80 MB of a batch.
 const GROWING: [&str; 7] = [
@@ -122,4 +122,21 @@ fn the_largest_cube_ends_within_the_cap() {
 #[test]
 fn the_largest_cube_counts_distinct_values_of_which_some_are_hot() {
     check_cube(2, 1000, "count(*) AS c, count(DISTINCT v) AS d");
+}
+
+#[test]
+fn the_memory_that_a_refusal_names_is_enough_to_print_a_very_wide_result() {
+    let folder = scratch();
+    let path = folder.path().join("t.parquet").to_str().unwrap().to_owned();
+    duckdb(&format!("COPY (SELECT i FROM range(300) t(i)) TO '{path}'"));
+    let columns: Vec<_> = (0..6000).map(|factor| format!("count(*)+i*{factor}")).collect();
+    let sql = format!("SELECT {} FROM t GROUP BY i", columns.join(","));
+    let run = |memory: &str| {
+        let cluster = Cluster::with_memory(1, memory);
+        cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--format", "csv"])
+    };
+    let refusal = run("64MiB").ended_with(2, "too many result columns").stderr;
+    let advice = refusal.split_once("--memory ").expect("a cap that would do").1;
+    let printed = run(advice.split_once(',').unwrap().0).succeeded().stdout;
+    assert_eq!(printed.lines().count(), 1 + 300);
 }
