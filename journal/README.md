@@ -29,7 +29,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
 | [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | `06cae0e` |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
-| [Queries that are extreme in one way](hostile-queries.md) | Count what grows with the query, and refuse early what cannot fit | |
+| [Queries that are extreme in one way](hostile-queries.md) | Count what grows with the query, and refuse early what cannot fit | `2343512` |
 | [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |
 | [Looking for cliffs](cliffs.md) | Memory for large dictionaries, a sort in many tasks, and a staggered sample | `42c1ff0` |
 | [Keys chosen to collide](hash-flooding.md) | Random seeds, and a hash in which no keys collide under every seed | `e068e58` |

@@ -60,6 +60,11 @@ one seed in 35 did, and so did CUBE with `min` and `max` of 700 KiB strings.
   table of its own, with no limit on either total. Both totals are now limited.
 - **Long rows.** The planner sets aside eight times the longest row in its sample, up to half of a task's memory.
 
+After these changes, about 800 seeds ran without a task reaching its limit. One case is left to the retry on purpose:
+strings of nearly a megabyte that the sample missed reached the limit in one seed of 28, and that job still succeeded.
+The rollup is planned with the same buffers as before. On 15 million rows and three workers, its median processor time
+over eight runs was 4.7 s both before and after.
+
 ## The planner
 
 `Overhead` adds up what the query itself takes, and that is removed from the task's memory before the rest is divided.

@@ -14,6 +14,8 @@ class Case:
     words: str = ""
     # Whether the result must equal DuckDB's.
     is_compared: bool = False
+    # Whether a task may reach its hard limit and be retried with smaller buffers, since no plan could foresee the data.
+    may_retry: bool = False
     workers: int = 1
     # The options of DuckDB's COPY that writes the table.
     file_options: str = "FORMAT parquet"

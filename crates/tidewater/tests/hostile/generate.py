@@ -63,13 +63,15 @@ def quoted(texts):
 
 
 class Generator:
-    def __init__(self, rng, rows, string_bytes, columns=2, is_extreme=False):
+    def __init__(self, rng, rows, string_bytes, columns=2, is_extreme=False, long_rows=None):
         self.rng = rng
         self.rows = max(rows, 3)
         self.string_bytes = string_bytes
         # How many columns of integers, of floats and of strings the table has.
         self.columns = columns
         self.is_extreme = is_extreme
+        # If only the last rows have long strings, how many they are.
+        self.long_rows = long_rows
 
     def table(self):
         rng = self.rng
@@ -79,6 +81,9 @@ class Generator:
         length = self.string_bytes
         length = rng.choice([length, length, f"(hash(i) % {length + 1})::INT", f"if(i > {self.rows // 2}, {length}, 9)"])
         distinct = rng.choice([5, self.rows // 2 + 1, self.rows])
+        if self.long_rows:
+            text = repetitive
+            length = f"if(i < {self.rows - self.long_rows}, 24, {self.string_bytes})"
         prefix = rng.choice(["''", "''", "'ßİ😀'", "if(i % 5 = 0, NULL, '')"])
 
         def extreme(values, type_name, ordinary):
@@ -266,6 +271,14 @@ def many_groups(rng):
     return made, made.query(["i", rng.choice(["s0", "i0"])], outputs)
 
 
+def late_long_strings(rng):
+    """The buffers fill with short strings, and then come long ones that the planner's sample has missed."""
+    length = log_uniform(rng, 20_000, 1_200_000)
+    made = Generator(rng, 500_000, length, long_rows=log_uniform(rng, 1_000_000, 30_000_000) // length + 1)
+    outputs = rng.sample(["min(s0)", "max(s0)", "count(DISTINCT s0)", "max(upper(s0))"], rng.randint(1, 2))
+    return made, made.query(["i", rng.choice(["s0", "i0", "i % 3"])], outputs)
+
+
 SHAPES = [
     many_aggregates,
     many_results,
@@ -277,6 +290,7 @@ SHAPES = [
     large_patterns,
     extreme_arguments,
     many_groups,
+    late_long_strings,
 ]
 
 
@@ -289,6 +303,7 @@ def case(seed):
         f"seed {seed} ({shape.__name__}, {made.rows} rows, strings of {made.string_bytes} bytes)",
         made.table(),
         sql,
+        may_retry=shape is late_long_strings,
         workers=rng.choice([1, 1, 3]),
         file_options=rng.choice(parquet + ["FORMAT csv"] * (not made.is_extreme)),
     )

@@ -100,7 +100,7 @@ def check(case, cluster, folder):
         problem_with_outcome(case, code, message),
         not all(map(is_alive, cluster.pids)) and "a worker died",
         watch.peak_mib > CAP_MIB and "a worker exceeded its cap",
-        retries and "a task reached its hard memory limit",
+        retries and not case.may_retry and "a task reached its hard memory limit",
         code == 0 and case.is_compared and difference_from_duckdb(case, table, output),
     ]
     verdict = "; ".join(filter(None, problems))
