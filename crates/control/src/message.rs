@@ -141,7 +141,7 @@ impl Order {
     /// About how much memory its list of runs takes. Nothing else in an order grows with the job.
     pub fn weight(&self) -> usize {
         let Self::Run { task, .. } = self else { return 0 };
-        task.sources.iter().map(|source| size_of_val(source) + size_of_val(&*source.runs)).sum()
+        task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
     }
 }
 

@@ -47,9 +47,22 @@ impl Job {
         let of = shape
             .merges
             .get(level)
-            .map_or(shape.ranges * self.program.exchanges[exchange].1, |level| level.parts);
+            .map_or(shape.ranges * self.program.exchanges[exchange].buckets_per_range, |level| level.parts);
         let bucket = |range: u32| (u64::from(range) * u64::from(of) / u64::from(shape.ranges)) as u32;
         Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
+    }
+
+    /// Into how many sub-buckets each of those is sorted.
+    pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
+        let is_reduce = level == self.plan.exchanges[exchange].merges.len();
+        if is_reduce { self.program.exchanges[exchange].sub_buckets } else { 1 }
+    }
+
+    /// Whether the runs that reach one level of an exchange are compressed. Those that a reduce-side merge
+    /// makes never cross the network.
+    pub fn compresses(&self, exchange: usize, level: usize) -> bool {
+        let stays_local = level > 0 && self.plan.exchanges[exchange].merges_on_reducers;
+        exchange == 0 && self.program.compresses && !stays_local
     }
 }
 
@@ -102,20 +115,18 @@ impl<'a> Attempt<'a> {
         self.services.report_progress();
     }
 
-    /// Asks the task's sources what they hold for it, as a task of this level.
-    pub fn input_stats(&self, exchange: usize, level: usize) -> Result<InputStats, TaskError> {
+    /// Asks a reduce task's sources what they hold for it.
+    pub fn input_stats(&self, exchange: usize) -> Result<InputStats, TaskError> {
         /// About as many ranges as a worker reduces one after another.
         const RANGES_AHEAD: u32 = 32;
-        let (ranges, shape) = (self.task.ranges, &self.job.plan.exchanges[exchange]);
-        let mut ahead = ranges;
-        if level == shape.merges.len() {
-            // The runs that a reduce reads hold all of one part of the last level.
-            let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
-            ahead.end = ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD);
-        }
-        let [buckets, ahead] =
-            [ranges, ahead].map(|ranges| self.job.buckets(exchange, level, Some(ranges)).span);
-        self.services.input_stats(buckets, ahead.end)
+        let ranges = self.task.ranges;
+        let shape = &self.job.plan.exchanges[exchange];
+        // The runs that a reduce reads hold all of one part of the last level.
+        let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
+        let ahead =
+            Ranges { end: ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD), ..ranges };
+        let buckets = |ranges| self.job.buckets(exchange, shape.merges.len(), Some(ranges)).span;
+        self.services.input_stats(buckets(ranges), buckets(ahead).end)
     }
 
     /// Starts the run that the attempt seals.

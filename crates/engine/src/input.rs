@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Emit};
 use tidewater_model::TaskError;
-use tidewater_run::{BlockReader, Corrupt, Seal, Unpacker};
+use tidewater_run::{Block, BlockReader, Corrupt, Seal, Unpacker};
 
 use crate::attempt::Attempt;
 use crate::services::ShuffleInput;
@@ -13,6 +13,7 @@ use crate::services::ShuffleInput;
 pub struct ExchangeReader<'a> {
     attempt: &'a Attempt<'a>,
     exchange: usize,
+    sub_buckets: u32,
     transfers: Box<dyn ShuffleInput + 'a>,
     blocks: BlockReader,
 }
@@ -21,34 +22,53 @@ impl<'a> ExchangeReader<'a> {
     pub fn new(
         attempt: &'a Attempt<'a>,
         exchange: usize,
+        level: usize,
         spans: &[Range<u32>],
         memory: usize,
     ) -> Result<Self, TaskError> {
         let transfers = attempt.services.fetch(spans, memory)?;
-        Ok(Self { attempt, exchange, transfers, blocks: BlockReader::new(attempt.job.longest_block) })
+        let sub_buckets = attempt.job.sub_buckets(exchange, level);
+        Ok(Self {
+            attempt,
+            exchange,
+            sub_buckets,
+            transfers,
+            blocks: BlockReader::new(attempt.job.longest_block),
+        })
     }
 
-    /// Emits the records of the next span. Every block is first checked against its run's checksum seed.
+    /// Emits the records of the next span.
     pub fn read_span(&mut self, span: &Range<u32>, emit: Emit) -> Result<(), TaskError> {
         let codes = &self.attempt.job.codes[self.exchange];
         let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
+        self.read_blocks(span, |block| match block.is_compressed() {
+            true => emit(block.stream, block.expand(codes)?),
+            false => unpacker.feed(block, emit),
+        })?;
+        unpacker.flush(emit)
+    }
+
+    /// Visits the blocks of the next span. Each is first checked against its run's checksum seed.
+    pub fn read_blocks(
+        &mut self,
+        span: &Range<u32>,
+        mut visit: impl FnMut(Block) -> Result<(), TaskError>,
+    ) -> Result<(), TaskError> {
+        let sub_buckets = span.start * self.sub_buckets..span.end * self.sub_buckets;
         while let Some(transfer) = self.transfers.next_transfer()? {
+            self.attempt.report_progress();
             let holder = transfer.holder;
             for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
                 let lost = |corrupt: Corrupt| TaskError::RunLost { holder, run, detail: corrupt.to_string() };
                 let seal = Seal::of(self.attempt.task.job, run);
-                while let Some(block) = self.blocks.next(&mut bytes, seal, span).map_err(lost)? {
-                    self.attempt.report_progress();
-                    match block.is_compressed() {
-                        true => emit(block.stream, block.expand(codes)?)?,
-                        false => unpacker.feed(block, emit)?,
-                    }
+                while let Some(block) = self.blocks.next(&mut bytes, seal, &sub_buckets).map_err(lost)? {
+                    visit(block)?;
                 }
                 if number < transfer.pieces.len() || transfer.is_last_of_source {
                     self.blocks.end().map_err(lost)?;
                 }
             }
         }
-        unpacker.flush(emit)
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Merge: one part of several workers' runs becomes one run, sorted more finely.
 //!
-//! This is the inner node of a tree and the first hop of a grid alike. It combines what it can in its
+//! This is the inner node of a tree, the first hop of a grid, and the only hop of a reduce-side merge. It combines what it can in its
 //! memory and passes the rest on, so it is never held up by a range that is too large.
 
 use tidewater_aggregate::{Batch, StreamId};
@@ -13,9 +13,9 @@ use crate::outlet::Outlet;
 
 pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
-    let shares = Shares::merge(&job.program, job.program.exchanges[exchange].0);
-    let spans = [attempt.input_stats(exchange, level)?.buckets];
-    let mut reader = ExchangeReader::new(attempt, exchange, &spans, shares.input)?;
+    let shares = Shares::merge(&job.program, job.program.exchanges[exchange].purpose);
+    let spans = [job.buckets(exchange, level, Some(attempt.task.ranges)).span];
+    let mut reader = ExchangeReader::new(attempt, exchange, level, &spans, shares.input)?;
 
     let mut outlet = Outlet::new(attempt, exchange, level + 1, Some(attempt.task.ranges), shares)?;
     reader.read_span(&spans[0], &mut |id: StreamId, batch: Batch| {

@@ -3,7 +3,7 @@
 use tidewater_aggregate::{Batch, Combiner, Lane, Stream, StreamId, hash_lanes};
 use tidewater_model::{Ranges, TaskError};
 use tidewater_plan::Shares;
-use tidewater_run::{Buckets, Partitioner, Run, RunBuilder, RunWriter, SpillSink};
+use tidewater_run::{Block, Buckets, Partitioner, Run, RunBuilder, RunWriter, SpillSink};
 
 use crate::attempt::{Attempt, OutputSink};
 
@@ -18,18 +18,23 @@ pub struct Spool<'a, S> {
 }
 
 impl<'a> Spool<'a, OutputSink<'a>> {
-    /// For the run that the attempt seals, which is input to `exchange`.
+    /// For the run that the attempt seals, which the tasks at `level` of `exchange` read. The records all
+    /// fall in `ranges`, if that is given.
     pub fn output(
         attempt: &'a Attempt,
         exchange: usize,
-        buckets: Buckets,
+        level: usize,
+        ranges: Option<Ranges>,
         memory: usize,
     ) -> Result<Self, TaskError> {
-        let mut writer = attempt.start_output_run(buckets.clone())?;
-        if exchange == 0 && attempt.job.program.compresses {
-            writer = writer.compressing(&attempt.job.codes[exchange]);
+        let job = attempt.job;
+        let buckets = job.buckets(exchange, level, ranges);
+        let sub_buckets = job.sub_buckets(exchange, level);
+        let buffer = Partitioner::new(buckets.subdivided(sub_buckets), memory);
+        let mut writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
+        if job.compresses(exchange, level) {
+            writer = writer.compressing(&job.codes[exchange]);
         }
-        let buffer = Partitioner::new(buckets, memory);
         Ok(Self { attempt, buffer, writer, exchange, depth: 0, hashes: Vec::new() })
     }
 
@@ -72,6 +77,16 @@ impl<'a> Spool<'a, RunBuilder> {
         self.spill_rest()?;
         let next = self.attempt.start_temporary_run(self.buffer.buckets().clone());
         Ok(Some(std::mem::replace(&mut self.writer, next).finish()))
+    }
+
+    /// Adds a block that is already sorted into this spool's buckets, without unpacking it. It is refused
+    /// only if it is larger than the whole buffer.
+    pub fn push_block(&mut self, block: &Block) -> Result<bool, TaskError> {
+        if self.buffer.restore(block) {
+            return Ok(true);
+        }
+        self.writer.spill(&mut self.buffer)?;
+        Ok(self.buffer.restore(block))
     }
 
     /// Empties it, for other records in other buckets.
@@ -134,7 +149,7 @@ impl<'a> Outlet<'a> {
         let job = attempt.job;
         Ok(Self {
             combiner: Combiner::new(&job.grouping, shares.combiner, job.program.hot_share),
-            spool: Spool::output(attempt, exchange, job.buckets(exchange, level, ranges), shares.buffer)?,
+            spool: Spool::output(attempt, exchange, level, ranges, shares.buffer)?,
         })
     }
 

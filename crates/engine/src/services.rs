@@ -20,7 +20,8 @@ pub trait WorkerServices {
     /// tasks are likely to want the buckets up to `ahead`.
     fn input_stats(&self, buckets: Range<u32>, ahead: u32) -> Result<InputStats, TaskError>;
 
-    /// Starts fetching those buckets into `memory` bytes, as `spans` that must be read in that order.
+    /// Starts fetching the task's buckets into `memory` bytes, as `spans` that must be read in that order.
+    /// A task that has not asked for [`WorkerServices::input_stats`] gives all its buckets as one span.
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError>;
 
     /// Starts the run that the attempt seals. Returns the path of its file, and the sink for its spills.

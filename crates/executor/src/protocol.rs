@@ -42,7 +42,8 @@ pub enum Call {
     Progress,
     /// `(Vec<u64>, u64)`: each bucket's packed size, and the number of rows.
     InputStats { buckets: Range<u32>, ahead: u32 },
-    /// `()`. The worker uses the first `memory` bytes of [`Layout::transfers`].
+    /// `()`. The worker uses the first `memory` bytes of [`Layout::transfers`]. Without an earlier
+    /// [`Call::InputStats`], there must be exactly one span.
     StartFetch { spans: Vec<Range<u32>>, memory: usize },
     /// `Option<Delivery>`. It gives the last delivery's bytes back to the worker.
     NextTransfer,

@@ -100,8 +100,8 @@ pub fn call(input: &[u8]) {
 
 pub fn calls() -> Vec<Vec<u8>> {
     let frame = |message: Vec<u8>| [&(message.len() as u32).to_le_bytes(), &message[..]].concat();
-    let selection = (JOB, StageId(0), vec![ATTEMPT], 0..BUCKETS);
-    let (describe, transfer) = (encode(&(0u8, &selection)), encode(&(1u8, &selection, 10..900u64)));
+    let selection = (JOB, StageId(0), vec![(ATTEMPT, 1u32)], 0..BUCKETS);
+    let (describe, transfer) = (encode(&(0u8, &selection)), encode(&(1u8, &selection, 0u8, 10..900u64)));
     // The digest is the CRC-32 of the body.
     let (body, digest) = (b"123456789".to_vec(), encode(&0xcbf4_3926u32));
     let (put, read) = (encode(&(1u8, FileId(1), JOB, 9u64)), encode(&(0u8, FileId(1), 2..7u64)));

@@ -13,7 +13,35 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Coverage {
     /// Half-open, in order, and never touching, so that equal sets are equal values.
+    #[serde(with = "delta_coded")]
     spans: Vec<(u32, u32)>,
+}
+
+/// Writes each span as its distance from the last and its length, which mostly take a byte each.
+mod delta_coded {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(spans: &[(u32, u32)], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut previous_end = 0;
+        let delta =
+            |&(start, end): &(u32, u32)| (start - std::mem::replace(&mut previous_end, end), end - start);
+        serializer.collect_seq(spans.iter().map(delta))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(u32, u32)>, D::Error> {
+        let mut spans = Vec::<(u32, u32)>::deserialize(deserializer)?;
+        let mut previous_end = 0u32;
+        for span in &mut spans {
+            let (gap, length) = *span;
+            let start =
+                previous_end.checked_add(gap).filter(|_| length > 0 && (gap > 0 || previous_end == 0));
+            let decoded = start.and_then(|start| Some((start, start.checked_add(length)?)));
+            *span = decoded.ok_or_else(|| D::Error::custom("a coverage has an invalid span"))?;
+            previous_end = span.1;
+        }
+        Ok(spans)
+    }
 }
 
 /// Two runs both count this piece.
@@ -63,6 +91,11 @@ impl Coverage {
 
     pub fn count(&self) -> u32 {
         self.spans.iter().map(|(start, end)| end - start).sum()
+    }
+
+    /// How many runs of consecutive pieces it has.
+    pub fn span_count(&self) -> usize {
+        self.spans.len()
     }
 
     pub fn is_empty(&self) -> bool {

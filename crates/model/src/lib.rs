@@ -19,6 +19,7 @@ mod memory;
 mod plan;
 mod quorum;
 mod report;
+mod run_set;
 mod table;
 mod task;
 mod units;
@@ -39,7 +40,8 @@ pub use report::{
     ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, PrunedReport, Receipt,
     RedoneReport, ShuffleReport, StageReport, WorkerReport,
 };
+pub use run_set::RunSet;
 pub use table::{Manifest, StoredFile};
-pub use task::{Sealed, Source, Task, TaskKey, TaskStats};
+pub use task::{Sealed, Source, SourceList, Task, TaskKey, TaskStats};
 pub use units::{ByteCount, Ranges};
 pub use untrusted::{TOO_MUCH, decode_untrusted};

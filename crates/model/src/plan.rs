@@ -44,6 +44,8 @@ pub struct Destination {
 /// - With no merge levels it is a direct shuffle.
 /// - With one range it is an aggregation tree.
 /// - With many ranges and a level of about √N parts it is a grid.
+/// - With a level of one part for each worker it is a reduce-side merge, as in Hadoop: each worker fetches
+///   its part while the stage before is still running, and later reduces it from its own disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exchange {
     /// What its reduce tasks do, for people: "distinct", "group" or "order".
@@ -51,6 +53,8 @@ pub struct Exchange {
     /// The number of reduce tasks. A multiple of every level's `parts`.
     pub ranges: u32,
     pub merges: Vec<Level>,
+    /// Whether it is a reduce-side merge. It then has one merge level, and a record crosses the network once.
+    pub merges_on_reducers: bool,
 }
 
 /// A level of merge tasks. Each reads one part of a batch of runs, and seals one run.
@@ -58,7 +62,7 @@ pub struct Exchange {
 pub struct Level {
     /// The hash space is cut into this many equal parts here. A multiple of the level before's.
     pub parts: u32,
-    /// A merge reads from about this many workers: the length of a row of the grid.
+    /// A merge reads from about this many workers. In a grid, that is the length of a row.
     pub fan_in: u32,
     /// A batch is complete when its runs cover about this many pieces, or when no more will come.
     pub batch_pieces: u32,
@@ -73,7 +77,7 @@ impl Exchange {
 
     /// How many times a record may cross the network.
     pub fn levels(&self) -> u32 {
-        self.merges.len() as u32 + 1
+        self.merges.len() as u32 + u32::from(!self.merges_on_reducers)
     }
 }
 

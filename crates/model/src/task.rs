@@ -1,8 +1,10 @@
 //! What the leader asks of a worker, and what it hears back.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ByteCount, Coverage, Hottest, JobId, Ranges, StageId, StoredFile, WorkerId};
+use crate::{AttemptId, ByteCount, Coverage, Hottest, JobId, Ranges, RunSet, StageId, StoredFile, WorkerId};
 
 /// One attempt at one task.
 ///
@@ -22,7 +24,9 @@ pub struct Task {
     pub ranges: Ranges,
     pub covers: Coverage,
     /// The runs to read. Together they must cover `covers`, each piece once.
-    pub sources: Vec<Source>,
+    pub sources: SourceList,
+    /// An estimate of what the sources hold for this task.
+    pub input_bytes: ByteCount,
     /// In the last stage, the other workers that must each have fsynced a copy of the result's files.
     pub copies: Vec<WorkerId>,
 }
@@ -43,11 +47,41 @@ pub struct TaskKey {
     pub position: u32,
 }
 
+/// A task's sources, in the order in which to ask them. The tasks of a batch share one list, and each starts
+/// at another place in it, so that they do not all ask the same source first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceList {
+    list: Arc<[Source]>,
+    first: usize,
+}
+
+impl SourceList {
+    pub fn new(list: Arc<[Source]>, first: usize) -> Self {
+        Self { list, first }
+    }
+
+    pub fn len(&self) -> usize {
+        self.list.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.list.is_empty()
+    }
+
+    pub fn get(&self, position: usize) -> &Source {
+        &self.list[self.first.wrapping_add(position) % self.len()]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Source> {
+        (0..self.len()).map(|position| self.get(position))
+    }
+}
+
 /// Runs that one worker holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     pub holder: WorkerId,
-    pub runs: Vec<AttemptId>,
+    pub runs: RunSet,
 }
 
 /// An attempt's finished work. Its worker keeps this until the job ends, to tell a new leader.

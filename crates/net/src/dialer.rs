@@ -18,8 +18,9 @@ use crate::pace::{Meter, Pace};
 use crate::socket::Stream;
 use crate::{Connection, Credentials, Identity, NOBODY, NetError, PATIENCE, Service, Trouble};
 
-/// Room for a worker's row and column of the largest grid, a few times over.
-const POOLED: usize = 256;
+/// Room for a connection to every other worker of the largest cluster. Readers visit their sources in turn,
+/// so with any less, each connection would be evicted just before it was needed again.
+const POOLED: usize = 1280;
 
 /// Shorter than a server's wait, so that a pooled connection is seldom found closed.
 const POOLED_FOR: Duration = Duration::from_secs(IDLE.as_secs() / 2);

@@ -6,7 +6,7 @@
 use tidewater_model::{ByteCount, Failure, JobPlan, decode_untrusted, require};
 
 use crate::overhead::Overhead;
-use crate::{Overrides, Program, Purpose, Route, Work};
+use crate::{ExchangeProgram, Overrides, Program, Purpose, Route, Work};
 
 /// A task keeps a few words for each bucket that it fills.
 const TASK_BYTES_PER_BUCKET: u64 = 128;
@@ -51,16 +51,23 @@ impl Program {
             self.query.is_ordered().then_some(Purpose::Order),
         ];
         let are_as_needed =
-            self.exchanges.iter().map(|(purpose, _)| *purpose).eq(purposes.into_iter().flatten());
+            self.exchanges.iter().map(|exchange| exchange.purpose).eq(purposes.into_iter().flatten());
         require(
             are_as_needed && self.exchanges.len() == plan.exchanges.len(),
             "its exchanges do not fit its query",
         )?;
-        for (&(purpose, per_range), shape) in self.exchanges.iter().zip(&plan.exchanges) {
+        for (exchange, shape) in self.exchanges.iter().zip(&plan.exchanges) {
+            let ExchangeProgram { purpose, buckets_per_range: per_range, sub_buckets } = *exchange;
+            let may_subdivide = purpose == Purpose::Distinct && shape.merges_on_reducers;
+            require(sub_buckets == 1 || may_subdivide, "only a reduce-side merge sorts into sub-buckets")?;
             let is_divided =
                 shape.ranges as usize == self.dividers.len() + 1 && per_range == 1 && shape.merges.is_empty();
             require(purpose != Purpose::Order || is_divided, "the tasks that sort do not fit its dividers")?;
-            let buckets = shape.ranges.checked_mul(per_range).unwrap_or(0);
+            let buckets = shape
+                .ranges
+                .checked_mul(per_range)
+                .and_then(|count| count.checked_mul(sub_buckets))
+                .unwrap_or(0);
             let parts = shape.merges.last().map_or(1, |level| level.parts);
             let fits = u64::from(parts.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;
             require(buckets > 0 && fits, "an exchange has no buckets, or too many for a worker")?;

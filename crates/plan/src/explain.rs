@@ -4,7 +4,7 @@ use tidewater_model::{ByteCount, Folders, Format, Input, JobPlan, Member, Memory
 use tidewater_sql::Sieve;
 
 use crate::sample::Sample;
-use crate::shape::{Cluster, Shaped};
+use crate::shape::{Cluster, Shaped, Topology};
 use crate::strategy::{Strategy, size};
 use crate::{Program, Purpose, Shares};
 
@@ -159,7 +159,7 @@ fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
     lines.push(match (flow.purpose, shaped.is_one_pass) {
         (Purpose::Order, _) if exchange.ranges > 1 => "  The sort keys of the sample's groups divide the rows among the ranges.".into(),
         (Purpose::Order, _) => "  Each task of the stage before sends only the rows that could be among the first.".into(),
-        (_, true) => format!("  A range comes as {}, each small enough to finish in memory.", counted(shaped.buckets_per_range, "bucket")),
+        (_, true) => format!("  A range comes as {}, each small enough to finish in memory.", counted(shaped.program.buckets_per_range, "bucket")),
         (_, false) => "  A range is sorted again on its worker's disk: buckets that fit memory would make reads too small.".into(),
     });
     lines.push(memory(flow.reducer));
@@ -167,24 +167,25 @@ fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
 }
 
 fn levels_reason(shaped: &Shaped) -> String {
-    let kind = match (shaped.exchange.merges.is_empty(), shaped.exchange.ranges) {
-        (true, _) => "A direct exchange",
-        (false, 1) => "A tree",
-        (false, _) => "A grid",
+    let kind = match (shaped.topology, shaped.exchange.ranges) {
+        (Topology::Direct, _) => "A direct exchange",
+        (Topology::ReduceSideMerge, _) => {
+            "A reduce-side merge, in which each worker fetches its part in waves and reduces it from its own disk"
+        }
+        (Topology::Levels(_), 1) => "A tree",
+        (Topology::Levels(_), _) => "A grid",
     };
     if shaped.flow.purpose == Purpose::Order {
         return format!("{kind} to one task, which writes the result in order.");
     }
-    if shaped.considered.is_empty() {
-        return format!("{kind}, as --levels or --fan-in asked.");
+    if shaped.is_overruled && shaped.considered.len() == 1 {
+        return format!("{kind}, as --levels, --fan-in or --merge-on-reducers asked.");
     }
-    let times: Vec<_> = shaped
-        .considered
-        .iter()
-        .map(|(levels, seconds)| format!("{} {seconds:.2} s", counted(*levels, "level")))
-        .collect();
-    let direct = if shaped.considered[0].0 > 1 { " Others would open too many connections." } else { "" };
-    format!("{kind}, which the model finds quickest: {}.{direct}", times.join(", "))
+    let times: Vec<_> =
+        shaped.considered.iter().map(|(topology, seconds)| format!("{topology} {seconds:.2} s")).collect();
+    let has_one_hop = shaped.considered[0].0 == Topology::Direct;
+    let others = if has_one_hop { "" } else { " One hop would open too many connections." };
+    format!("{kind}, which the model finds quickest: {}.{others}", times.join(", "))
 }
 
 fn memory(shares: Shares) -> String {

@@ -24,7 +24,7 @@ use tidewater_model::{
 use tidewater_sql::Query;
 
 pub use memory::Shares;
-pub use program::{Program, Purpose, Route, Work};
+pub use program::{ExchangeProgram, Program, Purpose, Route, Work};
 pub use scans::plan_scans;
 
 use crate::overhead::{Overhead, refusal};
@@ -42,6 +42,8 @@ const S3_CLIENT: ByteCount = ByteCount::mib(8);
 pub struct Overrides {
     pub fan_in: Option<u32>,
     pub levels: Option<u32>,
+    /// Whether an exchange of one level is a reduce-side merge.
+    pub merge_on_reducers: Option<bool>,
     /// Less than the workers could give a task.
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,
@@ -105,7 +107,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     // Records that have been combined shrink too little to pay for it.
     program.compresses &= program.routes_by_value() || overrides.compress.is_some();
     let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
-    program.exchanges = shaped.iter().map(|shaped| (shaped.flow.purpose, shaped.buckets_per_range)).collect();
+    program.exchanges = shaped.iter().map(|shaped| shaped.program).collect();
     if let Some(order) = shaped.last().filter(|last| last.flow.purpose == Purpose::Order) {
         program.dividers = sample.sort_keys.dividers(order.exchange.ranges);
     }

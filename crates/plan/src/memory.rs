@@ -102,13 +102,14 @@ impl Shares {
 
     pub fn merge(program: &Program, purpose: Purpose) -> Self {
         let (usable, part) = Self::usable(program.task_memory);
-        let input = part(12).min(AMPLE_READ_AHEAD);
+        // Expanding compressed blocks and tracking many buckets take more than other tasks' working memory.
+        let slack = part(9);
+        let input = part(16).min(AMPLE_READ_AHEAD);
         let combiner = part(if purpose == Purpose::Distinct && program.sends_only_rows() { 6 } else { 45 });
-        // Transfers differ in size, so the allocator leaves as much again between them.
         Self {
             input,
             combiner,
-            buffer: Self::buffer(program, usable - 2 * input - combiner),
+            buffer: Self::buffer(program, usable - input - combiner - slack),
             ..Self::default()
         }
     }

@@ -38,8 +38,7 @@ pub struct Program {
     pub(crate) input_dictionaries: ByteCount,
     /// Whether the input is in S3, whose client takes some of each task's memory.
     pub reads_far: bool,
-    /// For each exchange, what its reduce tasks do, and into how many buckets a range is sorted for them.
-    pub exchanges: Vec<(Purpose, u32)>,
+    pub exchanges: Vec<ExchangeProgram>,
     /// The least sort key of each range of an ordered result, but the first.
     pub dividers: Vec<Vec<u8>>,
     /// Whether the runs of the first exchange are compressed.
@@ -54,6 +53,16 @@ pub struct Program {
     /// Drawn at random for each job, so that no input can be made to fall in one range, or in one
     /// partition of every spill pass. All the seeds that route records derive from it.
     pub(crate) job_seed: u64,
+}
+
+/// What the reduce tasks of one exchange do, and how their input is sorted for them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExchangeProgram {
+    pub purpose: Purpose,
+    /// A reduce task can fetch each bucket of its range separately.
+    pub buckets_per_range: u32,
+    /// The last merge level sorts each bucket into this many, if that spares the reduce task from doing so.
+    pub sub_buckets: u32,
 }
 
 /// How the rows of one DISTINCT column meet.
@@ -73,6 +82,17 @@ pub enum Purpose {
     Group,
     /// Sort the result.
     Order,
+}
+
+impl Purpose {
+    /// The name of its exchange and its stage, for people.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Distinct => "distinct",
+            Self::Group => "group",
+            Self::Order => "order",
+        }
+    }
 }
 
 impl Program {

@@ -30,6 +30,7 @@ pub fn plan_scans(night: Night, destination: Destination) -> Result<Planned, Fai
             name: "generate".into(),
             ranges: night.files() as u32,
             merges: Vec::new(),
+            merges_on_reducers: false,
         }],
         program: Work::Scans(night).to_bytes().into(),
         result_schema: tidewater_format::encode_schema(&Night::schema()),

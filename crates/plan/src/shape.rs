@@ -1,18 +1,26 @@
-//! The shape of each exchange: its ranges, levels and fan-in, by a model of what each costs.
+//! The shape of each exchange: its topology, ranges and fan-in, chosen by a model of what each costs.
 //!
-//! Another level sends every byte again. In return, each worker talks to fewer peers, in larger
-//! transfers, read from larger blocks, and what can be combined shrinks on the way.
+//! | Topology          | Network hops | Requests for each pair of workers | Best when                          |
+//! |-------------------|--------------|-----------------------------------|------------------------------------|
+//! | direct            | one          | one for each range and bucket     | a reducer's buckets fit its memory |
+//! | reduce-side merge | one          | one to six                        | workers are many, or small         |
+//! | grid or tree      | two or more  | none, for most pairs              | there is little data for each pair |
+//!
+//! A reduce-side merge costs one more pass over the local disk, which a direct exchange needs as well when
+//! its buckets are too large. Another hop sends every byte again, but what can be combined shrinks on the way.
+
+use std::fmt;
 
 use tidewater_model::{ByteCount, Exchange, Level};
 
 use crate::strategy::Flow;
-use crate::{Overrides, Purpose};
+use crate::{ExchangeProgram, Overrides, Purpose};
 
 pub const MOST_LEVELS: u32 = 16;
 /// The planner itself considers no more than this.
 const PLANNED_LEVELS: u32 = 3;
-/// Each peer costs a worker sockets and their buffers, so it has at most one for this much of its cap.
-const MEMORY_PER_PEER: u64 = 256 << 10;
+/// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.
+const MEMORY_PER_PEER: u64 = 48 << 10;
 
 /// Work is cut much finer than a piece for each slot, so that fast workers can take more, and so that
 /// what a dead one did is redone by many.
@@ -25,7 +33,7 @@ const FEW_RESULT_RANGES: f64 = 128.0;
 const SMALLEST_TASK_BYTES: u64 = 8 << 20;
 /// Unless it is so well compressed that it holds this many rows.
 const ROWS_WORTH_A_TASK: f64 = 1e6;
-/// A merge task reads about this much.
+/// A merge task of a grid reads about this much.
 const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// A disk that reads less than this at a time is slower than one more pass over the data.
 const SMALLEST_BLOCK: f64 = (16 << 10) as f64;
@@ -34,17 +42,34 @@ const FILL: f64 = 0.85;
 /// One more pass can sort a bucket that is this many times too large.
 const FILLS_PER_PASS: f64 = 16.0;
 
+/// A reduce-side merge fetches from each source in waves. More waves start the network sooner, as long as
+/// each transfer is at least this large before compression.
+const MIN_WAVE_TRANSFER_BYTES: f64 = (700 << 10) as f64;
+const MAX_WAVES: f64 = 6.0;
+/// Its tasks fill their buffers about this many times. Short tasks are redone quickly, and in parallel.
+const BUFFERS_PER_MERGE: f64 = 1.7;
+const MIN_SOURCES_PER_MERGE: u32 = 4;
+/// Rows of this many bytes have their distinct values counted together, in the processor's cache.
+const SUB_BUCKET_BYTES: f64 = (192 << 10) as f64;
+const SUB_BUCKET_ROWS: f64 = 8192.0;
+/// A sub-bucket's share of a merge's buffer. With less, blocks would be mostly headers.
+const MIN_SUB_BUCKET_BLOCK_BYTES: f64 = (3 << 10) as f64;
+
 // What things cost, fitted to one-core VMs. Only their ratios matter: see journal/cost-model.md.
 
 /// To write a byte, read it, send it and take it in.
 const BYTE_S: f64 = 13e-9;
-/// To write a byte and read it back, for a reducer that must sort its range again.
+/// To write a byte to the local disk and read it back.
 const PASS_BYTE_S: f64 = 1.5e-9;
+/// To unpack a byte and sort it into other buckets, where that does not spare a later task the same work.
+const REPARTITION_BYTE_S: f64 = 3e-9;
+/// What a reduce-side merge loses on a byte, to its small blocks and to slow workers that keep a full share.
+const FIXED_SHARE_BYTE_S: f64 = 3.5e-9;
 const READ_S: f64 = 25e-6;
 /// To ask a source for a transfer.
 const SOURCE_S: f64 = 2e-3;
-/// For the leader to name one run to one task. It does this alone.
-const LISTING_S: f64 = 200e-9;
+/// For the leader to name one source to one task. It does this alone.
+const LISTING_S: f64 = 100e-9;
 /// To start a level's tasks and wait for the last.
 const LEVEL_S: f64 = 0.1;
 
@@ -80,17 +105,47 @@ impl Cluster {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topology {
+    Direct,
+    ReduceSideMerge,
+    /// A grid or a tree, with at least two levels.
+    Levels(u32),
+}
+
+impl Topology {
+    fn levels(self) -> u32 {
+        match self {
+            Self::Direct | Self::ReduceSideMerge => 1,
+            Self::Levels(levels) => levels,
+        }
+    }
+}
+
+impl fmt::Display for Topology {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Direct => write!(f, "direct"),
+            Self::ReduceSideMerge => write!(f, "reduce-side merge"),
+            Self::Levels(levels) => write!(f, "{levels} levels"),
+        }
+    }
+}
+
 pub struct Shaped<'a> {
     pub flow: &'a Flow,
+    pub topology: Topology,
     pub exchange: Exchange,
-    pub buckets_per_range: u32,
+    pub program: ExchangeProgram,
     /// Whether a bucket is meant to fit its reducer's memory.
     pub is_one_pass: bool,
     /// What each level reads, the reduce last.
     pub level_bytes: Vec<f64>,
     pub seconds: f64,
-    /// The levels that were considered, each with its modelled time. Empty if the user chose.
-    pub considered: Vec<(u32, f64)>,
+    /// The topologies that were compared, each with its modelled time.
+    pub considered: Vec<(Topology, f64)>,
+    /// Whether the user's options ruled some out.
+    pub is_overruled: bool,
 }
 
 impl Shaped<'_> {
@@ -99,126 +154,266 @@ impl Shaped<'_> {
     }
 }
 
+/// Chooses each exchange's topology by itself.
 pub fn exchanges(flows: &[Flow], cluster: Cluster, splits: u32, overrides: Overrides) -> Vec<Shaped<'_>> {
-    let (mut pieces, mut grid) = (splits, None);
+    let mut pieces = splits;
     let choose = |flow| {
-        let shaped = choose(flow, cluster, pieces, grid, overrides);
+        let shaped = Planner { flow, cluster, pieces }.choose(overrides);
         pieces = shaped.exchange.ranges;
-        grid = Some(shaped.exchange.levels()).filter(|&levels| levels > 1 && pieces >= cluster.workers);
         shaped
     };
     flows.iter().map(choose).collect()
 }
 
-/// After an exchange on a `grid` of some levels, the next keeps to it, and so to its connections.
-fn choose(flow: &Flow, cluster: Cluster, pieces: u32, grid: Option<u32>, overrides: Overrides) -> Shaped<'_> {
-    let with = |levels, fan_in: Option<u32>| {
-        shape(flow, cluster, pieces, levels, fan_in.unwrap_or(cluster.fan_in_for(levels)))
-    };
-    match (overrides.levels, overrides.fan_in) {
-        _ if flow.purpose == Purpose::Order => with(1, None),
-        (Some(levels), fan_in) => with(levels, fan_in),
-        (None, Some(fan_in)) => {
-            let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
-            with(levels.unwrap_or(MOST_LEVELS), Some(fan_in))
-        }
-        (None, None) => {
-            let peers = |levels| cluster.least_fan_in(levels).min(pieces);
-            let is_allowed = |&levels: &u32| {
-                grid.map_or(u64::from(peers(levels)) <= cluster.memory.0 / MEMORY_PER_PEER, |grid| {
-                    levels == grid
-                })
-            };
-            let candidates: Vec<_> = (1..=PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1))
-                .filter(is_allowed)
-                .map(|levels| with(levels, None))
-                .collect();
-            let considered =
-                candidates.iter().map(|shaped| (shaped.exchange.levels(), shaped.seconds)).collect();
-            let best = candidates.into_iter().min_by(|a, b| a.seconds.total_cmp(&b.seconds));
-            Shaped { considered, ..best.unwrap_or_else(|| with(PLANNED_LEVELS, None)) }
-        }
+/// Plans one exchange, whose input is in `pieces` runs.
+#[derive(Clone, Copy)]
+struct Planner<'a> {
+    flow: &'a Flow,
+    cluster: Cluster,
+    pieces: u32,
+}
+
+/// The runs that one level of an exchange reads.
+#[derive(Clone, Copy)]
+struct Runs {
+    count: f64,
+    bytes: f64,
+    /// The buffer of the tasks that wrote them, and so the size of their spills.
+    buffer: f64,
+}
+
+impl Runs {
+    fn spills(self) -> f64 {
+        (self.bytes / self.buffer).max(self.count)
     }
 }
 
-fn shape(flow: &Flow, cluster: Cluster, pieces: u32, levels: u32, fan_in: u32) -> Shaped<'_> {
-    let (workers, slots) = (f64::from(cluster.workers), f64::from(cluster.slots));
-    let mut bytes = flow.bytes(pieces.into(), flow.producer.combiner as f64);
-    let least_bytes =
-        if levels == 1 { bytes } else { flow.bytes(workers / f64::from(fan_in), f64::INFINITY).min(bytes) };
-    let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
-    let wanted_ranges = ranges_for(flow, cluster, least_bytes, sources).min(flow.most_ranges);
-
-    let (mut merges, mut level_bytes, mut seconds) = (Vec::new(), Vec::new(), 0.0);
-    let (mut parts, mut row, mut runs, mut buffer) = (1, 1.0, f64::from(pieces), flow.producer.buffer as f64);
-    let mut cost = |bytes: f64, tasks: f64, sources: f64, blocks: f64| {
-        level_bytes.push(bytes);
-        seconds += LEVEL_S
-            + (bytes * BYTE_S + tasks * sources * SOURCE_S) / tasks.min(slots)
-            + blocks * READ_S / slots;
-    };
-    for _ in 1..levels {
-        let ways = fan_in.min(wanted_ranges.min(cluster.workers).div_ceil(parts));
-        let blocks = (bytes / buffer).max(runs) * f64::from(ways);
-        parts *= ways;
-        row = (row * f64::from(fan_in)).min(workers);
-        let rows = workers / row;
-        let waves = (bytes / (rows * f64::from(parts) * MERGE_BYTES))
-            .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers)
-            .round();
-        let batch_pieces = (f64::from(pieces) / (rows * waves)).ceil() as u32;
-        merges.push(Level { parts, fan_in, batch_pieces });
-        runs = rows * waves * f64::from(parts);
-        cost(bytes, runs, fan_in.into(), blocks);
-        bytes = flow.bytes(rows * waves, flow.merger.combiner as f64 * f64::from(parts)).min(bytes);
-        buffer = flow.merger.buffer as f64;
+impl<'a> Planner<'a> {
+    fn choose(self, overrides: Overrides) -> Shaped<'a> {
+        let build = |topology| match topology {
+            Topology::ReduceSideMerge => self.reduce_side_merge(),
+            _ => {
+                self.levels(topology, overrides.fan_in.unwrap_or(self.cluster.fan_in_for(topology.levels())))
+            }
+        };
+        let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
+        let considered = candidates.iter().map(|shaped| (shaped.topology, shaped.seconds)).collect();
+        let best = candidates.into_iter().min_by(|a, b| a.seconds.total_cmp(&b.seconds));
+        let is_overruled =
+            overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
+        Shaped { considered, is_overruled, ..best.expect("there is always a candidate") }
     }
 
-    let ranges = wanted_ranges.next_multiple_of(parts);
-    let (fills, ways) = (flow.fills() / FILL / f64::from(ranges), f64::from(ranges / parts));
-    let spill = buffer.min(bytes / runs);
-    let is_one_pass = fills <= 1.0 || ways * fills.ceil() <= spill / SMALLEST_BLOCK;
-    let buckets_per_range = if is_one_pass { fills } else { fills / FILLS_PER_PASS }.ceil().max(1.0);
-    cost(
-        bytes,
-        ranges.into(),
-        sources * buckets_per_range,
-        (bytes / buffer).max(runs) * ways * buckets_per_range,
-    );
-    seconds += runs * ways * LISTING_S + if is_one_pass { 0.0 } else { bytes * PASS_BYTE_S / slots };
-    let name = match flow.purpose {
-        Purpose::Distinct => "distinct",
-        Purpose::Group => "group",
-        Purpose::Order => "order",
-    };
-    let exchange = Exchange { name: name.into(), ranges, merges };
-    Shaped {
-        flow,
-        exchange,
-        buckets_per_range: buckets_per_range as u32,
-        is_one_pass,
-        level_bytes,
-        seconds,
-        considered: Vec::new(),
-    }
-}
-
-fn ranges_for(flow: &Flow, cluster: Cluster, bytes: f64, sources: f64) -> u32 {
-    // Small tasks make small runs, whose blocks are small whatever the memory.
-    let smallest = (SMALLEST_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
-    let (tasks, slots) = ((bytes / smallest).ceil().max(1.0), f64::from(cluster.slots));
-    if tasks <= slots {
-        return tasks as u32;
-    }
-    // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
-    let most = match flow.purpose {
-        Purpose::Group | Purpose::Order => {
-            (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT)
+    fn candidates(self, overrides: Overrides) -> Vec<Topology> {
+        let Self { flow, cluster, pieces } = self;
+        // Every worker must have enough of its own to be worth a task.
+        let is_large = cluster.workers > 1
+            && self.input().bytes >= (SMALLEST_TASK_BYTES * u64::from(cluster.workers)) as f64;
+        let with_levels = |levels| match (levels, overrides.merge_on_reducers) {
+            (1, Some(true)) => vec![Topology::ReduceSideMerge],
+            (1, None) if is_large => vec![Topology::Direct, Topology::ReduceSideMerge],
+            (1, _) => vec![Topology::Direct],
+            _ => vec![Topology::Levels(levels)],
+        };
+        match (overrides.levels, overrides.fan_in) {
+            _ if flow.purpose == Purpose::Order => vec![Topology::Direct],
+            (Some(levels), _) => with_levels(levels),
+            (None, Some(fan_in)) => {
+                let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
+                with_levels(levels.unwrap_or(MOST_LEVELS))
+            }
+            (None, None) if overrides.merge_on_reducers == Some(true) => with_levels(1),
+            (None, None) => {
+                let peers = |levels| u64::from(cluster.least_fan_in(levels).min(pieces));
+                let max_levels = PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1);
+                let fits = |&levels: &u32| {
+                    levels == max_levels || peers(levels) <= cluster.memory.0 / MEMORY_PER_PEER
+                };
+                (1..=max_levels).filter(fits).flat_map(with_levels).collect()
+            }
         }
-        Purpose::Distinct => RANGES_PER_SLOT,
-    };
-    // One more range for each slot costs a request to every source, and shortens the stage's last task.
-    let affordable = (bytes / slots * BYTE_S / (sources * SOURCE_S)).sqrt().max(1.0);
-    let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(most);
-    (per_slot * slots) as u32
+    }
+
+    fn input(self) -> Runs {
+        let Self { flow, pieces, .. } = self;
+        let bytes = flow.bytes(pieces.into(), flow.producer.combiner as f64);
+        Runs { count: pieces.into(), bytes, buffer: flow.producer.buffer as f64 }
+    }
+
+    /// The time for `tasks` tasks to fetch `bytes` over the network, with `requests` each, from `blocks`
+    /// separate places on the sources' disks.
+    fn hop_seconds(self, bytes: f64, tasks: f64, requests: f64, blocks: f64) -> f64 {
+        let slots = f64::from(self.cluster.slots);
+        LEVEL_S + (bytes * BYTE_S + tasks * requests * SOURCE_S) / tasks.min(slots) + blocks * READ_S / slots
+    }
+
+    /// A direct exchange, a grid or a tree.
+    fn levels(self, topology: Topology, fan_in: u32) -> Shaped<'a> {
+        let Self { flow, cluster, pieces } = self;
+        let levels = topology.levels();
+        let workers = f64::from(cluster.workers);
+        let slots = f64::from(cluster.slots);
+        let mut runs = self.input();
+        let least_bytes = match levels {
+            1 => runs.bytes,
+            _ => flow.bytes(workers / f64::from(fan_in), f64::INFINITY).min(runs.bytes),
+        };
+        let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
+        let wanted_ranges = self.ranges_for(least_bytes, sources);
+
+        let mut merges = Vec::new();
+        let mut level_bytes = Vec::new();
+        let mut seconds = 0.0;
+        let mut parts = 1;
+        let mut row_length = 1.0;
+        for _ in 1..levels {
+            let ways = fan_in.min(wanted_ranges.min(cluster.workers).div_ceil(parts));
+            parts *= ways;
+            row_length = (row_length * f64::from(fan_in)).min(workers);
+            let rows = workers / row_length;
+            let waves = (runs.bytes / (rows * f64::from(parts) * MERGE_BYTES))
+                .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers)
+                .round();
+            merges.push(Level {
+                parts,
+                fan_in,
+                batch_pieces: (f64::from(pieces) / (rows * waves)).ceil() as u32,
+            });
+            let tasks = rows * waves * f64::from(parts);
+            level_bytes.push(runs.bytes);
+            seconds += self.hop_seconds(runs.bytes, tasks, fan_in.into(), runs.spills() * f64::from(ways));
+            runs = self.merged(runs, rows * waves, parts);
+        }
+
+        let ranges = wanted_ranges.next_multiple_of(parts);
+        let ways = f64::from(ranges / parts);
+        let (buckets_per_range, is_one_pass) = self.buckets_for(runs, ranges, parts);
+        let buckets = f64::from(buckets_per_range);
+        level_bytes.push(runs.bytes);
+        seconds +=
+            self.hop_seconds(runs.bytes, ranges.into(), sources * buckets, runs.spills() * ways * buckets);
+        seconds += f64::from(ranges) * sources * LISTING_S;
+        seconds += if is_one_pass { 0.0 } else { runs.bytes * PASS_BYTE_S / slots };
+        let exchange =
+            Exchange { name: flow.purpose.name().into(), ranges, merges, merges_on_reducers: false };
+        let program = ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets: 1 };
+        let considered = Vec::new();
+        Shaped {
+            flow,
+            topology,
+            exchange,
+            program,
+            is_one_pass,
+            level_bytes,
+            seconds,
+            considered,
+            is_overruled: false,
+        }
+    }
+
+    /// Each worker owns one part. The sources are divided into sets, and each merge task fetches one wave
+    /// of one set's runs. Source sets make the tasks small without adding requests.
+    fn reduce_side_merge(self) -> Shaped<'a> {
+        let Self { flow, cluster, pieces } = self;
+        let parts = cluster.workers;
+        let workers = f64::from(cluster.workers);
+        let slots = f64::from(cluster.slots);
+        let input = self.input();
+        let waves = (input.bytes / workers / workers / MIN_WAVE_TRANSFER_BYTES).clamp(1.0, MAX_WAVES).floor();
+        let wanted_batches = input.bytes / workers / (flow.merger.buffer as f64 * BUFFERS_PER_MERGE);
+        let batches = wanted_batches.max(slots / workers).max(waves);
+        let source_sets = ((batches / waves).round() as u32).clamp(1, (parts / MIN_SOURCES_PER_MERGE).max(1));
+        // With too few workers for more source sets, more waves keep the tasks small.
+        let batches = f64::from(source_sets) * waves.max((batches / f64::from(source_sets)).round());
+        let fan_in = parts.div_ceil(source_sets);
+        let level = Level { parts, fan_in, batch_pieces: (f64::from(pieces) / batches).ceil() as u32 };
+
+        let merged = self.merged(input, batches, parts);
+        let ranges = self.ranges_for(merged.bytes, 1.0).next_multiple_of(parts);
+        let (buckets_per_range, is_one_pass) = self.buckets_for(merged, ranges, parts);
+        let sub_buckets =
+            if is_one_pass { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
+
+        let tasks = batches * workers;
+        let local_blocks = merged.spills() * f64::from(ranges / parts * buckets_per_range);
+        let passes = if is_one_pass { 1.0 } else { 2.0 };
+        let repartitioned = if sub_buckets > 1 { 0.0 } else { input.bytes };
+        let local =
+            merged.bytes * passes * PASS_BYTE_S + repartitioned * REPARTITION_BYTE_S + local_blocks * READ_S;
+        let seconds = self.hop_seconds(input.bytes, tasks, fan_in.into(), input.spills() * workers)
+            + tasks * f64::from(fan_in) * LISTING_S
+            + LEVEL_S
+            + (local + input.bytes * FIXED_SHARE_BYTE_S) / slots;
+        Shaped {
+            flow,
+            topology: Topology::ReduceSideMerge,
+            exchange: Exchange {
+                name: flow.purpose.name().into(),
+                ranges,
+                merges: vec![level],
+                merges_on_reducers: true,
+            },
+            program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
+            is_one_pass,
+            level_bytes: vec![input.bytes, merged.bytes],
+            seconds,
+            considered: Vec::new(),
+            is_overruled: false,
+        }
+    }
+
+    /// What a merge level makes of `runs`, if it has this many batches and parts.
+    fn merged(self, runs: Runs, batches: f64, parts: u32) -> Runs {
+        let merger = self.flow.merger;
+        let bytes = self.flow.bytes(batches, merger.combiner as f64 * f64::from(parts)).min(runs.bytes);
+        Runs { count: batches * f64::from(parts), bytes, buffer: merger.buffer as f64 }
+    }
+
+    /// The buckets in each range, and whether one fits a reducer's memory. It does not if buckets that small
+    /// would make the reads of `runs` too small.
+    fn buckets_for(self, runs: Runs, ranges: u32, parts: u32) -> (u32, bool) {
+        let fills = self.flow.fills() / FILL / f64::from(ranges);
+        let spill = runs.buffer.min(runs.bytes / runs.count);
+        let is_one_pass = fills <= 1.0 || f64::from(ranges / parts) * fills.ceil() <= spill / SMALLEST_BLOCK;
+        let buckets = if is_one_pass { fills } else { fills / FILLS_PER_PASS };
+        (buckets.ceil().max(1.0) as u32, is_one_pass)
+    }
+
+    /// How finely a merge must sort each of `buckets` for its distinct values to be counted with no more
+    /// sorting. One if there are no such rows, or if the merge's buffer cannot be cut that finely.
+    fn sub_buckets_for(self, buckets: u32, parts: u32) -> u32 {
+        let rows = self
+            .flow
+            .parts
+            .iter()
+            .filter(|part| part.spread.is_none() && self.flow.purpose == Purpose::Distinct);
+        let wanted: f64 = rows
+            .map(|part| part.records * (part.record_bytes / SUB_BUCKET_BYTES).max(1.0 / SUB_BUCKET_ROWS))
+            .sum();
+        let sub_buckets = (wanted / f64::from(buckets)).ceil().max(1.0);
+        let block_bytes = self.flow.merger.buffer as f64 / (sub_buckets * f64::from(buckets / parts));
+        if block_bytes >= MIN_SUB_BUCKET_BLOCK_BYTES { sub_buckets as u32 } else { 1 }
+    }
+
+    fn ranges_for(self, bytes: f64, sources: f64) -> u32 {
+        let Self { flow, cluster, .. } = self;
+        // Small tasks make small runs, whose blocks are small whatever the memory.
+        let smallest = (SMALLEST_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
+        let tasks = (bytes / smallest).ceil().max(1.0);
+        let slots = f64::from(cluster.slots);
+        if tasks <= slots {
+            return (tasks as u32).min(flow.most_ranges);
+        }
+        // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
+        let most = match flow.purpose {
+            Purpose::Group | Purpose::Order => {
+                (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT)
+            }
+            Purpose::Distinct => RANGES_PER_SLOT,
+        };
+        // One more range for each slot costs a request to every source, and shortens the stage's last task.
+        let affordable = (bytes / slots * BYTE_S / (sources * SOURCE_S)).sqrt().max(1.0);
+        let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(most);
+        ((per_slot * slots) as u32).min(flow.most_ranges)
+    }
 }

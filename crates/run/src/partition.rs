@@ -36,6 +36,11 @@ impl Buckets {
         Self { span: 0..of, of }
     }
 
+    /// The same part of the hash space, with each bucket cut into `count` equal ones.
+    pub fn subdivided(&self, count: u32) -> Self {
+        Self { span: self.span.start * count..self.span.end * count, of: self.of * count }
+    }
+
     /// The bucket that a hash falls in. Cutting each bucket into equal parts moves no boundary.
     #[inline(always)]
     pub fn of_hash(&self, hash: u64) -> u32 {

@@ -25,6 +25,8 @@ pub struct RunWriter<'a, S> {
     /// With none, blocks are not compressed.
     codebook: Option<&'a dyn Codebook>,
     output: Output<S>,
+    /// How many of the buffer's buckets make one bucket of the run.
+    sub_buckets: u32,
     has_spilled: bool,
 }
 
@@ -53,12 +55,19 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
             seal,
             codebook: None,
             output: Output { sink, path, file: None, file_bytes: 0 },
+            sub_buckets: 1,
             has_spilled: false,
         }
     }
 
     pub fn compressing(self, codebook: &'a dyn Codebook) -> Self {
         Self { codebook: Some(codebook), ..self }
+    }
+
+    /// For a buffer whose buckets are this many times finer than the run's. Each block then names its
+    /// sub-bucket, but the run's index lists only whole buckets, and so stays small.
+    pub fn with_sub_buckets(self, sub_buckets: u32) -> Self {
+        Self { sub_buckets, ..self }
     }
 
     /// What has gone to the disk.
@@ -109,7 +118,7 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
             extents.map(|(layout, rows)| HEADER_BYTES + layouts[layout as usize].len() + rows.padded.len());
         let (all_extents, largest_extent) =
             sizes.fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
-        let index_bytes = size_of::<u32>() * buckets.len() + CHECKSUM_BYTES;
+        let index_bytes = size_of::<u32>() * (buckets.len() / self.sub_buckets as usize) + CHECKSUM_BYTES;
         let max_bytes = all_extents + index_bytes;
 
         let is_in_memory = self.output.sink.reserve_memory(max_bytes)?;
@@ -120,11 +129,13 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
         let output = &mut self.output;
         let mut staging = Staging { seal: self.seal, bytes, filled: 0, written: 0, output, is_in_memory };
 
-        let mut bucket_ends = Vec::with_capacity(buckets.len());
+        let mut bucket_ends = Vec::new();
         let mut packed_bytes = 0;
         for bucket in buckets {
             packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, self.codebook)?;
-            bucket_ends.push(staging.position() as u32);
+            if (bucket + 1).is_multiple_of(self.sub_buckets) {
+                bucket_ends.push(staging.position() as u32);
+            }
         }
         staging.finish(&bucket_ends)?;
         self.output.sink.finish_spill(SpillSummary {

@@ -68,6 +68,12 @@ impl Adoption {
         }
     }
 
+    /// The slice and the holder of each of a stage's candidates.
+    pub fn merged_runs(&self, stage: usize) -> impl Iterator<Item = (u32, WorkerIdx)> + '_ {
+        let runs = self.candidates.iter().filter(move |(key, _)| key.0 == stage).flat_map(|(_, runs)| runs);
+        runs.map(|run| (run.slice, run.holder))
+    }
+
     pub fn forget_holder(&mut self, holder: WorkerIdx) {
         self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != holder));
     }
@@ -90,7 +96,9 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
     let batch = inputs.map(|inputs| {
         let group = execution.nearest_group(runs[0].holder, stage, part);
         let graph = &mut execution.graph;
-        let batch = graph[stage].add_batch(part, group as u32);
+        let first_input = inputs.first().expect("a batch has an input").index as usize;
+        let source_set = graph[stage].source_set_of(graph[stage - 1].records[first_input].holder);
+        let batch = graph[stage].add_batch(part, group as u32, source_set);
         for input in inputs {
             graph[input.stage].started.insert(input.index);
             graph.join_batch(input, batch, graph[input.stage].metrics.mean_run_bytes());

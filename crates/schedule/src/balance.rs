@@ -19,6 +19,9 @@ use crate::workers::{WorkerIdx, Workers};
 const MIN_BACKLOG_FOR_REMOTE_MAP: f64 = 4.0;
 /// With less than this left, a column's own members start its last tasks about as soon as a remote worker.
 const MIN_BACKLOG_FOR_REMOTE_REDUCE: f64 = 0.5;
+/// After a reduce-side merge, a remote task sends its rows a second time, which can cost their owner as much
+/// as reducing them. So the owner is helped only while it has more than this share of its tasks left.
+const MIN_SHARE_LEFT_FOR_SECOND_HOP: f64 = 0.5;
 /// A fast worker stops reducing when it has received this many times what the median worker will.
 const MAX_RECEIVED_OVER_MEDIAN: f64 = 1.35;
 /// While the median is below this, an uneven share costs nothing that is worth waiting for.
@@ -133,7 +136,8 @@ impl LoadBalancer {
 /// A task of the group that a worker has been assigned to help.
 ///
 /// A worker that is helping a column already has connections to it, so it stays until that column has no
-/// tasks left. Each remote read of a split has its own cost, so in the map the need is checked every time.
+/// tasks left. Each remote read of a split has its own cost, so in the map the need is checked every time,
+/// as it is after a reduce-side merge.
 pub fn take_remote_task(
     execution: &mut Execution,
     worker: WorkerIdx,
@@ -144,6 +148,9 @@ pub fn take_remote_task(
     execution.clear_remote_group(worker);
     let stays = match stage {
         0 => needs_remote_workers(execution, stage, group, now),
+        _ if execution.graph[stage - 1].is_reduce_side => {
+            stage < open_stages && needs_remote_workers(execution, stage, group, now)
+        }
         _ => stage < open_stages && !is_throttled(execution, stage, group),
     };
     let index = stays.then(|| execution.graph[stage].pop_any(group))??;
@@ -200,7 +207,10 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
         true => target.workers().all(is_behind),
         false => !tasks.is_merge() && target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
     };
-    is_overloaded || are_all_members_absent(execution, stage, group, now)
+    let is_worth_a_hop = tasks.is_map()
+        || !execution.graph[stage - 1].is_reduce_side
+        || f64::from(target.ready) > f64::from(tasks.width) * MIN_SHARE_LEFT_FOR_SECOND_HOP;
+    (is_overloaded && is_worth_a_hop) || are_all_members_absent(execution, stage, group, now)
 }
 
 fn are_all_members_absent(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {

@@ -22,6 +22,13 @@ impl BitSet {
         new
     }
 
+    /// How many of its numbers are at most `bit`.
+    pub fn count_up_to(&self, bit: u32) -> usize {
+        let last = bit as usize / 64;
+        let before: u32 = (0..last).map(|at| self.word(at).count_ones()).sum();
+        (before + (self.word(last) << (63 - bit % 64)).count_ones()) as usize
+    }
+
     pub fn contains(&self, bit: u32) -> bool {
         self.word(bit as usize / 64) & 1 << (bit % 64) != 0
     }

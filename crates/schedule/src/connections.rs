@@ -91,9 +91,11 @@ fn plan_stage(planned: &mut ConnectionSet, graph: &TaskGraph, stage: usize, work
     let readers = &graph[stage];
     let mut sources = vec![BitSet::default(); readers.groups.len()];
     if producers.is_merge() {
-        for group in producers.groups.iter().filter(|group| !group.members.is_empty()) {
+        for group in &producers.groups {
             for (&owner, &next) in group.owners.iter().zip(&group.next_groups) {
-                sources[next as usize].insert(group.members[owner as usize].worker.into());
+                if let Some(owner) = group.members.get(owner as usize) {
+                    sources[next as usize].insert(owner.worker.into());
+                }
             }
         }
     } else {

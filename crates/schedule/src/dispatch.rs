@@ -11,8 +11,6 @@
 
 use std::time::Duration;
 
-use tidewater_model::{AttemptId, Source};
-
 use crate::balance::{self, LoadBalancer};
 use crate::compact::BitSet;
 use crate::execution::Execution;
@@ -84,17 +82,22 @@ impl Dispatcher<'_> {
     }
 
     fn take_local(&mut self, is_queued: bool) -> Option<TaskId> {
-        let merge = (0..self.open_stages).find_map(|stage| self.take_merge(stage));
-        merge.or_else(|| (0..self.open_stages).find_map(|stage| self.take_map_or_reduce(stage, is_queued)))
+        let stages = 0..self.open_stages;
+        (stages.clone().find_map(|stage| self.take_merge(stage, true)))
+            .or_else(|| stages.clone().find_map(|stage| self.take_map_or_reduce(stage, is_queued)))
+            .or_else(|| stages.filter(|_| !is_queued).find_map(|stage| self.take_merge(stage, false)))
     }
 
-    fn take_merge(&mut self, stage: usize) -> Option<TaskId> {
+    /// With `can_wait`, a merge whose sources are very busy is left for later.
+    fn take_merge(&mut self, stage: usize, can_wait: bool) -> Option<TaskId> {
         let tasks = Some(&mut self.execution.graph[stage]).filter(|tasks| tasks.is_merge())?;
         let index = self.execution.workers[self.worker].memberships_in(stage).find_map(|membership| {
             let group = membership.group as usize;
-            tasks
-                .pop(group, QueueKind::Member(membership.member))
-                .or_else(|| tasks.pop(group, QueueKind::Shared))
+            let own = match tasks.is_reduce_side {
+                true => tasks.pop_least_contended(membership.member, can_wait),
+                false => tasks.pop(group, QueueKind::Member(membership.member)),
+            };
+            own.or_else(|| tasks.pop(group, QueueKind::Shared))
         })?;
         Some(TaskId { stage, index })
     }
@@ -178,6 +181,11 @@ impl Dispatcher<'_> {
             let worker = &workers[member.worker];
             !worker.attempts.is_empty() || self.now > worker.seen_at
         })?;
+        // A stolen merge of a reduce-side merge sends its rows twice, so its owner must be over a wave behind.
+        if graph[stage].is_reduce_side {
+            let waiting = group.members[victim as usize].queue.len() as usize;
+            return (waiting > graph[stage].source_sets() + 1).then_some(victim);
+        }
         let slice = group.owners.iter().position(|&owner| owner == victim)?;
         let sources: BitSet = group.workers().map(u32::from).collect();
         let readers = &graph[stage + 1].groups[group.next_groups[slice] as usize];
@@ -189,19 +197,4 @@ impl Dispatcher<'_> {
         ((cost <= MAX_CONNECTIONS_OF_CHEAP_STEAL || is_far_behind) && budget.affords(cost, workers))
             .then_some(victim)
     }
-}
-
-/// The runs that a task reads, by holder, and the set of those holders. Each reader starts with the holder
-/// after itself, so that they do not all ask the same one first.
-pub fn sources(execution: &Execution, task: TaskId, reader: WorkerIdx) -> (Vec<Source>, BitSet) {
-    let graph = &execution.graph;
-    let run = |input| graph.accepted(input).expect("a ready task's inputs are done");
-    let mut runs: Vec<_> = graph.inputs(task).map(run).collect();
-    runs.sort_unstable_by_key(|&(holder, run)| (holder.wrapping_sub(reader + 1), run));
-    let by_holder = || runs.chunk_by(|a, b| a.0 == b.0);
-    let source = |runs: &[(WorkerIdx, AttemptId)]| Source {
-        holder: execution.workers[runs[0].0].id,
-        runs: runs.iter().map(|&(_, run)| run).collect(),
-    };
-    (by_holder().map(source).collect(), by_holder().map(|runs| u32::from(runs[0].0)).collect())
 }

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use tidewater_model::{FileId, InputFile, Location, WorkerId};
 
+use crate::adoption::Adoption;
 use crate::compact::{TaskQueue, mix};
 use crate::execution::Execution;
-use crate::graph::{LocalityGroup, MemberQueue, Membership, QueueKind, TaskState};
+use crate::graph::{LocalityGroup, MemberQueue, Membership, QueueKind, TaskState, assign_parts};
 use crate::job::Job;
 use crate::workers::WorkerIdx;
 
@@ -36,7 +37,7 @@ struct TeamMember {
 
 impl Layout {
     /// Forms every stage's groups from the workers that are usable now.
-    pub fn form_groups(&mut self, job: &Job, execution: &mut Execution, now: Duration) {
+    pub fn form_groups(&mut self, job: &Job, execution: &mut Execution, adoption: &Adoption, now: Duration) {
         for (split, file) in job.splits.starts(&job.plan.input) {
             let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
             execution.graph[0].split_groups.push((split, group));
@@ -55,7 +56,7 @@ impl Layout {
             if !execution.graph[stage - 1].is_merge() {
                 teams = vec![everyone.clone()];
             }
-            teams = form_stage_groups(execution, stage, &teams);
+            teams = form_stage_groups(execution, adoption, stage, &teams);
         }
         order.iter().for_each(|&worker| self.add_worker(execution, worker));
         for (file, holders) in std::mem::take(&mut self.early_moves) {
@@ -171,22 +172,25 @@ pub fn distribute_splits(job: &Job, execution: &mut Execution) {
 /// own parts.
 fn form_stage_groups(
     execution: &mut Execution,
+    adoption: &Adoption,
     stage: usize,
     teams: &[Vec<TeamMember>],
 ) -> Vec<Vec<TeamMember>> {
     let fan_in = execution.graph[stage].fan_in as usize;
     let is_merge = execution.graph[stage].is_merge();
+    let is_reduce_side = execution.graph[stage].is_reduce_side;
     let width = if is_merge { execution.graph[stage].width as usize } else { 0 };
     let mut next_teams = vec![Vec::new(); teams.len() * width];
     for (part, team) in teams.iter().enumerate() {
         // Rounding down makes rows a little long. In a row that is too short, some would own two slices.
         let rows = if width > 1 { team.len() / fan_in } else { team.len().div_ceil(fan_in) }.max(1);
+        let rows = if is_reduce_side { 1 } else { rows };
         for row in 0..rows {
             let group = execution.graph[stage].groups.len();
-            let open_batch = (!is_merge).then_some(part as u32);
+            let open_batches = vec![(!is_merge).then_some(part as u32); execution.graph[stage].source_sets()];
             execution.graph[stage].groups.push(LocalityGroup {
                 part: part as u32,
-                open_batch,
+                open_batches,
                 ..LocalityGroup::default()
             });
             for member in &team[row * team.len() / rows..(row + 1) * team.len() / rows] {
@@ -197,7 +201,10 @@ fn form_stage_groups(
             }
             let formed = &mut execution.graph[stage].groups[group];
             let members = formed.members.len().max(1);
-            formed.owners = (0..width).map(|slice| ((slice + group) % width % members) as u32).collect();
+            formed.owners = match is_reduce_side {
+                true => assign_parts(width as u32, &formed.members, adoption.merged_runs(stage)),
+                false => (0..width).map(|slice| ((slice + group) % width % members) as u32).collect(),
+            };
             formed.next_groups = vec![0; width];
             for (slice, &owner) in formed.owners.iter().enumerate() {
                 let worker = formed.members.get(owner as usize).map(|member| member.worker);

@@ -295,7 +295,7 @@ impl Schedule {
             return;
         }
         let execution = &mut self.execution;
-        self.layout.form_groups(&self.job, execution, now);
+        self.layout.form_groups(&self.job, execution, &self.adoption, now);
         self.balancer.budget =
             ConnectionBudget::for_grid(&execution.graph, execution.workers.usable().count());
         self.adoption.keep_disjoint_batches(execution);
@@ -343,17 +343,20 @@ impl Schedule {
             let serial = u64::from(task.index) + self.retries.failures(task).len() as u64;
             copies = self.result.choose_replicas(&execution.workers, worker, serial);
         }
-        let (sources, holders) = dispatch::sources(execution, task, worker);
-        self.balancer.budget.charge(&execution.graph, task, worker, &holders);
-        self.metrics.connections.add(worker, &holders);
+        let inputs = execution.inputs_of(task);
+        let stage = &execution.graph[task.stage];
+        let input_bytes = stage.batch_of(task.index).map_or(0, |batch| batch.bytes) / u64::from(stage.width);
+        self.balancer.budget.charge(&execution.graph, task, worker, &inputs.holders);
+        self.metrics.connections.add(worker, &inputs.holders);
         self.metrics.count_start(&self.job, &mut execution.graph, task, now);
         Task {
             job: self.job.id,
             attempt: execution.start_attempt(task, worker, copies.clone(), is_queued, now),
             stage: StageId(task.stage as u8),
             ranges: execution.graph[task.stage].ranges_of(task.index),
-            covers: execution.graph.covers(task),
-            sources,
+            covers: inputs.covers.clone(),
+            sources: inputs.sources_for(worker),
+            input_bytes: ByteCount(input_bytes),
             copies,
         }
     }
@@ -363,8 +366,8 @@ impl Schedule {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
-        let covers = execution.graph.covers(task);
-        if usize::from(sealed.stage.0) != task.stage || sealed.ranges != ranges || sealed.covers != covers {
+        let covers = &execution.inputs_of(task).covers;
+        if usize::from(sealed.stage.0) != task.stage || sealed.ranges != ranges || sealed.covers != *covers {
             let message = format!(
                 "{} on {} was to cover {covers} in {ranges}, but covers {} in {}",
                 self.job.describe(&execution.graph, task),

@@ -273,6 +273,7 @@ impl JobMetrics {
         ShuffleReport {
             levels: first.map_or(0, |exchange| exchange.levels()),
             fan_in: first
+                .filter(|exchange| !exchange.merges_on_reducers)
                 .and_then(|exchange| exchange.merges.first())
                 .map_or_else(all_workers, |level| level.fan_in),
             bytes: execution.graph.stages().iter().map(|stage| stage.metrics.received).sum(),

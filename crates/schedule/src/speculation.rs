@@ -68,7 +68,7 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
     let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
     for &(task, slow) in stragglers {
         let runners: Vec<WorkerIdx> = execution.runners(task).collect();
-        let youngest = runners.iter().max_by_key(|&&worker| execution.attempt(task, worker).id);
+        let youngest = runners.iter().max_by_key(|&&worker| execution.attempt(task, worker).sequence);
         if free.is_empty() || runners.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {
             continue;
         }

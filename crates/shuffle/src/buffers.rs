@@ -7,14 +7,19 @@ use tidewater_machine::SharedSlice;
 /// The unused parts of one region, by their offsets. Neighbouring parts are always joined.
 pub(crate) struct BufferPool {
     free: BTreeMap<usize, SharedSlice>,
+    empty: SharedSlice,
 }
 
 impl BufferPool {
-    pub fn new(region: SharedSlice) -> Self {
-        Self { free: BTreeMap::from([(region.range().start, region)]) }
+    pub fn new(mut region: SharedSlice) -> Self {
+        let empty = region.split_off(region.len());
+        Self { free: BTreeMap::from([(region.range().start, region)]), empty }
     }
 
     pub fn allocate(&mut self, bytes: usize) -> Option<SharedSlice> {
+        if bytes == 0 {
+            return Some(self.empty.split_off(0));
+        }
         let (&offset, _) = self.free.iter().find(|(_, part)| part.len() >= bytes)?;
         let mut buffer = self.free.remove(&offset)?;
         self.release(buffer.split_off(bytes));

@@ -1,8 +1,8 @@
 //! The shuffle service: it holds a worker's runs, serves them to other workers, and fetches its own tasks'
 //! input. It moves opaque blocks, and knows nothing about what is in them.
 //!
-//! Readers pull. A task first asks its sources what their runs cover and how large each bucket is
-//! ([`MapOutputStats`]). If the coverage adds up, a [`Fetcher`] requests *transfers* of about a mebibyte,
+//! Readers pull. A reduce task first asks its sources what their runs cover and how large each bucket is
+//! ([`MapOutputStats`]), and a merge task learns that with the data. A [`Fetcher`] requests *transfers* of about a mebibyte,
 //! each gathered from all the runs that one worker holds. A transfer is requested only when there is a
 //! buffer for it, which gives backpressure: a slow reader costs its sources no memory.
 //!
@@ -12,10 +12,12 @@ mod buffers;
 mod fetch;
 mod protocol;
 mod serve;
+mod sources;
 mod stats;
 mod store;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,7 +56,7 @@ impl Shuffle {
 
     /// Forgets a job, and removes its runs. It blocks.
     pub fn drop_job(&self, job: JobId) {
-        self.cached_sizes.lock().take_if(|sizes| sizes.job == job);
+        self.cached_sizes.lock().take_if(|sizes| sizes.job() == job);
         self.runs.remove(job, |_| true);
     }
 

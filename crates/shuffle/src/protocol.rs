@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{AttemptId, Coverage, JobId, StageId, TaskError, WorkerId};
+use tidewater_model::{AttemptId, Coverage, JobId, RunSet, StageId, TaskError, WorkerId};
 
 /// On any message. The longest name some thousands of runs or buckets.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -14,9 +14,50 @@ pub enum Request {
     Describe(Selection),
     /// Some of the selection's bytes, taken run by run and spill by spill.
     ///
-    /// Answered by a `Result<Vec<Piece>, Lost>`, then the bytes without frames, and then a
+    /// Answered by a `Result<Header, Lost>`, then the bytes without frames, and then a
     /// `Result<(), Lost>` that says whether they could all be read.
-    Transfer(Selection, Range<u64>),
+    Transfer(Selection, Extent),
+}
+
+/// Which of a selection's bytes a transfer is for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Extent {
+    Bytes(Range<u64>),
+    /// All of them, or none if there are more than this. The header then includes the runs' coverage.
+    AllIfAtMost(u64),
+}
+
+impl Extent {
+    pub fn start(&self) -> u64 {
+        match self {
+            Self::Bytes(bytes) => bytes.start,
+            Self::AllIfAtMost(_) => 0,
+        }
+    }
+
+    /// The size of a transfer from a selection of this size.
+    pub fn body_bytes(&self, selection_bytes: u64) -> u64 {
+        match *self {
+            Self::Bytes(ref bytes) => bytes.end.saturating_sub(bytes.start),
+            Self::AllIfAtMost(limit) if selection_bytes <= limit => selection_bytes,
+            Self::AllIfAtMost(_) => 0,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub pieces: Vec<Piece>,
+    /// The size of the whole selection.
+    pub selection_bytes: u64,
+    /// What each run covers, for [`Extent::AllIfAtMost`].
+    pub covers: Vec<Coverage>,
+}
+
+impl Header {
+    pub fn body_bytes(&self) -> u64 {
+        self.pieces.iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
+    }
 }
 
 /// Some buckets of some runs, which `stage` sealed.
@@ -24,7 +65,7 @@ pub enum Request {
 pub struct Selection {
     pub job: JobId,
     pub stage: StageId,
-    pub runs: Vec<AttemptId>,
+    pub runs: RunSet,
     pub buckets: Range<u32>,
 }
 

@@ -4,7 +4,6 @@
 //! are sent without frames. When the reader stalls, the buffer is released, and the unsent bytes are read
 //! again once the socket has room.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use tidewater_net::{Connection, NetError, PATIENCE};
 use tokio::time::timeout;
 
 use crate::RunStore;
-use crate::protocol::{Lost, MAX_MESSAGE_BYTES, Piece, Request, Selection};
+use crate::protocol::{Extent, Lost, MAX_MESSAGE_BYTES, Request, Selection};
 use crate::store::Unread;
 
 /// How long a buffer is kept for a reader that takes nothing.
@@ -50,10 +49,10 @@ impl RunStore {
                 let description = timeout(PATIENCE, self.clone().describe(selection)).await?;
                 Ok(connection.send_message(&description).await?)
             }
-            Request::Transfer(selection, bytes) => {
+            Request::Transfer(selection, extent) => {
                 // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
                 connection.gather_packets(true);
-                let sent = self.send_transfer(connection, selection, bytes).await;
+                let sent = self.send_transfer(connection, selection, extent).await;
                 connection.gather_packets(false);
                 sent
             }
@@ -64,11 +63,10 @@ impl RunStore {
         self: &Arc<Self>,
         connection: &mut Connection,
         selection: Selection,
-        bytes: Range<u64>,
+        extent: Extent,
     ) -> Result<(), ServeError> {
-        let located = timeout(PATIENCE, self.clone().locate(selection, bytes)).await?;
-        let header: Result<&[Piece], &Lost> = located.as_ref().map(|(pieces, _)| &pieces[..]);
-        connection.send_message(&header).await?;
+        let located = timeout(PATIENCE, self.clone().locate(selection, extent)).await?;
+        connection.send_message(&located.as_ref().map(|(header, _)| header)).await?;
         let Ok((_, mut unread)) = located else { return Ok(()) };
         let outcome = self.send_bytes(connection, &mut unread).await?;
         send_padding(connection, unread.bytes()).await?;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use tidewater_machine::Cancel;
-use tidewater_model::{Coverage, Failure, JobId, Source, StageId, Task, TaskError, WorkerId};
+use tidewater_model::{Coverage, JobId, Ranges, Task, TaskError, WorkerId};
 use tidewater_net::Service;
 use tokio::task::JoinSet;
 
 use crate::protocol::{Description, Lost, MAX_MESSAGE_BYTES, Request, Selection};
+use crate::sources::{Sources, check_coverage, join_coverage};
 use crate::{MAX_REQUESTS_IN_FLIGHT, Shuffle, with_disk_timeout};
 
 /// The most bucket sizes, over all sources, that are requested ahead of the task that needs them.
@@ -17,7 +18,7 @@ const MAX_SIZES_AHEAD: usize = 32 << 10;
 
 /// What a task's sources hold of its buckets.
 pub struct MapOutputStats {
-    sources: Arc<SourceSizes>,
+    sizes: Arc<SourceSizes>,
     pub buckets: Range<u32>,
     /// About what each bucket's rows take, over all sources, when they are packed and not compressed.
     pub packed_sizes: Vec<u64>,
@@ -26,9 +27,7 @@ pub struct MapOutputStats {
 
 /// What some sources said about some buckets. Runs never change, so it stays true.
 pub(crate) struct SourceSizes {
-    pub job: JobId,
-    stage: StageId,
-    sources: Vec<Source>,
+    sources: Sources,
     buckets: Range<u32>,
     covers: Coverage,
     /// For each source, without its coverage.
@@ -47,64 +46,61 @@ impl Shuffle {
         ahead: u32,
         cancel: &Cancel,
     ) -> Result<MapOutputStats, TaskError> {
-        let cached = self.cached_sizes.lock().clone().filter(|sizes| sizes.include(task, &buckets));
-        let sources = match cached {
-            Some(sources) => sources,
+        let sources = Sources::of(task);
+        let cached = self.cached_sizes.lock().clone().filter(|sizes| sizes.include(&sources, &buckets));
+        let sizes = match cached {
+            Some(sizes) => sizes,
             None => {
-                let max_ahead = (MAX_SIZES_AHEAD / task.sources.len().max(1)) as u32;
+                let max_ahead = (MAX_SIZES_AHEAD / sources.len().max(1)) as u32;
                 let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
-                let sources = Arc::new(self.ask_sources(task, buckets.start..end, cancel)?);
+                let sizes = Arc::new(self.ask_sources(sources, task.ranges, buckets.start..end, cancel)?);
                 if end > buckets.end {
-                    *self.cached_sizes.lock() = Some(sources.clone());
+                    *self.cached_sizes.lock() = Some(sizes.clone());
                 }
-                sources
+                sizes
             }
         };
-        if sources.covers != task.covers {
-            let message =
-                format!("the runs for {} cover {} and not {}", task.ranges, sources.covers, task.covers);
-            return Err(Failure::internal(message).into());
-        }
+        check_coverage(task.ranges, &sizes.covers, &task.covers)?;
         let mut packed_sizes = vec![0; buckets.len()];
         let mut rows = 0.0;
-        for (source, description) in sources.descriptions.iter().enumerate() {
+        for (source, description) in sizes.descriptions.iter().enumerate() {
             let described = description.sizes.iter().map(|&size| size as f64).sum::<f64>().max(1.0);
-            for (total, &size) in packed_sizes.iter_mut().zip(sources.sizes(source, &buckets)) {
+            for (total, &size) in packed_sizes.iter_mut().zip(sizes.of_source(source, &buckets)) {
                 *total += (size as f64 / described * description.packed_bytes as f64).ceil() as u64;
                 rows += size as f64 / described * description.rows as f64;
             }
         }
-        Ok(MapOutputStats { sources, buckets, packed_sizes, estimated_rows: rows.ceil() as u64 })
+        Ok(MapOutputStats { sizes, buckets, packed_sizes, estimated_rows: rows.ceil() as u64 })
     }
 
     fn ask_sources(
         &self,
-        task: &Task,
+        sources: Sources,
+        ranges: Ranges,
         buckets: Range<u32>,
         cancel: &Cancel,
     ) -> Result<SourceSizes, TaskError> {
-        let job = task.job;
-        let stage = StageId(task.stage.0 - 1);
-        let describe = |source: &Source| {
-            let selection = Selection { job, stage, runs: source.runs.clone(), buckets: buckets.clone() };
-            self.clone().describe(source.holder, selection)
-        };
-        let requests = futures::stream::iter(task.sources.iter().map(describe).collect::<Vec<_>>());
+        let requests = futures::stream::iter(0..sources.len()).map({
+            let shuffle = self.clone();
+            let sources = sources.clone();
+            let buckets = buckets.clone();
+            move |source| {
+                shuffle
+                    .clone()
+                    .describe(sources.get(source).holder, sources.selection(source, buckets.clone()))
+            }
+        });
         // The set aborts the requests if the task is cancelled.
         let mut asking = JoinSet::new();
         asking.spawn_on(requests.buffered(MAX_REQUESTS_IN_FLIGHT).try_collect::<Vec<_>>(), &self.runtime);
         let answered = self.block_on(asking.join_next(), cancel)?.and_then(Result::ok);
         let mut descriptions = answered.ok_or(TaskError::Cancelled)??;
-        let covers =
-            Coverage::disjoint_union(descriptions.iter().flat_map(|description| &description.covers))
-                .map_err(|overlap| {
-                    Failure::internal(format!("the runs for {} overlap: {overlap}", task.ranges))
-                })?;
+        let covers = join_coverage(ranges, descriptions.iter().flat_map(|description| &description.covers))?;
         for description in &mut descriptions {
             description.covers = Vec::new();
             description.sizes.resize(buckets.len(), 0);
         }
-        Ok(SourceSizes { job, stage, sources: task.sources.clone(), buckets, covers, descriptions })
+        Ok(SourceSizes { sources, buckets, covers, descriptions })
     }
 
     async fn describe(self, holder: WorkerId, selection: Selection) -> Result<Description, TaskError> {
@@ -122,30 +118,30 @@ impl Shuffle {
 }
 
 impl SourceSizes {
-    fn include(&self, task: &Task, buckets: &Range<u32>) -> bool {
-        (self.job, self.stage.0 + 1, &self.sources) == (task.job, task.stage.0, &task.sources)
-            && self.buckets.start <= buckets.start
-            && buckets.end <= self.buckets.end
+    pub fn job(&self) -> JobId {
+        self.sources.job
     }
 
-    fn sizes(&self, source: usize, span: &Range<u32>) -> &[u64] {
+    fn include(&self, sources: &Sources, buckets: &Range<u32>) -> bool {
+        self.sources == *sources && self.buckets.start <= buckets.start && buckets.end <= self.buckets.end
+    }
+
+    fn of_source(&self, source: usize, span: &Range<u32>) -> &[u64] {
         &self.descriptions[source].sizes[(span.start - self.buckets.start) as usize..][..span.len()]
     }
 }
 
 impl MapOutputStats {
-    /// What the runs themselves say that they cover.
-    pub fn covers(&self) -> &Coverage {
-        &self.sources.covers
+    pub(crate) fn covers(&self) -> &Coverage {
+        &self.sizes.covers
     }
 
-    /// Exactly what each source will send of a span.
-    pub(crate) fn bytes_by_source(&self, span: &Range<u32>) -> impl Iterator<Item = u64> {
-        (0..self.sources.sources.len()).map(move |source| self.sources.sizes(source, span).iter().sum())
+    pub(crate) fn sources(&self) -> &Sources {
+        &self.sizes.sources
     }
 
-    pub(crate) fn selection(&self, source: usize, buckets: Range<u32>) -> (WorkerId, Selection) {
-        let SourceSizes { job, stage, ref sources, .. } = *self.sources;
-        (sources[source].holder, Selection { job, stage, runs: sources[source].runs.clone(), buckets })
+    /// Exactly what a source will send of a span.
+    pub(crate) fn bytes_from(&self, source: usize, span: &Range<u32>) -> u64 {
+        self.sizes.of_source(source, span).iter().sum()
     }
 }

@@ -10,7 +10,7 @@ use tidewater_model::{AttemptId, Coverage, JobId, StageId};
 use tidewater_run::{Run, Stretch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::protocol::{Description, Lost, MAX_MESSAGE_BYTES, Piece, Selection};
+use crate::protocol::{Description, Extent, Header, Lost, MAX_MESSAGE_BYTES, Piece, Selection};
 
 const CHUNK_BYTES: usize = 384 << 10;
 
@@ -51,6 +51,25 @@ impl Unread {
         if let Some((_, stretch)) = self.0.front_mut() {
             stretch.narrow(bytes..stretch.bytes());
         }
+    }
+
+    fn truncate(&mut self, mut bytes: u64) {
+        self.0.retain_mut(|(_, stretch)| {
+            stretch.narrow(0..stretch.bytes().min(bytes));
+            bytes -= stretch.bytes();
+            stretch.bytes() > 0
+        });
+    }
+
+    fn pieces(&self) -> Vec<Piece> {
+        let mut pieces = Vec::<Piece>::new();
+        for (run, stretch) in &self.0 {
+            match pieces.last_mut() {
+                Some(piece) if piece.run == *run => piece.bytes += stretch.bytes(),
+                _ => pieces.push(Piece { run: *run, bytes: stretch.bytes() }),
+            }
+        }
+        pieces
     }
 
     /// As much from the front as fits one chunk. A stretch that would fit the next chunk whole is not cut.
@@ -121,7 +140,7 @@ impl RunStore {
 
     fn select(&self, selection: &Selection) -> Result<Vec<(AttemptId, Arc<HeldRun>)>, Lost> {
         let (runs, wanted) = (self.runs.lock(), &selection.buckets);
-        let find = |&attempt: &AttemptId| {
+        let find = |attempt: AttemptId| {
             let held = runs
                 .get(&(selection.job, attempt))
                 .ok_or_else(|| Lost::new(attempt, "it is not held here"))?;
@@ -162,27 +181,24 @@ impl RunStore {
     pub(crate) async fn locate(
         self: Arc<Self>,
         selection: Selection,
-        wanted: Range<u64>,
-    ) -> Result<(Vec<Piece>, Unread), Lost> {
+        extent: Extent,
+    ) -> Result<(Header, Unread), Lost> {
         on_disk_thread(move || {
-            let (mut pieces, mut unread, mut position) = (Vec::<Piece>::new(), Unread::default(), 0);
-            for (run, held) in self.select(&selection)? {
-                for mut stretch in
-                    held.run.stretches(&selection.buckets).map_err(|error| Lost::new(run, error))?
-                {
-                    let (start, end) = (position, position + stretch.bytes());
-                    position = end;
-                    if wanted.start.max(start) < wanted.end.min(end) {
-                        stretch.narrow(wanted.start.max(start) - start..wanted.end.min(end) - start);
-                        match pieces.last_mut() {
-                            Some(piece) if piece.run == run => piece.bytes += stretch.bytes(),
-                            _ => pieces.push(Piece { run, bytes: stretch.bytes() }),
-                        }
-                        unread.0.push_back((run, stretch));
-                    }
-                }
+            let runs = self.select(&selection)?;
+            let mut unread = Unread::default();
+            for (run, held) in &runs {
+                let stretches =
+                    held.run.stretches(&selection.buckets).map_err(|error| Lost::new(*run, error))?;
+                unread.0.extend(stretches.into_iter().map(|stretch| (*run, stretch)));
             }
-            Ok((pieces, unread))
+            let selection_bytes = unread.bytes();
+            unread.advance(extent.start());
+            unread.truncate(extent.body_bytes(selection_bytes));
+            let covers = match extent {
+                Extent::Bytes(_) => Vec::new(),
+                Extent::AllIfAtMost(_) => runs.iter().map(|(_, held)| held.covers.clone()).collect(),
+            };
+            Ok((Header { pieces: unread.pieces(), selection_bytes, covers }, unread))
         })
         .await
     }

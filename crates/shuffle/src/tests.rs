@@ -3,26 +3,31 @@
 use std::collections::BTreeMap;
 
 use tidewater_machine::SharedMemory;
-use tidewater_model::{AttemptId, Coverage, FailureKind, Ranges, Source, StageId, Task, TaskStats, WorkerId};
+use tidewater_model::{
+    AttemptId, ByteCount, Coverage, FailureKind, Ranges, Source, SourceList, StageId, Task, TaskStats,
+    WorkerId,
+};
 use tidewater_net::{ClusterId, Identity, Listener, Service};
 use tidewater_run::{Buckets, RunBuilder, RunMemory, Seal, SpillSink, SpillSummary};
 use tokio::runtime::Runtime;
 
 use super::*;
-use crate::protocol::{Request, Selection};
+use crate::protocol::{Extent, Request, Selection};
 
 const JOB: JobId = JobId(1);
 const BUCKETS: u32 = 4;
 /// Room for two serving buffers.
 const SERVING_BYTES: usize = 768 << 10;
 
+/// What each run holds of each bucket.
+type Contents = BTreeMap<(AttemptId, u32), Vec<u8>>;
+
 struct Cluster {
     runtime: Runtime,
     /// Worker `n` is at position `n - 1`.
     workers: Vec<Shuffle>,
     sources: Vec<Source>,
-    /// What each run holds of each bucket.
-    contents: BTreeMap<(AttemptId, u32), Vec<u8>>,
+    contents: Contents,
 }
 
 impl Cluster {
@@ -70,54 +75,77 @@ impl Cluster {
         let held = HeldRun { run: run.finish(), stage: StageId(0), covers: Coverage::one(split) };
         self.workers[holder as usize - 1].runs.insert(JOB, attempt, held);
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
-            Some(source) => source.runs.push(attempt),
-            None => self.sources.push(Source { holder: WorkerId(holder), runs: vec![attempt] }),
+            Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
+            None => {
+                self.sources.push(Source { holder: WorkerId(holder), runs: [attempt].into_iter().collect() })
+            }
         }
         attempt
     }
 
-    /// Fetches every bucket as a span of its own, on the first worker.
-    fn fetch(&self, splits: u32, memory: usize) -> Result<BTreeMap<(AttemptId, u32), Vec<u8>>, TaskError> {
+    /// Fetches every bucket as a span of its own, on the first worker. With an estimate of a bucket's size,
+    /// it does so without asking for the sizes first.
+    fn fetch(&self, splits: u32, memory: usize, estimate: Option<u64>) -> Result<Contents, TaskError> {
         let task = Task {
             job: JOB,
             attempt: AttemptId { term: 2, serial: 1 },
             stage: StageId(1),
             ranges: Ranges { start: 0, end: 1 },
             covers: Coverage::all(splits),
-            sources: self.sources.clone(),
+            sources: SourceList::new(self.sources.clone().into(), 1),
+            input_bytes: ByteCount(estimate.unwrap_or(0)),
             copies: Vec::new(),
         };
+        let shuffle = &self.workers[0];
         let cancel = Cancel::default();
-        let stats = Arc::new(self.workers[0].map_output_stats(&task, 0..BUCKETS, BUCKETS, &cancel)?);
         // SAFETY: nothing else uses this memory.
-        let buffers = unsafe { SharedMemory::create(memory).unwrap().slice(0..memory) };
-        let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
-        let mut fetcher = self.workers[0].fetch(stats, spans, buffers, &cancel);
-        let mut fetched = BTreeMap::<_, Vec<u8>>::new();
-        for bucket in 0..BUCKETS {
-            let mut unfinished_source = None;
-            while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
-                assert!(unfinished_source.is_none_or(|holder| holder == transfer.holder));
-                unfinished_source = (!transfer.is_last_of_source).then_some(transfer.holder);
-                let mut bytes = &transfer.data[..];
-                for piece in &transfer.pieces {
-                    let bytes = bytes.split_off(..piece.bytes as usize).unwrap();
-                    fetched.entry((piece.run, bucket)).or_default().extend(bytes);
-                }
+        let buffers = || unsafe { SharedMemory::create(memory).unwrap().slice(0..memory) };
+        let mut fetched = Contents::new();
+        if estimate.is_some() {
+            for bucket in 0..BUCKETS {
+                read_span(
+                    &mut shuffle.fetch_all(&task, bucket..bucket + 1, buffers(), &cancel),
+                    bucket,
+                    &mut fetched,
+                )?;
             }
+        } else {
+            let stats = Arc::new(shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, &cancel)?);
+            let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
+            let mut fetcher = shuffle.fetch_spans(stats, spans, buffers(), &cancel);
+            (0..BUCKETS).try_for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched))?;
         }
         Ok(fetched)
     }
 }
 
+fn read_span(fetcher: &mut Fetcher, bucket: u32, fetched: &mut Contents) -> Result<(), TaskError> {
+    let mut unfinished_source = None;
+    while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
+        assert!(unfinished_source.is_none_or(|holder| holder == transfer.holder));
+        unfinished_source = (!transfer.is_last_of_source).then_some(transfer.holder);
+        let mut bytes = &transfer.data[..];
+        for piece in &transfer.pieces {
+            let bytes = bytes.split_off(..piece.bytes as usize).unwrap();
+            fetched.entry((piece.run, bucket)).or_default().extend(bytes);
+        }
+    }
+    Ok(())
+}
+
 #[test]
-fn every_byte_arrives_once_and_in_its_span_whatever_the_memory() {
+fn every_byte_arrives_once_and_in_its_span_whatever_the_memory_and_the_estimate() {
     let mut cluster = Cluster::start(5);
     for split in 0..20 {
         cluster.add_run(u64::from(split % 5 + 1), split, [1, 700, 30_000, 500_000][split as usize % 4]);
     }
     for memory in [20_000, 300_001, 16 << 20] {
-        assert!(cluster.fetch(20, memory).unwrap() == cluster.contents, "in {memory} bytes");
+        for estimate in [None, Some(0), Some(2_600_000), Some(1 << 30)] {
+            assert!(
+                cluster.fetch(20, memory, estimate).unwrap() == cluster.contents,
+                "{memory}, {estimate:?}"
+            );
+        }
     }
 }
 
@@ -127,10 +155,12 @@ fn sources_that_overlap_or_leave_a_gap_are_refused() {
         let mut cluster = Cluster::start(2);
         cluster.add_run(1, splits[0], 10);
         cluster.add_run(2, splits[1], 10);
-        let Err(TaskError::Fatal(failure)) = cluster.fetch(2, 4096) else {
-            panic!("{splits:?} was accepted")
-        };
-        assert!(failure.kind == FailureKind::Internal && failure.message.contains(wanted), "{failure}");
+        for estimate in [None, Some(20)] {
+            let Err(TaskError::Fatal(failure)) = cluster.fetch(2, 4096, estimate) else {
+                panic!("{splits:?} was accepted")
+            };
+            assert!(failure.kind == FailureKind::Internal && failure.message.contains(wanted), "{failure}");
+        }
     }
 }
 
@@ -140,7 +170,7 @@ fn a_run_that_is_gone_is_named() {
     cluster.add_run(2, 0, 10);
     let gone = cluster.add_run(2, 1, 10);
     cluster.workers[1].runs.remove(JOB, |run| run == gone);
-    assert!(matches!(cluster.fetch(2, 4096), Err(TaskError::RunLost { run, .. }) if run == gone));
+    assert!(matches!(cluster.fetch(2, 4096, None), Err(TaskError::RunLost { run, .. }) if run == gone));
 }
 
 /// If each of them kept a buffer until its timeout, the healthy reader's request would time out first.
@@ -148,10 +178,11 @@ fn a_run_that_is_gone_is_named() {
 fn readers_that_stall_do_not_starve_a_healthy_one() {
     let mut cluster = Cluster::start(2);
     let run = cluster.add_run(2, 0, 8 << 20);
-    let selection = Selection { job: JOB, stage: StageId(0), runs: vec![run], buckets: 0..BUCKETS };
-    let request = Request::Transfer(selection, 0..32 << 20);
+    let selection =
+        Selection { job: JOB, stage: StageId(0), runs: [run].into_iter().collect(), buckets: 0..BUCKETS };
+    let request = Request::Transfer(selection, Extent::Bytes(0..32 << 20));
     let stall =
         |_| cluster.runtime.block_on(cluster.workers[0].dialer.call(WorkerId(2), Service::Shuffle, &request));
     let _stalled: Vec<_> = (0..12).map(stall).map(Result::unwrap).collect();
-    assert!(cluster.fetch(1, 4 << 20).unwrap() == cluster.contents);
+    assert!(cluster.fetch(1, 4 << 20, None).unwrap() == cluster.contents);
 }

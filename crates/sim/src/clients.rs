@@ -121,6 +121,10 @@ impl Client {
             let world = &mut *self.sim.world();
             let (manifest, table) = (input.as_ref().map(|it| &it.manifest), save_as.map(String::from));
             let mut plan = workload::plan(&mut world.random, world.scenario.workers, manifest, table.clone());
+            if world.scenario.merges_on_reducers {
+                let workers = world.scenario.workers as u32;
+                plan.exchanges.fill_with(|| workload::reduce_side_merge(&mut world.random, workers));
+            }
             let is_poisoned = world.ledger.jobs.get(&id).is_some_and(|job| job.is_poisoned);
             if is_poisoned && manifest.is_none() && world.scenario.poison == Some(Poison::AbortEverywhere) {
                 // With far more tasks than workers, the job must not try each of them once before it fails.

@@ -219,11 +219,11 @@ impl Hand {
     /// Like the engine, it reports the coverage of the runs that it read, and refuses an overlap.
     async fn gather(&self, task: &Task) -> Result<(Coverage, Content), TaskError> {
         let (mut covers, mut content) = (Vec::new(), Content::default());
-        for source in &task.sources {
+        for source in task.sources.iter() {
             let at = self.dial(source.holder).await?;
             let world = self.sim.world();
             let runs = &world.machines[at].process.as_ref().expect("it has just answered").runs;
-            for &id in &source.runs {
+            for id in source.runs.iter() {
                 let lost =
                     || TaskError::RunLost { holder: source.holder, run: id, detail: "no such run".into() };
                 let run = runs.get(&(task.job, id)).ok_or_else(lost)?;

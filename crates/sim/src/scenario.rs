@@ -59,6 +59,8 @@ pub struct Scenario {
     pub is_gentle: bool,
     /// What some of the jobs do to their workers.
     pub poison: Option<Poison>,
+    /// Whether every exchange is a reduce-side merge.
+    pub merges_on_reducers: bool,
     pub bug: Option<Bug>,
     /// Whether to print what happens.
     pub trace: bool,
@@ -95,6 +97,7 @@ impl Scenario {
             only: None,
             is_gentle: false,
             poison: None,
+            merges_on_reducers: false,
             bug: None,
             trace: false,
         }

@@ -123,5 +123,18 @@ fn exchange(random: &mut SmallRng, workers: u32) -> Exchange {
         2 => (2 * side, vec![level(2), level(2 * side)]),
         _ => (side * side, vec![level(side)]),
     };
-    Exchange { name: "group".into(), ranges, merges }
+    Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false }
+}
+
+/// It may be planned for one worker fewer than there are, as when the leader takes no tasks.
+pub fn reduce_side_merge(random: &mut SmallRng, workers: u32) -> Exchange {
+    let parts = workers - random.random_range(0..=1);
+    let fan_in = random.random_range(parts.div_ceil(4)..=parts);
+    let merges = vec![Level { parts, fan_in, batch_pieces: random.random_range(1..=3) * fan_in }];
+    Exchange {
+        name: "group".into(),
+        ranges: parts * random.random_range(1..=3),
+        merges,
+        merges_on_reducers: true,
+    }
 }

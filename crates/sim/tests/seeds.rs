@@ -131,6 +131,13 @@ fn a_machine_that_keeps_crashing_fails_no_job() {
 }
 
 #[test]
+fn reduce_side_merges_keep_every_promise() {
+    for_seeds(20_000..21_500, |scenario| {
+        check(Scenario { merges_on_reducers: true, workers: scenario.workers.min(60), ..scenario }).unwrap();
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for_seeds(0..200, |scenario| assert_eq!(run(scenario), run(scenario), "seed {}", scenario.seed));
     assert_ne!(run(Scenario::from_seed(1)), run(Scenario::from_seed(2)));

@@ -29,7 +29,12 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
             split_size: size,
             folders: Default::default(),
         },
-        exchanges: vec![Exchange { name: "group".into(), ranges: splits.min(4) as u32, merges: Vec::new() }],
+        exchanges: vec![Exchange {
+            name: "group".into(),
+            ranges: splits.min(4) as u32,
+            merges: Vec::new(),
+            merges_on_reducers: false,
+        }],
         program: Bytes::new(),
         result_schema: Bytes::new(),
         destination: Destination { table: table.map(String::from), copies: 3 },

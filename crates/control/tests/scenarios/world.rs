@@ -238,9 +238,9 @@ impl World {
                 return Err(TaskError::Peer { peer, detail: "silent".into() });
             }
         }
-        for source in &task.sources {
+        for source in task.sources.iter() {
             let runs = &self.machines[self.place_of(source.holder)].runs;
-            if let Some(&run) = source.runs.iter().find(|&&run| !runs.contains(&(task.job, run))) {
+            if let Some(run) = source.runs.iter().find(|&run| !runs.contains(&(task.job, run))) {
                 return Err(TaskError::RunLost { holder: source.holder, run, detail: "gone".into() });
             }
         }

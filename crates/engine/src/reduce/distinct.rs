@@ -3,23 +3,30 @@
 //! A span's rows are sorted again, into *sheaves* of a few thousand that fit the processor's cache.
 //! A sheaf has all the rows of its values, so [`DistinctCounter`] can count them and forget them.
 //!
+//! After a reduce-side merge the rows are in sheaves already, as sub-buckets, and are only gathered.
+//!
 //! A sheaf that turns out too large holds a hot value that the sample missed. Its rows become pairs,
 //! which take longer but need no more memory.
 
 use std::ops::Range;
 
-use tidewater_aggregate::{BATCH_BYTES, Batch, DistinctCounter, Grouping, Stream, StreamId};
-use tidewater_model::TaskError;
-use tidewater_run::{Block, Buckets, Partitioner, Run, Unpacker};
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, DistinctCounter, Grouping, Stream, StreamId};
+use tidewater_model::{Failure, TaskError};
+use tidewater_run::{Block, Buckets, Partitioner, Run, RunBuilder, Unpacker};
 
 use super::Reduce;
 use super::complete::Completer;
+use crate::input::ExchangeReader;
 use crate::outlet::{Outlet, Spool};
+use crate::services::InputStats;
 
 const SHEAF_ROWS: u64 = 4 << 10;
 const SHEAF_BYTES: u64 = BATCH_BYTES as u64 / 2;
 const LARGEST_SHEAF_ROWS: usize = 16 << 10;
 const LARGEST_SHEAF_BYTES: usize = 6 * BATCH_BYTES;
+/// On average. Sheaves differ in size, and hardly any may pass the largest.
+const MAX_PRESORTED_ROWS: u64 = LARGEST_SHEAF_ROWS as u64 / 4 * 3;
+const MAX_PRESORTED_BYTES: u64 = 3 * SHEAF_BYTES;
 /// A sheaf's share of the buffer. With less, spills would be mostly headers.
 const LEAST_BYTES_PER_SHEAF: usize = 4 << 10;
 
@@ -38,13 +45,22 @@ pub fn run(reduce: Reduce) -> Result<(), TaskError> {
         outlet: Outlet::new(attempt, exchange + 1, 0, None, shares)?,
     };
     for span in &spans {
-        let sheaves = sheaves_for(input.bytes_in(span), reduce);
-        rows.restart(sheaves.clone());
-        reader.read_span(span, &mut |id, batch| match grouping.stream(id) {
-            Stream::Rows { .. } => rows.push(id, &batch),
-            Stream::Pairs { .. } => counter.pairs.add(id, &batch),
-            partials @ Stream::Partials { .. } => counter.outlet.add(partials, &batch),
-        })?;
+        let sheaves = match presorted_sheaves(span, reduce) {
+            Some(sheaves) => {
+                rows.restart(sheaves.clone());
+                counter.gather_span(&mut reader, span, &mut rows)?;
+                sheaves
+            }
+            None => {
+                let sheaves = sheaves_for(input.bytes_in(span), reduce);
+                rows.restart(sheaves.clone());
+                reader.read_span(span, &mut |id, batch| match grouping.stream(id) {
+                    Stream::Rows { .. } => rows.push(id, &batch),
+                    _ => counter.add_unsorted(id, &batch),
+                })?;
+                sheaves
+            }
+        };
         match rows.take_spilled()? {
             None => counter.count_sheaves(&rows.buffer, sheaves.span)?,
             Some(run) => counter.count_spilled(&run, &mut rows.buffer)?,
@@ -55,11 +71,27 @@ pub fn run(reduce: Reduce) -> Result<(), TaskError> {
     counter.outlet.finish()
 }
 
+fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
+    (input.estimated_rows as f64 * bytes as f64 / input.bytes_in(&input.buckets).max(1) as f64) as u64
+}
+
 fn sheaves_for(bytes: u64, Reduce { input, shares, .. }: Reduce) -> Buckets {
-    let rows =
-        (input.estimated_rows as f64 * bytes as f64 / input.bytes_in(&input.buckets).max(1) as f64) as u64;
-    let wanted = (rows / SHEAF_ROWS).max(bytes / SHEAF_BYTES);
+    let wanted = (estimated_rows(bytes, input) / SHEAF_ROWS).max(bytes / SHEAF_BYTES);
     Buckets::all(wanted.min((shares.rows / LEAST_BYTES_PER_SHEAF) as u64).max(1) as u32)
+}
+
+/// A span's sub-buckets, unless it has more rows than the planner expected and they are too large to count.
+fn presorted_sheaves(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
+    let Reduce { attempt, exchange, input, shares } = reduce;
+    let level = attempt.job.plan.exchanges[exchange].merges.len();
+    let sub_buckets = attempt.job.sub_buckets(exchange, level);
+    let sheaves =
+        Buckets { span: span.clone(), ..attempt.job.buckets(exchange, level, None) }.subdivided(sub_buckets);
+    let count = sheaves.span.len() as u64;
+    let bytes = input.bytes_in(span);
+    let are_small =
+        estimated_rows(bytes, input) / count <= MAX_PRESORTED_ROWS && bytes / count <= MAX_PRESORTED_BYTES;
+    (sub_buckets > 1 && shares.rows > 0 && are_small).then_some(sheaves)
 }
 
 struct Counter<'a> {
@@ -72,6 +104,35 @@ struct Counter<'a> {
 }
 
 impl Counter<'_> {
+    /// Takes pairs and partials. Rows come here only if one block of them is larger than their whole buffer.
+    fn add_unsorted(&mut self, id: StreamId, records: &Batch) -> Result<(), TaskError> {
+        match self.grouping.stream(id) {
+            Stream::Rows { .. } => {
+                Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
+                    .into())
+            }
+            Stream::Pairs { .. } => self.pairs.add(id, records),
+            partials @ Stream::Partials { .. } => self.outlet.add(partials, records),
+        }
+    }
+
+    /// Moves the blocks of rows to their sheaves without unpacking them.
+    fn gather_span(
+        &mut self,
+        reader: &mut ExchangeReader,
+        span: &Range<u32>,
+        rows: &mut Spool<RunBuilder>,
+    ) -> Result<(), TaskError> {
+        let grouping = self.grouping;
+        let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
+        let mut add = |id, records: Batch| self.add_unsorted(id, &records);
+        reader.read_blocks(span, |block| {
+            let is_rows = matches!(grouping.stream(block.stream), Stream::Rows { .. });
+            if is_rows && rows.push_block(&block)? { Ok(()) } else { unpacker.feed(block, &mut add) }
+        })?;
+        unpacker.flush(&mut add)
+    }
+
     fn count_sheaves(&mut self, buffer: &Partitioner, sheaves: Range<u32>) -> Result<(), TaskError> {
         // Sheaves are nearly empty where most records were pairs, and each costs a visit to every set's table.
         let size = |block: Block| block.size_at_least((SHEAF_BYTES / SHEAF_ROWS) as usize) as u64;

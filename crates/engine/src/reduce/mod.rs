@@ -17,8 +17,8 @@ use crate::services::InputStats;
 
 pub fn run(attempt: &Attempt, exchange: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
-    let purpose = job.program.exchanges[exchange].0;
-    let input = attempt.input_stats(exchange, job.plan.exchanges[exchange].merges.len())?;
+    let purpose = job.program.exchanges[exchange].purpose;
+    let input = attempt.input_stats(exchange)?;
     let reduce = Reduce { attempt, exchange, shares: Shares::reduce(&job.program, purpose), input: &input };
     let mut stats = TaskStats::default();
     match purpose {
@@ -44,6 +44,7 @@ impl<'a> Reduce<'a> {
     }
 
     fn read(&self, spans: &[Range<u32>]) -> Result<ExchangeReader<'a>, TaskError> {
-        ExchangeReader::new(self.attempt, self.exchange, spans, self.shares.input)
+        let level = self.attempt.job.plan.exchanges[self.exchange].merges.len();
+        ExchangeReader::new(self.attempt, self.exchange, level, spans, self.shares.input)
     }
 }

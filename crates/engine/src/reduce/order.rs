@@ -46,8 +46,7 @@ pub struct Contenders<'a> {
 impl<'a> Contenders<'a> {
     pub fn new(reduce: Reduce<'a>) -> Result<Self, TaskError> {
         let Reduce { attempt, exchange, shares, .. } = reduce;
-        let spool =
-            Spool::output(attempt, exchange + 1, attempt.job.buckets(exchange + 1, 0, None), shares.buffer)?;
+        let spool = Spool::output(attempt, exchange + 1, 0, None, shares.buffer)?;
         let first = attempt.job.program.query.limit().map(|_| sorter(reduce, shares.result));
         Ok(Self { reduce, first, spool })
     }

@@ -99,7 +99,7 @@ impl<'a> Session<'a> {
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
         Ok(Output {
             stats: TaskStats { received_bytes, transfers, ..outcome? },
-            covers: self.input.as_ref().map_or(&self.task.covers, |input| input.covers()).clone(),
+            covers: self.fetcher.as_ref().map_or(Ok(&self.task.covers), Fetcher::covers)?.clone(),
             run: self.run.map(RunBuilder::finish),
             files: self.saved_files,
         })
@@ -122,17 +122,26 @@ impl<'a> Session<'a> {
     }
 
     fn start_fetch(&mut self, spans: Vec<Range<u32>>, memory: usize) -> Result<(), TaskError> {
-        let input = self.input.clone().ok_or_else(invalid_call)?;
-        let is_described = |span: &Range<u32>| {
-            input.buckets.start <= span.start && span.start <= span.end && span.end <= input.buckets.end
-        };
-        require(self.fetcher.is_none() && spans.iter().all(is_described))?;
+        require(self.task.stage.0 > 0 && self.fetcher.is_none())?;
         require((1..=self.layout.transfers.len()).contains(&memory))?;
         let start = self.layout.transfers.start;
         // SAFETY: an attempt has one fetcher, and the last attempt's has been dropped. The executor reads only
         // the buffer of the latest delivery, which the fetcher leaves alone until the next.
         let buffers = unsafe { self.shared.slice(start..start + memory) };
-        self.fetcher = Some(self.worker.shuffle.fetch(input, spans, buffers, self.cancel));
+        let shuffle = &self.worker.shuffle;
+        self.fetcher = Some(match (&self.input, &spans[..]) {
+            (Some(input), _) => {
+                let is_described = |span: &Range<u32>| {
+                    input.buckets.start <= span.start
+                        && span.start <= span.end
+                        && span.end <= input.buckets.end
+                };
+                require(spans.iter().all(is_described))?;
+                shuffle.fetch_spans(input.clone(), spans, buffers, self.cancel)
+            }
+            (None, [buckets]) => shuffle.fetch_all(self.task, buckets.clone(), buffers, self.cancel),
+            (None, _) => return Err(invalid_call()),
+        });
         Ok(())
     }
 

@@ -21,6 +21,9 @@ impl Execution {
         stage.set_state(task.index, TaskState::Done);
         stage.records[task.index as usize] = TaskRecord { serial, age, holder, state: TaskState::Done };
         stage.started.insert(task.index);
+        if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
+            self.batch_inputs.remove(task.stage, task.index / stage.width);
+        }
     }
 
     /// Lets the next stage read the run of a task that has just been accepted.
@@ -38,20 +41,23 @@ impl Execution {
     fn add_to_open_batch(&mut self, task: TaskId, run_bytes: u64, now: Duration) {
         let next = task.stage + 1;
         let group = self.reading_group(task);
+        let holder = self.graph[task.stage].records[task.index as usize].holder;
         let stage = &mut self.graph[next];
         let part = stage.groups[group].part;
-        let batch = stage.groups[group].open_batch.unwrap_or_else(|| stage.add_batch(part, group as u32));
-        stage.groups[group].open_batch = Some(batch);
+        let set = stage.source_set_of(holder);
+        let batch =
+            stage.groups[group].open_batches[set].unwrap_or_else(|| stage.add_batch(part, group as u32, set));
+        stage.groups[group].open_batches[set] = Some(batch);
         self.graph.join_batch(task, batch, run_bytes);
         let stage = &self.graph[next];
         if stage.batched[part as usize] == stage.pieces {
-            let rows: Vec<_> =
-                (0..stage.groups.len()).filter(|&row| stage.groups[row].part == part).collect();
-            rows.into_iter().for_each(|row| self.close_batch(next, row, now));
+            let open: Vec<_> =
+                stage.open_batches().filter(|&(row, _)| stage.groups[row].part == part).collect();
+            open.into_iter().for_each(|(row, set)| self.close_batch(next, row, set, now));
         } else if stage.batches[batch as usize].pieces >= stage.batch_pieces
-            || self.expects_no_input(next, group)
+            || self.expects_no_input(next, group, set)
         {
-            self.close_batch(next, group, now);
+            self.close_batch(next, group, set, now);
         }
     }
 
@@ -76,8 +82,9 @@ impl Execution {
         })
     }
 
-    /// Whether no member of a first-level row is running a task of the previous stage, or has one left to run.
-    fn expects_no_input(&self, stage: usize, row: usize) -> bool {
+    /// Whether no worker in one source set of a first-level row is running a task of the previous stage, or
+    /// has one left to run.
+    fn expects_no_input(&self, stage: usize, row: usize, set: usize) -> bool {
         let producers = &self.graph[stage - 1];
         let has_tasks_left = |group: u32| match producers.batches.get(group as usize) {
             Some(column) => column.wanted > producers.groups[group as usize].running,
@@ -88,23 +95,28 @@ impl Execution {
             worker.runs_stage(stage - 1)
                 || (worker.is_usable() && worker.memberships_in(stage - 1).any(|it| has_tasks_left(it.group)))
         };
-        let is_first_level = self.graph[stage].is_merge() && !producers.is_merge();
-        self.has_started && is_first_level && !self.graph[stage].groups[row].workers().any(is_producing)
+        let readers = &self.graph[stage];
+        let mut sources =
+            readers.groups[row].workers().filter(|&worker| readers.source_set_of(worker) == set);
+        // In a reduce-side merge each batch is a task for every worker, so none is closed for a mere lull.
+        let may_get_more = || readers.is_reduce_side && producers.groups.iter().any(|group| group.ready > 0);
+        let is_first_level = readers.is_merge() && !producers.is_merge();
+        self.has_started && is_first_level && !sources.any(is_producing) && !may_get_more()
     }
 
     /// A row also stops getting input when other workers take its members' last tasks.
     pub fn close_idle_batches(&mut self, now: Duration) {
         for stage in 1..self.graph.stage_count() {
-            for row in 0..self.graph[stage].groups.len() {
-                if self.graph[stage].groups[row].open_batch.is_some() && self.expects_no_input(stage, row) {
-                    self.close_batch(stage, row, now);
+            for (row, set) in self.graph[stage].open_batches().collect::<Vec<_>>() {
+                if self.expects_no_input(stage, row, set) {
+                    self.close_batch(stage, row, set, now);
                 }
             }
         }
     }
 
-    fn close_batch(&mut self, stage: usize, group: usize, now: Duration) {
-        let Some(number) = self.graph[stage].groups[group].open_batch.take() else { return };
+    fn close_batch(&mut self, stage: usize, group: usize, set: usize, now: Duration) {
+        let Some(number) = self.graph[stage].groups[group].open_batches[set].take() else { return };
         let batch = &mut self.graph[stage].batches[number as usize];
         batch.closed = true;
         batch.inputs.shrink_to_fit();
@@ -215,6 +227,7 @@ impl Execution {
             let stage = task.stage + 1;
             let batch = &mut self.graph[stage].batches[number as usize];
             batch.missing += 1;
+            self.batch_inputs.remove(stage, number);
             if batch.missing == 1 && batch.wanted > 0 {
                 self.graph[stage].tasks_of(number).for_each(|index| self.block(TaskId { stage, index }, now));
             }

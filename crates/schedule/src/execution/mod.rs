@@ -6,13 +6,18 @@
 //! - A worker has at most one attempt at a task.
 //! - An attempt that the schedule ends by itself is cancelled with a [`SchedulerAction`].
 
+mod attempt_ids;
+mod batch_inputs;
 mod lineage;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_model::{AttemptId, WorkerId};
 
+use self::attempt_ids::AttemptIds;
+use self::batch_inputs::{BatchInputs, BatchInputsCache};
 use crate::SchedulerAction;
 use crate::graph::{TaskGraph, TaskId, TaskState};
 use crate::speculation::{MIN_ABSENCE_TIMEOUT, STRAGGLER_FACTOR};
@@ -21,6 +26,8 @@ use crate::workers::{WorkerIdx, Workers};
 #[derive(Debug)]
 pub struct Attempt {
     pub id: AttemptId,
+    /// Later attempts have greater numbers, which is not true of their ids.
+    pub sequence: u64,
     group: usize,
     /// In the last stage, the other workers that get a replica of its files.
     pub replicas: Vec<WorkerId>,
@@ -38,7 +45,9 @@ pub struct Execution {
     /// Until the schedule has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
     attempts: BTreeMap<(TaskId, WorkerIdx), Attempt>,
-    last_attempt: AttemptId,
+    attempts_started: u64,
+    attempt_ids: AttemptIds,
+    batch_inputs: BatchInputsCache,
     actions: VecDeque<SchedulerAction>,
 }
 
@@ -49,7 +58,9 @@ impl Execution {
             workers: Workers::default(),
             has_started: false,
             attempts: BTreeMap::new(),
-            last_attempt: AttemptId { term, serial: 0 },
+            attempts_started: 0,
+            attempt_ids: AttemptIds::new(term),
+            batch_inputs: BatchInputsCache::default(),
             actions: VecDeque::new(),
         }
     }
@@ -80,6 +91,22 @@ impl Execution {
         self.attempts.range((task, 0)..=(task, WorkerIdx::MAX)).map(|(&(_, worker), _)| worker)
     }
 
+    /// What a task reads. All its inputs must be done.
+    pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
+        let width = self.graph[task.stage].width;
+        if let Some(cached) = self.batch_inputs.get(task.stage, task.index / width) {
+            return cached.clone();
+        }
+        let accepted = |input| self.graph.accepted(input).expect("a task that can run has its inputs");
+        let runs = self.graph.inputs(task).map(accepted).collect();
+        let inputs =
+            Arc::new(BatchInputs::new(runs, self.graph.covers(task), |worker| self.workers[worker].id));
+        if task.stage > 0 && width > 1 {
+            self.batch_inputs.insert(task.stage, task.index / width, inputs.clone());
+        }
+        inputs
+    }
+
     pub fn start_attempt(
         &mut self,
         task: TaskId,
@@ -88,12 +115,20 @@ impl Execution {
         is_queued: bool,
         now: Duration,
     ) -> AttemptId {
-        self.last_attempt.serial += 1;
-        let id = self.last_attempt;
+        self.attempts_started += 1;
+        let id = self.attempt_ids.next(worker, task.stage);
         self.graph.set_state(task, TaskState::Running);
         let group = self.graph.group_of(task);
         self.graph[task.stage].groups[group].running += 1;
-        let attempt = Attempt { id, group, replicas, is_queued, started: now, speculations: 0 };
+        let attempt = Attempt {
+            id,
+            sequence: self.attempts_started,
+            group,
+            replicas,
+            is_queued,
+            started: now,
+            speculations: 0,
+        };
         let earlier = self.attempts.insert((task, worker), attempt);
         assert!(earlier.is_none(), "a worker has at most one attempt at a task");
         self.workers[worker].attempts.push((id, task));

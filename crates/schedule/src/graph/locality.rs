@@ -22,8 +22,8 @@ pub struct LocalityGroup {
     /// stage that reads the result.
     pub owners: Vec<u32>,
     pub next_groups: Vec<u32>,
-    /// The batch that newly accepted runs join.
-    pub open_batch: Option<u32>,
+    /// For each source set, the batch that its newly accepted runs join.
+    pub open_batches: Vec<Option<u32>>,
     /// Tasks whose runs were lost, and which other tasks are waiting for.
     pub recovery: TaskQueue,
     /// Tasks that belong to no member in particular.
@@ -83,6 +83,13 @@ impl LocalityGroup {
 }
 
 impl Stage {
+    /// The groups and source sets that have an open batch.
+    pub fn open_batches(&self) -> impl Iterator<Item = (usize, usize)> + '_ {
+        self.groups.iter().enumerate().flat_map(|(row, group)| {
+            group.open_batches.iter().enumerate().filter_map(move |(set, batch)| batch.map(|_| (row, set)))
+        })
+    }
+
     pub fn pop(&mut self, group: usize, kind: QueueKind) -> Option<u32> {
         let mut queue = std::mem::take(self.groups[group].queue(kind));
         let task = queue.pop(|task| self.state(task) == TaskState::Ready && self.group_of(task) == group);

@@ -1,6 +1,7 @@
 //! A job's stages and tasks, the state of each task, and which runs each task reads.
 
 mod locality;
+mod reduce_side;
 mod stage;
 
 use std::ops::{Index, IndexMut, Range};
@@ -8,6 +9,7 @@ use std::ops::{Index, IndexMut, Range};
 use tidewater_model::{self as model, AttemptId, Coverage, StageId, TaskKey};
 
 pub use self::locality::{LocalityGroup, MemberQueue, Membership, QueueKind};
+pub use self::reduce_side::assign_parts;
 pub use self::stage::{Stage, TaskId, TaskRecord, TaskState};
 use crate::workers::WorkerIdx;
 

@@ -22,6 +22,7 @@ const MAX_RANGES: u32 = 1 << 20;
 const MAX_STAGES: usize = 32;
 /// A job may have a task for each so many bytes of the leader's cap. One takes about 28.
 const CAP_BYTES_PER_TASK: u64 = 128;
+const MAX_SOURCE_SETS: u32 = 256;
 const NO_BATCH: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +67,8 @@ pub struct Batch {
     /// The part of the level before that it reads. Zero in an exchange's first stage.
     pub part: u32,
     pub group: u32,
+    /// The source set that its inputs came from.
+    pub source_set: u16,
     pub inputs: Vec<u32>,
     pub pieces: u32,
     pub closed: bool,
@@ -88,6 +91,10 @@ pub struct Stage {
     pub width: u32,
     pub fan_in: u32,
     pub batch_pieces: u32,
+    /// Whether it is the merge level of a reduce-side merge. Any other stage has one source set.
+    pub is_reduce_side: bool,
+    /// For each source set, the running tasks that read from it.
+    pub running_by_source_set: Vec<u32>,
     pub records: Vec<TaskRecord>,
     /// For each task, the batch of the next stage that it has joined.
     readers: Vec<u32>,
@@ -116,12 +123,23 @@ impl Stage {
             for (level, merge) in shape.merges.iter().enumerate() {
                 let kind = model::Stage::Merge { exchange, level };
                 let stage = Self::new(kind, shape.ranges, pieces, merge.parts, before);
-                stages.push(Self { fan_in: merge.fan_in.max(1), batch_pieces: merge.batch_pieces, ..stage });
+                let fan_in = merge.fan_in.max(1);
+                let is_reduce_side = shape.merges_on_reducers;
+                let source_sets =
+                    if is_reduce_side { merge.parts.div_ceil(fan_in).min(MAX_SOURCE_SETS) } else { 1 };
+                let running_by_source_set = vec![0; source_sets as usize];
+                stages.push(Self {
+                    fan_in,
+                    batch_pieces: merge.batch_pieces,
+                    is_reduce_side,
+                    running_by_source_set,
+                    ..stage
+                });
                 before = merge.parts;
             }
             let kind = model::Stage::Reduce { exchange };
             let mut reduce = Self::new(kind, shape.ranges, pieces, shape.ranges, before);
-            (0..before).for_each(|part| _ = reduce.add_batch(part, part));
+            (0..before).for_each(|part| _ = reduce.add_batch(part, part, 0));
             stages.push(reduce);
             pieces = shape.ranges;
         }
@@ -137,6 +155,8 @@ impl Stage {
             width: parts / parts_before,
             fan_in: u32::MAX,
             batch_pieces: pieces,
+            is_reduce_side: false,
+            running_by_source_set: vec![0],
             records: Vec::new(),
             readers: Vec::new(),
             batches: Vec::new(),
@@ -156,8 +176,14 @@ impl Stage {
         self.readers.resize(total, NO_BATCH);
     }
 
-    pub fn add_batch(&mut self, part: u32, group: u32) -> u32 {
-        self.batches.push(Batch { part, group, wanted: self.width, ..Batch::default() });
+    pub fn add_batch(&mut self, part: u32, group: u32, source_set: usize) -> u32 {
+        self.batches.push(Batch {
+            part,
+            group,
+            source_set: source_set as u16,
+            wanted: self.width,
+            ..Batch::default()
+        });
         self.add_tasks(self.width);
         self.batches.len() as u32 - 1
     }
@@ -192,6 +218,8 @@ impl Stage {
         if !self.is_map() {
             let batch = &mut self.batches[(task / self.width) as usize];
             shift(&mut batch.wanted, |state| !matches!(state, TaskState::Unneeded | TaskState::Done));
+            let running = &mut self.running_by_source_set[usize::from(batch.source_set)];
+            shift(running, |state| state == TaskState::Running);
         }
     }
 
@@ -274,11 +302,14 @@ fn check(plan: &JobPlan) -> Result<(), Failure> {
         shape.ranges <= MAX_RANGES && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
     };
     if plan.exchanges.is_empty() || plan.stages().count() > MAX_STAGES {
-        return Err(Failure::invalid(format!("a plan needs an exchange, and at limit {MAX_STAGES} stages")));
+        return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MAX_STAGES} stages")));
+    }
+    if plan.exchanges.iter().any(|shape| shape.merges_on_reducers && shape.merges.len() != 1) {
+        return Err(Failure::invalid("a reduce-side merge must have exactly one merge level"));
     }
     match plan.exchanges.iter().find(|shape| !divides(shape)) {
         Some(shape) => Err(Failure::invalid(format!(
-            "exchange '{}' must have at limit {MAX_RANGES} ranges, which each level's parts divide",
+            "exchange '{}' must have at most {MAX_RANGES} ranges, which each level's parts divide",
             shape.name
         ))),
         None => Ok(()),

@@ -34,7 +34,12 @@ pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: B
 /// Each level is its parts, its fan-in and the pieces in a batch.
 pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
     let level = |&(parts, fan_in, batch_pieces)| Level { parts, fan_in, batch_pieces };
-    Exchange { name: "group".into(), ranges, merges: levels.iter().map(level).collect() }
+    Exchange {
+        name: "group".into(),
+        ranges,
+        merges: levels.iter().map(level).collect(),
+        merges_on_reducers: false,
+    }
 }
 
 pub fn plan(input: Input, exchanges: Vec<Exchange>) -> JobPlan {

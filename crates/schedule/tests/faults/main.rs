@@ -137,6 +137,44 @@ fn suspicions_right_or_wrong_never_change_the_answer() {
     }
 }
 
+/// Most exchanges are reduce-side merges, planned for a few more or fewer workers than there are.
+fn reduce_side_world(seed: u64, has_faults: bool) -> World {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut members = random_cluster(&mut random);
+    members.truncate(100);
+    let workers = members.len() as u32;
+    let mut plan = random_plan(&mut random, &members);
+    for shape in plan.exchanges.iter_mut().filter(|_| !seed.is_multiple_of(5)) {
+        let parts = (workers + random.random_range(0..=4)).saturating_sub(2).max(1);
+        let level =
+            (parts, random.random_range(1..=parts), random.random_range(1 + workers / 4..4 * workers + 4));
+        *shape =
+            Exchange { merges_on_reducers: true, ..exchange(parts * random.random_range(1..=4), &[level]) };
+    }
+    let mut world = World::new(seed, &members, plan);
+    if has_faults {
+        plan_random_faults(&mut random, &members, &mut world);
+        let suspect = random.random_range(0..members.len());
+        world.plan_fault(
+            random.random_range(0..6_000),
+            Fault::Suspicion(suspect, random.random_range(1..2_000)),
+        );
+    }
+    world
+}
+
+#[test]
+fn faults_during_a_reduce_side_merge_never_change_the_answer() {
+    for seed in seeds(800) {
+        println!("seed {seed}");
+        let mut world = reduce_side_world(seed, !seed.is_multiple_of(8));
+        if let Err(failure) = world.run() {
+            let is_excused = world.has_lost_input() && failure.message.contains("table file");
+            assert!(is_excused, "seed {seed}: {failure}");
+        }
+    }
+}
+
 #[test]
 fn a_clean_run_does_nothing_twice() {
     for seed in seeds(500) {

@@ -406,7 +406,7 @@ impl World {
 
     fn read(&self, task: &Task) -> Result<(Coverage, u64), TaskError> {
         let (mut sets, mut sum) = (Vec::new(), 0u64);
-        for (holder, &run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
+        for (holder, run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
             let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
             let (sealed, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
             assert_eq!(sealed.stage.0 + 1, task.stage.0);

@@ -196,8 +196,9 @@ impl Cluster {
     fn price(&mut self, worker: usize, task: Task) -> Job {
         let stage = self.plan.stage(task.stage);
         let (mut stats, mut sources, mut rows, mut own_s) = (TaskStats::default(), Vec::new(), 0.0, TASK_S);
-        for source in &task.sources {
-            let share = |run| self.runs[run].0 * f64::from(task.ranges.count()) / f64::from(self.runs[run].1);
+        for source in task.sources.iter() {
+            let share =
+                |run| self.runs[&run].0 * f64::from(task.ranges.count()) / f64::from(self.runs[&run].1);
             let read: f64 = source.runs.iter().map(share).sum();
             let mut wire_s = 0.0;
             if source.holder.0 as usize != worker {

@@ -212,6 +212,9 @@ pub struct Tuning {
     /// How many times a record may cross the network in an exchange
     #[arg(long, value_name = "L", value_parser = value_parser!(u32).range(1..))]
     pub levels: Option<u32>,
+    /// Whether workers fetch and merge their input in waves before they reduce it, with one level
+    #[arg(long, value_name = "true|false")]
+    pub merge_on_reducers: Option<bool>,
     /// Give each task less memory than its worker could
     #[arg(long, value_name = "SIZE")]
     pub task_memory: Option<ByteCount>,

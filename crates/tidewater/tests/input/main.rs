@@ -5,6 +5,7 @@ mod common;
 
 mod bad;
 mod exactness;
+mod exchanges;
 mod formats;
 mod growth;
 mod plans;
