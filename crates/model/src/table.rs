@@ -25,7 +25,7 @@ pub struct StoredFile {
 
 impl Manifest {
     pub fn rows(&self) -> u64 {
-        self.files.iter().map(|file| file.rows).sum()
+        self.files.iter().map(|file| file.rows).fold(0, u64::saturating_add)
     }
 
     pub fn size(&self) -> ByteCount {
