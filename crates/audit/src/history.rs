@@ -74,13 +74,15 @@ pub enum Fault {
     Join,
     /// Sent SIGTERM. It is recorded once the worker has gone, so nothing is excused while it winds down.
     Stop,
+    /// The processes that run its tasks are killed, again and again. Each kill is recorded, and excuses nothing.
+    KillExecutors,
 }
 
 /// What only somebody on the workers' machines can see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Sight {
-    /// `VmHWM`, as the kernel gave it.
+    /// The most that a worker and its executors were seen to hold together.
     PeakMemory { worker: String, bytes: u64, cap: u64 },
     /// A worker's process ended, though nobody had ended it.
     Crashed { worker: String, how: String },
@@ -106,12 +108,30 @@ pub struct Stamp {
 #[serde(rename_all = "snake_case")]
 pub enum Ask {
     Run(Run),
-    Put { table: String, stamp: Stamp, expected: String },
-    Get { table: String },
-    Drop { table: String },
-    Show { request: u32 },
-    Wait { request: u32 },
-    Cancel { request: u32 },
+    Put {
+        table: String,
+        stamp: Stamp,
+        expected: String,
+    },
+    Get {
+        table: String,
+    },
+    Drop {
+        table: String,
+    },
+    Show {
+        request: u32,
+    },
+    Wait {
+        request: u32,
+    },
+    Cancel {
+        request: u32,
+    },
+    /// A job that must fail with this cause. With none, it is the sending or cancelling of a job that never ends.
+    Hostile {
+        cause: Option<String>,
+    },
     Status,
 }
 
@@ -242,7 +262,7 @@ impl Ask {
         match self {
             Self::Run(Run { stamp, .. }) | Self::Put { stamp, .. } => Some(stamp.request),
             Self::Show { request } | Self::Wait { request } | Self::Cancel { request } => Some(*request),
-            Self::Get { .. } | Self::Drop { .. } | Self::Status => None,
+            Self::Get { .. } | Self::Drop { .. } | Self::Hostile { .. } | Self::Status => None,
         }
     }
 
@@ -256,6 +276,8 @@ impl Ask {
             Self::Show { .. } => "job show",
             Self::Wait { .. } => "job wait",
             Self::Cancel { .. } => "job cancel",
+            Self::Hostile { cause: Some(_) } => "run, of a query that crashes",
+            Self::Hostile { cause: None } => "run --detach or job cancel, of a query that never ends",
             Self::Status => "cluster status",
         }
     }

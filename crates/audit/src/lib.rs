@@ -12,6 +12,7 @@
 //! replay: that is the simulator's part.
 
 pub mod check;
+pub mod family;
 pub mod history;
 pub mod nemesis;
 pub mod rig;

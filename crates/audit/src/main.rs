@@ -97,6 +97,8 @@ fn soak(folder: &Path, seconds: u64, layout: &Layout, load: Load) -> io::Result<
     let (trial, began) = (Trial::start(layout, load, folder)?, Instant::now());
     let mut random = StdRng::seed_from_u64(load.seed);
     let episodes = std::iter::repeat_with(|| Episode::draw(&mut random, layout.workers));
+    let episodes = episodes
+        .map(|episode| if load.hostile { episode.with_killed_executors(layout.workers) } else { episode });
     let episodes = episodes.take_while(|_| began.elapsed().as_secs() < seconds);
     trial.play(episodes.inspect(|episode| eprintln!("{} {episode:?}", now())))
 }

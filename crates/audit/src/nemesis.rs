@@ -25,6 +25,8 @@ const LEAST_HOLD: Duration = Duration::from_secs(8);
 const STOP_BOUND: Duration = Duration::from_secs(26);
 /// A slow disk stands still for this long, again and again.
 const STUTTER: Duration = Duration::from_millis(400);
+/// Kills a worker's executors about twice a second.
+const EXECUTOR_KILL_CHANCE: f64 = 0.1;
 
 #[derive(Clone, Debug)]
 pub struct Episode {
@@ -41,7 +43,16 @@ impl Fault {
         use Fault::*;
         !matches!(
             self,
-            Kill | Pause | EmptyDisk | OldDisk | CorruptLog | Remove | FlipBits | Drain | Join | Stop
+            Kill | Pause
+                | EmptyDisk
+                | OldDisk
+                | CorruptLog
+                | Remove
+                | FlipBits
+                | Drain
+                | Join
+                | Stop
+                | KillExecutors
         )
     }
 
@@ -59,6 +70,14 @@ impl Episode {
         Self { leader: false, ..Self::of_leader(faults) }
     }
 
+    /// Also kills the executors of one more worker, if the other faults have left one of the `workers`.
+    pub fn with_killed_executors(mut self, workers: usize) -> Self {
+        if self.faults.len() < workers {
+            self.faults.push(Fault::KillExecutors);
+        }
+        self
+    }
+
     /// Within what is promised: one disk is destroyed at most, and a majority only stops or fills up.
     pub fn draw(random: &mut impl Rng, workers: usize) -> Self {
         let minority = (workers - 1) / 2;
@@ -70,8 +89,10 @@ impl Episode {
             faults = vec![fault; if random.random() { workers } else { minority + 1 }];
         }
         let count = if random.random() { 1 } else { random.random_range(1..=minority) };
+        let mut choices = <Fault as clap::ValueEnum>::value_variants().to_vec();
+        choices.retain(|&fault| fault != Fault::KillExecutors);
         while faults.len() < count {
-            let fault = *<Fault as clap::ValueEnum>::value_variants().choose(random).expect("not empty");
+            let fault = *choices.choose(random).expect("not empty");
             let clashes = |other: &Fault| {
                 (fault.spoils_disk() && other.spoils_disk()) || (fault, *other) == (Fault::Join, Fault::Join)
             };
@@ -143,7 +164,7 @@ impl<'a> Nemesis<'a> {
             let address = self.rig.address(machine).to_string();
             match fault {
                 Kill | PowerLoss | EmptyDisk | OldDisk | CorruptLog | Remove | Drain | SlowDisk => {}
-                Stop => continue,
+                Stop | KillExecutors => continue,
                 Pause => self.rig.signal(machine, Signal::STOP)?,
                 Partition | Blackout | Mute | Deaf | BrokenLink => self.cut(fault, machine)?,
                 FullDisk => self.rig.disk(machine)?.fill()?,
@@ -246,6 +267,13 @@ impl<'a> Nemesis<'a> {
         for machine in self.machines_with(&[Fault::FlipBits]) {
             if let Some(run) = self.rig.runs(machine).choose(&mut self.random) {
                 Flip::make(run.clone(), &mut self.random);
+            }
+        }
+        for machine in self.machines_with(&[Fault::KillExecutors]) {
+            if self.random.random_bool(EXECUTOR_KILL_CHANCE) {
+                let workers = vec![self.rig.address(machine).into(); self.rig.kill_executors(machine)];
+                let event = Event::Fault { at: now(), fault: Fault::KillExecutors, workers };
+                self.workload.caller.history.record(&event)?;
             }
         }
         for machine in self.machines_with(&[Fault::SlowDisk]) {

@@ -48,6 +48,7 @@ impl<'a> Outages<'a> {
         for event in history {
             let open = all.last_mut().filter(|outage| outage.whole == Millis::MAX);
             match (event, open) {
+                (Event::Fault { fault: Fault::KillExecutors, .. }, _) => {}
                 (Event::Fault { at, fault, workers }, open) => {
                     let strikes = workers.iter().map(|worker| Strike { at: *at, fault: *fault, worker });
                     match open {

@@ -75,6 +75,14 @@ fn a_run_counted_twice() {
 }
 
 #[test]
+fn a_hostile_query_succeeds_or_fails_for_another_cause() {
+    let hostile = |cause: &str, code| call((1, 2), Ask::Hostile { cause: Some(cause.into()) }, code);
+    expect(&[], 0, &[hostile("the cause", 1)]);
+    expect(&[Available], 0, &[hostile("the cause", 0)]);
+    expect(&[Available], 0, &[hostile("another cause", 1)]);
+}
+
+#[test]
 fn a_reader_gets_a_mixture() {
     let writes = [save((1, 2), 1, 1, 0), save((3, 6), 2, 1, 0)];
     expect(&[], 0, &[&writes[..], &[sees((4, 5), 1), sees((4, 5), 2)]].concat());

@@ -41,6 +41,13 @@ pub fn check(calls: &[&Call], requests: &Requests, outages: &Outages, verdict: &
 }
 
 fn is_excused(call: &Call, requests: &Requests, outages: &Outages) -> bool {
+    if let Ask::Hostile { cause: Some(cause) } = &call.ask {
+        match call.exit {
+            Exit::Code(0) => return false,
+            Exit::Code(1) if call.message.contains(cause) => return true,
+            _ => {}
+        }
+    }
     let request = call.ask.request().map(|number| &requests.0[&number]);
     let cause = call.job.as_ref().and_then(|job| job.cause.as_deref());
     // A job's failure is told again each time that somebody asks, so its whole life counts.
@@ -48,7 +55,9 @@ fn is_excused(call: &Call, requests: &Requests, outages: &Outages) -> bool {
     match (call.exit, cause) {
         (Exit::Code(4), _) => outages.around(call.began, call).any(|outage| !outages.has_majority(outage)),
         // Whether there should have been such a table or job is judged elsewhere.
-        (Exit::Code(2), _) => !matches!(call.ask, Ask::Run(_) | Ask::Put { .. } | Ask::Status),
+        (Exit::Code(2), _) => {
+            !matches!(call.ask, Ask::Run(_) | Ask::Put { .. } | Ask::Hostile { .. } | Ask::Status)
+        }
         (_, Some("cancelled")) => request.is_some_and(|request| request.was_cancelled_before(call.ended)),
         (_, Some("faults" | "refused")) | (Exit::Code(1 | 3), None) => {
             // With no cause in its report, it was not the job that failed, but the fetching of its result.

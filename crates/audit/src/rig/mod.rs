@@ -14,20 +14,25 @@ use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, kill_process, kill_process_group};
 
 pub use self::cgroup::Cgroup;
 pub use self::disk::Disk;
 pub use self::files::Flip;
 pub use self::sandbox::Sandbox;
 use self::sandbox::shell;
+use crate::family::{self, MemoryWatch};
 use crate::history::{Recorder, Sight};
+use crate::within;
 use crate::workload::{BUCKET, Services, Target};
 
 const CAP_BYTES: u64 = 64 << 20;
 const PORT: u16 = 7440;
+/// For the children of a worker to end after SIGKILL.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Layout {
@@ -47,7 +52,9 @@ struct Machine {
     address: String,
     /// Where its disk is mounted.
     mount: PathBuf,
+    /// It leads a process group, which its executors are in too.
     process: Option<Child>,
+    memory: Option<MemoryWatch>,
     cgroup: Option<Cgroup>,
     /// How many of the crashes in its log are in the history.
     logged_crashes: usize,
@@ -84,7 +91,7 @@ impl Rig {
             let address = format!("{}:{PORT}", ip(number));
             let name = format!("tidewater-audit-{high}-{low}-{number}");
             let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, CAP_BYTES))).flatten();
-            Machine { address, mount, process: None, cgroup, logged_crashes: 0 }
+            Machine { address, mount, process: None, memory: None, cgroup, logged_crashes: 0 }
         };
         let machines = mounts.into_iter().enumerate().map(machine).collect();
         Ok(Self {
@@ -165,34 +172,49 @@ impl Rig {
             .stdout(Stdio::null())
             .stderr(File::options().append(true).create(true).open(mount.with_extension("log"))?)
             .spawn()?;
+        self.machines[machine].memory = Some(MemoryWatch::start(process.id()));
         self.machines[machine].process = Some(process);
         Ok(())
     }
 
+    /// Signals the worker and its executors at once.
     pub fn signal(&self, machine: usize, signal: Signal) -> io::Result<()> {
         let process = self.machines[machine].process.as_ref();
-        Ok(process.map_or(Ok(()), |process| kill_process(Pid::from_child(process), signal))?)
+        Ok(process.map_or(Ok(()), |process| kill_process_group(Pid::from_child(process), signal))?)
     }
 
-    /// Kills them all at the same moment, and records their peak memory.
+    /// Kills the worker's executors and not the worker. Returns how many there were.
+    pub fn kill_executors(&self, machine: usize) -> usize {
+        let executors = self.machines[machine].process.iter().flat_map(|it| family::descendants(it.id()));
+        let pids = executors.filter_map(|pid| Pid::from_raw(pid as i32));
+        pids.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count()
+    }
+
+    /// Kills them all at the same moment, with their executors, and records their peak memory.
     pub fn kill(&mut self, machines: &[usize]) -> io::Result<()> {
         machines.iter().try_for_each(|&machine| self.signal(machine, Signal::STOP))?;
         for &machine in machines {
             self.has_ended(machine)?;
             self.record_memory(machine)?;
             let Some(mut process) = self.machines[machine].process.take() else { continue };
-            process.kill()?;
+            let executors = family::descendants(process.id());
+            kill_process_group(Pid::from_child(&process), Signal::KILL)?;
             process.wait()?;
+            if !within(EXIT_TIMEOUT, || !executors.iter().any(|&pid| family::is_alive(pid))) {
+                return Err(io::Error::other(format!("the executors {executors:?} outlived their machine")));
+            }
         }
         Ok(())
     }
 
+    /// The whole family gets SIGTERM, as it does from systemd.
     pub fn ask_to_stop(&self, machine: usize) -> io::Result<()> {
-        self.record_memory(machine).and_then(|()| self.signal(machine, Signal::TERM))
+        self.signal(machine, Signal::TERM)
     }
 
-    fn record_memory(&self, machine: usize) -> io::Result<()> {
-        let Some(bytes) = self.machines[machine].process.as_ref().and_then(peak_memory) else {
+    /// Ends the watch on a worker that has ended or is about to.
+    fn record_memory(&mut self, machine: usize) -> io::Result<()> {
+        let Some(bytes) = self.machines[machine].memory.take().map(|watch| watch.peak_bytes()) else {
             return Ok(());
         };
         self.history.saw(Sight::PeakMemory { worker: self.address(machine).into(), bytes, cap: CAP_BYTES })
@@ -203,6 +225,7 @@ impl Rig {
         self.record_logged_crashes(machine)?;
         let Some(process) = &mut self.machines[machine].process else { return Ok(true) };
         let Some(status) = process.try_wait()? else { return Ok(false) };
+        self.record_memory(machine)?;
         let Machine { address, mount, process, .. } = &mut self.machines[machine];
         *process = None;
         if !status.success() {
@@ -251,7 +274,9 @@ impl Drop for Rig {
     fn drop(&mut self) {
         let mut processes: Vec<_> =
             self.machines.iter_mut().filter_map(|machine| machine.process.take()).collect();
-        processes.iter_mut().for_each(|process| drop(process.kill()));
+        for process in &processes {
+            let _ = kill_process_group(Pid::from_child(process), Signal::KILL);
+        }
         // This thaws the disks, without which a process may never end.
         self.sandbox = None;
         processes.iter_mut().for_each(|process| drop(process.wait()));
@@ -267,10 +292,4 @@ fn or_say<T>(what: &str, made: io::Result<T>) -> Option<T> {
     use std::io::Write;
     // Not `eprintln!`, which a test that passes would hide.
     made.inspect_err(|error| drop(writeln!(io::stderr(), "NOT TESTED on this host: {what} ({error})"))).ok()
-}
-
-fn peak_memory(process: &Child) -> Option<u64> {
-    let status = fs::read_to_string(format!("/proc/{}/status", process.id())).ok()?;
-    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?;
-    Some(kibibytes.parse::<u64>().ok()? << 10)
 }

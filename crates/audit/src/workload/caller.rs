@@ -193,6 +193,9 @@ impl Caller {
         let mut answer: Value = serde_json::from_str(&text("stdout")).unwrap_or_default();
         let job = match &ask {
             Ask::Run(run) if run.detach => (exit == Exit::Code(0)).then(|| accepted(text("stdout").trim())),
+            Ask::Hostile { .. } if arguments.contains(&"--detach") => {
+                (exit == Exit::Code(0)).then(|| accepted(text("stdout").trim()))
+            }
             Ask::Run(_) => reported(&text("report"), &message),
             _ => job_in(&answer),
         };

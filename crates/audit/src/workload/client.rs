@@ -15,6 +15,12 @@ use crate::history::{Ask, Call, Door, Run, State};
 const REQUESTS_KEPT: usize = 16;
 const PLANS: [&[&str]; 4] =
     [&[], &["--split-size", "1MiB"], &["--fan-in", "2"], &["--levels", "2", "--split-size", "2MiB"]];
+const MERGING_PLANS: [&[&str]; 4] = [
+    &["--merge-on-reducers", "true"],
+    &["--merge-on-reducers", "true", "--split-size", "1MiB"],
+    &["--merge-on-reducers", "true", "--split-size", "256KiB"],
+    &["--merge-on-reducers", "true", "--task-memory", "8MiB"],
+];
 
 struct Request {
     door: Door,
@@ -145,7 +151,8 @@ impl<'a> Client<'a> {
     fn request(&mut self, save: Option<String>, repeatable: bool) -> Request {
         let stamp = self.workload.caller.new_stamp();
         let input = self.workload.inputs.choose(&mut self.random).expect("there are inputs");
-        let plan = PLANS.choose(&mut self.random).expect("there are plans");
+        let plans = if self.workload.load.merge_on_reducers { &MERGING_PLANS } else { &PLANS };
+        let plan = plans.choose(&mut self.random).expect("there are plans");
         let mut flags: Vec<String> =
             plan.iter().map(|&flag| flag.into()).chain(input.flags.clone()).collect();
         // Left to the planner, every job on one cluster would have runs of the same form.

@@ -9,6 +9,7 @@
 mod caller;
 mod client;
 mod content;
+mod hostile;
 mod services;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,8 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use tidewater_scans::Night;
 
 pub use self::caller::{CALL_BOUND, Caller, PATIENCE, Target};
@@ -46,6 +49,13 @@ pub struct Load {
     /// The scans that each job reads
     #[arg(long, default_value_t = 1_000_000)]
     pub rows: u64,
+    /// Make every rollup use the reduce-side merge
+    #[arg(long)]
+    pub merge_on_reducers: bool,
+    /// Add a client whose queries crash or never end, and in a soak, kill executors too. The program must be a
+    /// build for tests
+    #[arg(long)]
+    pub hostile: bool,
 }
 
 impl Load {
@@ -129,6 +139,10 @@ impl Workload {
             };
             let doors = (0..writers + readers).map(|_| Door::Command).chain(self.caller.doors());
             let mut threads: Vec<_> = doors.zip(0..).map(client).collect();
+            if self.load.hostile {
+                let mut random = StdRng::seed_from_u64(seed);
+                threads.push(scope.spawn(move || repeat(&mut || hostile::misbehave(self, &mut random))));
+            }
             let mut watch = || self.caller.status().map(|_| thread::sleep(BETWEEN_LOOKS));
             threads.push(scope.spawn(move || repeat(&mut watch)));
             let outcome = meanwhile();

@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use super::{
     BINARY, Outcome, Running, Signal, command, eventually, is_alive, peak_kib, python_path, scratch, signal,
+    watch_memory,
 };
 
 /// One entry of `cluster status --json`.
@@ -72,6 +73,7 @@ impl Cluster {
     pub fn with_options(options: &[&str], environment: Vec<(&'static str, String)>) -> Self {
         let cluster = Self { root: scratch(), environment, are_crashes_allowed: false };
         cluster.run(&[&["cluster", "up"], options].concat()).succeeded();
+        cluster.watch_memory();
         cluster
     }
 
@@ -79,6 +81,12 @@ impl Cluster {
     #[track_caller]
     pub fn up(&self) {
         self.run(&["cluster", "up"]).succeeded();
+        self.watch_memory();
+    }
+
+    #[track_caller]
+    fn watch_memory(&self) {
+        self.workers().iter().filter_map(|worker| worker.pid).for_each(watch_memory);
     }
 
     /// A path for the test's own files, beside the cluster's folder.
@@ -170,7 +178,7 @@ impl Drop for Cluster {
     }
 }
 
-/// No worker has died, and none has ever been over 64 MiB as the kernel counts it.
+/// No worker has died, and none has ever been over 64 MiB with its executors, as seen from outside or by itself.
 #[track_caller]
 pub fn check_workers(cluster: &Cluster) {
     const CAP_KIB: u64 = 64 << 10;

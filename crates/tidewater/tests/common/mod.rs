@@ -6,6 +6,7 @@
 mod cluster;
 mod gateway;
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -15,10 +16,13 @@ use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, Worker, check_workers};
 pub use gateway::{Gateway, TOKEN};
+use parking_lot::Mutex;
 use rustix::process::Pid;
 pub use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_audit::family::MemoryWatch;
+pub use tidewater_audit::family::{descendants, is_alive};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Far longer than anything takes, even on a loaded machine. Past it, something has hung.
@@ -96,24 +100,21 @@ pub fn signal(pid: u32, signal: Signal) {
     rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
-/// Whether any thread of the process is left. The first shows as a zombie while the others still hold its files.
-pub fn is_alive(pid: u32) -> bool {
-    let has_ended = |status: &str| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
-    std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| !has_ended(&status))
+static MEMORY_WATCHES: Mutex<BTreeMap<u32, MemoryWatch>> = Mutex::new(BTreeMap::new());
+
+/// Samples the memory of a process and its descendants from now on, unless that is being done already.
+pub fn watch_memory(pid: u32) {
+    let mut watches = MEMORY_WATCHES.lock();
+    watches.retain(|_, watch| !watch.has_ended());
+    watches.entry(pid).or_insert_with(|| MemoryWatch::start(pid));
 }
 
-/// The most memory that a living process has had, as the kernel counts it.
+/// The most memory that a living process has had: alone since it started, or with its descendants since
+/// [`watch_memory`].
 pub fn peak_kib(pid: u32) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    status
-        .split_once("VmHWM:")
-        .expect("a living process")
-        .1
-        .split_whitespace()
-        .next()
-        .unwrap()
-        .parse()
-        .unwrap()
+    watch_memory(pid);
+    let peak_bytes = MEMORY_WATCHES.lock().get(&pid).map(MemoryWatch::peak_bytes);
+    peak_bytes.filter(|_| is_alive(pid)).expect("a living process") >> 10
 }
 
 pub fn peak_mib(pid: u32) -> f64 {

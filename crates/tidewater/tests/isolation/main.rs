@@ -8,7 +8,7 @@ mod common;
 use std::collections::BTreeSet;
 use std::fs;
 
-use common::{Cluster, Running, Signal, check_workers, duckdb, eventually, is_alive, signal};
+use common::{Cluster, Running, Signal, check_workers, descendants, duckdb, eventually, is_alive, signal};
 
 /// Many splits, of which only one has the bad row.
 fn table_with_one_bad_row(cluster: &Cluster, how: &str) -> String {
@@ -44,13 +44,6 @@ fn worker_pids(cluster: &Cluster) -> BTreeSet<u32> {
     cluster.workers().iter().map(|worker| worker.pid.expect("a running worker")).collect()
 }
 
-fn children_of(pid: u32) -> Vec<u32> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let lists: Vec<_> =
-        threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok()).collect();
-    lists.iter().flat_map(|list| list.split_whitespace()).map(|child| child.parse().unwrap()).collect()
-}
-
 /// Waits until the only worker has started the job's last stage, and returns its executor and the job's id.
 fn await_last_stage(cluster: &Cluster) -> (u32, String) {
     let job = eventually("the last stage to start", || {
@@ -59,7 +52,7 @@ fn await_last_stage(cluster: &Cluster) -> (u32, String) {
         (cluster.ask(&["job", "show", &id])["stages"].as_array()?.last()?["running"] != 0).then_some(id)
     });
     let worker = cluster.leader().pid.unwrap();
-    (eventually("an executor", || children_of(worker).pop()), job)
+    (eventually("an executor", || descendants(worker).pop()), job)
 }
 
 #[test]
@@ -136,7 +129,7 @@ fn executors_that_are_killed_from_outside_cost_only_a_retry() {
     let sql = "SELECT count(DISTINCT v) AS n, sum(k) AS s FROM t";
     let job = cluster.spawn(&["run", sql, "--table", &format!("t={path}"), "--format", "csv"]);
     for &worker in &pids {
-        signal(eventually("an executor", || children_of(worker).pop()), Signal::KILL);
+        signal(eventually("an executor", || descendants(worker).pop()), Signal::KILL);
     }
     assert_eq!(job.wait().succeeded().stdout, "n,s\n10000000,59999997\n");
     assert_eq!(worker_pids(&cluster), pids);

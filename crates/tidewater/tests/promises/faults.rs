@@ -133,3 +133,20 @@ fn several_jobs_and_a_recovery_fit_in_a_cgroup_of_the_cap() {
     let load = Load { writers: 4, rows: 4_000_000, ..LOAD };
     check_with(&Layout { cgroups: true, ..layout(5) }, load, &[Episode::of_leader(&[Kill])]);
 }
+
+#[test]
+fn reduce_side_merges_run_beside_hostile_queries_while_executors_and_workers_die() {
+    let load = Load { seed: 2, rows: 1_000_000, merge_on_reducers: true, hostile: true, ..LOAD };
+    let episodes = [
+        Episode::of_leader(&[KillExecutors; 2]),
+        Episode::of_leader(&[Kill, KillExecutors]),
+        briefly(Episode::of_followers(&[Pause, EmptyDisk, KillExecutors])),
+        Episode::of_followers(&[FlipBits, KillExecutors]),
+        briefly(Episode::of_leader(&[PowerLoss; 5])),
+    ];
+    let (trial, folder) = start(&layout(5), load);
+    let verdict = trial.play(episodes).unwrap();
+    assert_kept(&verdict, folder);
+    assert!(verdict.counts["fault: KillExecutors"] > 0);
+    assert!(verdict.counts["run, of a query that crashes: Code(1)"] > 0);
+}

@@ -12,7 +12,8 @@ use tidewater_audit::rig::Layout;
 use tidewater_audit::trial::Trial;
 use tidewater_audit::workload::Load;
 
-const LOAD: Load = Load { seed: 1, writers: 2, readers: 1, rows: 400_000 };
+const LOAD: Load =
+    Load { seed: 1, writers: 2, readers: 1, rows: 400_000, merge_on_reducers: false, hostile: false };
 
 fn layout(workers: usize) -> Layout {
     Layout {
