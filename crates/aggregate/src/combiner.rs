@@ -17,6 +17,9 @@ pub type Emit<'a> = &'a mut dyn FnMut(StreamId, Batch) -> Result<(), TaskError>;
 
 /// A table must have room for every record of a step to be new, so steps are short.
 const STEP_ROWS: usize = 1024;
+/// A batch with more lanes than this is one step, if the memory would hold this many such batches.
+const MANY_LANES: usize = 32;
+const MIN_BATCHES_IN_MEMORY: usize = 8;
 /// A full table pays for itself only if it removes this share of its records.
 const WORTHWHILE: f64 = 0.2;
 /// The groups in a table that is kept only to catch hot keys. It stays in the cache.
@@ -72,6 +75,15 @@ impl Combiner {
             state.bypass_rows = state.bypass_rows.saturating_sub(batch.rows);
             state.small_rows = state.small_rows.saturating_sub(batch.rows);
             return emit(stream, batch.clone());
+        }
+        if batch.rows == 0 {
+            return Ok(());
+        }
+        // Every lane costs something in each step, even while it is zero, and a sum of doubles has dozens.
+        if batch.rows * batch.group_bytes() <= self.memory / MIN_BATCHES_IN_MEMORY
+            && batch.lanes.len() > MANY_LANES
+        {
+            return self.with_table(stream, batch, emit, |table| table.add(batch));
         }
         for step in batch.chunks(STEP_ROWS) {
             self.with_table(stream, &step, emit, |table| table.add(&step))?;

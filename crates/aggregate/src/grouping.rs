@@ -325,7 +325,7 @@ impl<'a> Encoder<'a> {
             let (field, array, mut lanes) = (&column.codec.field, &arguments[column.argument], Vec::new());
             column.codec.encode(array, recoding, &mut lanes)?;
             if column.states.len() > 1 {
-                Sum::of(field.data_type()).encode(field, array, &mut lanes)?;
+                Sum::of(field.data_type()).encode_canonical(field, array, &mut lanes)?;
             }
             encoded.values.push((lanes, ordinal::nulls(array)));
         }

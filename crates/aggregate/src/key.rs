@@ -213,14 +213,16 @@ fn with_literals<'a>(
     [lane, Lane::strings((0..rows).map(|row| if codes[row] == LITERAL { string(row) } else { &[] }))]
 }
 
-fn null_rows(nulls: &NullBuffer, mut visit: impl FnMut(usize)) {
-    (!nulls.inner()).set_indices().for_each(&mut visit);
-}
-
 pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: i64) -> Lane {
     let Some(nulls) = nulls else { return Lane::Words(words) };
     let mut words = Vec::from(words);
-    null_rows(nulls, |row| words[row] = filler);
+    for (words, valid) in words.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        // With no branch for each row, this is a vector loop.
+        for (row, word) in words.iter_mut().enumerate() {
+            let keep = (valid >> row & 1).wrapping_neg() as i64;
+            *word = *word & keep | filler & !keep;
+        }
+    }
     Lane::Words(words.into())
 }
 

@@ -80,7 +80,7 @@ impl Part {
         let sum = Sum::of(field.data_type());
         match self {
             Self::Nulls | Self::DistinctCount => vec![Op::COUNT],
-            Self::Sum | Self::DistinctSum => vec![Op::Add { carry: sum.carry() }; sum.lanes()],
+            Self::Sum | Self::DistinctSum => sum.ops(),
             Self::Min => vec![if strings { Op::MinString } else { Op::Min }],
             Self::Max => vec![if strings { Op::MaxString } else { Op::Max }],
         }

@@ -4,6 +4,7 @@
 mod common;
 
 mod bad;
+mod encodings;
 mod exactness;
 mod exchanges;
 mod formats;

@@ -1,0 +1,40 @@
+//! The compact forms that the planner chooses from a sample give exact answers for rows that the sample missed.
+
+use crate::common::{Cluster, duckdb};
+
+/// Far more than are sampled. They are one row group, of which the sample is the start.
+const ROWS: usize = 400_000;
+
+/// Compares each query with DuckDB, over a table of these columns. They may use the row's number `i`, a random
+/// `h` that many rows share, and `is_odd`, which holds for some rows that the sample does not reach.
+fn check(columns: &str, queries: &[&str]) {
+    let cluster = Cluster::start(2);
+    let input = cluster.path("t.parquet");
+    let rows = format!(
+        "SELECT i, (hash(i % 90000) >> 1)::BIGINT AS h, i > 300000 AND i % 7 = 0 AS is_odd FROM range({ROWS}) AS t(i)"
+    );
+    duckdb(&format!(
+        "COPY (SELECT {columns} FROM ({rows})) TO '{input}' (ROW_GROUP_SIZE {ROWS}, COMPRESSION zstd)"
+    ));
+    for (number, query) in queries.iter().enumerate() {
+        let output = cluster.path(&number.to_string());
+        let table = format!("t={input}");
+        cluster
+            .run(&["run", query, "--table", &table, "--compress", "true", "--output", &output])
+            .succeeded();
+        let actual = format!("FROM '{output}/*.parquet'");
+        let differences =
+            format!("(({query}) EXCEPT ALL {actual}) UNION ALL ({actual} EXCEPT ALL ({query}))");
+        let found = duckdb(&format!("CREATE VIEW t AS FROM '{input}'; {differences} LIMIT 5"));
+        assert_eq!(found, [""; 0], "{query}");
+    }
+}
+
+/// The values are multiples of 2^-20, so that DuckDB's sums are exact too.
+#[test]
+fn a_double_is_one_distinct_value_whatever_else_its_batch_holds() {
+    check(
+        "i % 5 AS k, (CASE WHEN is_odd THEN h % 9973 / 1048576 WHEN h % 9 > 0 THEN h % 999 / 16 END)::DOUBLE AS x",
+        &["SELECT k, sum(x) AS a, sum(DISTINCT x) AS b, count(DISTINCT x) AS c FROM t GROUP BY k"],
+    );
+}
