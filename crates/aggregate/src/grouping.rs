@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Int32Type};
 use tidewater_model::{Aggregate, ByteCount, Failure};
 
 use crate::key::{Dictionary, KeyCodec, Recoding};
@@ -339,7 +339,13 @@ impl<'a> Encoder<'a> {
         {
             return Ok(());
         }
-        let longest = ordinal::strings(array).iter().flatten().map(<[u8]>::len).max().unwrap_or(0);
+        let strings = ordinal::strings(values);
+        let length = |at: usize| strings.value_length(at) as usize;
+        let longest = match array.as_dictionary_opt::<Int32Type>() {
+            Some(array) => array.keys().iter().flatten().map(|key| length(key as usize)).max(),
+            None => ordinal::strings(array).iter().flatten().map(<[u8]>::len).max(),
+        };
+        let longest = longest.unwrap_or(0);
         if longest <= self.longest_value {
             return Ok(());
         }

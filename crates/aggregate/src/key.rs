@@ -5,6 +5,10 @@
 //! | narrow | one: 0 for NULL, with the values from 0 upwards moved up by one                    |
 //! | wide   | the word, and a flag for NULL                                                      |
 //! | bytes  | a code, and the string itself where the code says that it is not in the dictionary |
+//!
+//! Strings may also have a [`Template`]. The first lane is then negative, the complement of the code, for a
+//! string that does not match. One that matches is its words: in the first lane if the template is short,
+//! and otherwise in lanes of their own after the string's.
 
 use std::sync::{Arc, Weak};
 
@@ -17,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::Failure;
 
 use crate::ordinal::{self, Class};
+use crate::template::{self, Packed, Position, Template};
 use crate::{CommonWords, Lane};
 
 const NULL: i64 = 0;
@@ -32,7 +37,9 @@ const MOST_RECODED: usize = 32 << 10;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Dictionary {
     strings: Vec<Bytes>,
-    /// For a column of other types. These are numbers only in a compressed run.
+    /// The pattern that most of the other strings match, or nothing.
+    pattern: Vec<Position>,
+    /// For a column whose values are single words. These are numbers only in a compressed run.
     words: Vec<i64>,
 }
 
@@ -40,8 +47,13 @@ impl Dictionary {
     /// Every worker holds the dictionaries of every running job, so they stay small.
     const MOST_BYTES: usize = 96 << 10;
     const LONGEST_ENTRY: usize = 128;
+    /// A column whose strings are in the dictionary this often has no template, as codes are smaller.
+    const AMPLE_COVERAGE: f64 = 0.95;
+    /// A string that misses the template costs more than it would without one.
+    const MIN_TEMPLATE_COVERAGE: f64 = 0.75;
 
-    /// Takes the commonest strings of a sample, unless they would cover too little of it to pay.
+    /// Takes the commonest strings of a sample or else their pattern, unless that would cover too little
+    /// of the sample to pay.
     pub fn learn(field: &Field, sample: &[ArrayRef]) -> Self {
         if ordinal::class(field.data_type()) != Class::Bytes {
             return Self::default();
@@ -51,30 +63,59 @@ impl Dictionary {
         for string in arrays.iter().flatten().flatten() {
             *counts.entry(string).or_default() += 1;
         }
-        let rows: usize = counts.values().sum();
-        let mut common: Vec<_> =
-            counts.into_iter().filter(|(string, _)| string.len() <= Self::LONGEST_ENTRY).collect();
-        common.sort_unstable_by(|a, b| b.1.cmp(&a.1).then(a.0.cmp(b.0)));
+        let counts = Vec::from_iter(counts);
+        let (common, coverage) = Self::of_commonest(counts.clone());
+        if coverage >= Self::AMPLE_COVERAGE {
+            return common;
+        }
+        Self::with_template(&counts).unwrap_or(common)
+    }
+
+    /// Takes strings with their counts. Also gives the share of other such rows that it is likely to cover.
+    fn of_commonest(mut counts: Vec<(&[u8], usize)>) -> (Self, f64) {
+        let rows: usize = counts.iter().map(|(_, count)| count).sum();
+        let repeats = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count - 1).sum::<usize>();
+        counts.retain(|(string, _)| string.len() <= Self::LONGEST_ENTRY);
+        if repeats(&counts) * 2 < rows {
+            return (Self::default(), 0.0);
+        }
+        counts.sort_unstable_by(|a, b| b.1.cmp(&a.1).then(a.0.cmp(b.0)));
         let mut bytes = 0;
-        common.retain(|(string, _)| {
-            bytes += string.len() + 8;
+        counts.retain(|(string, _)| {
+            bytes += Self::entry_bytes(string);
             bytes <= Self::MOST_BYTES
         });
-        let repeats: usize = common.iter().map(|(_, count)| count - 1).sum();
-        if repeats * 2 < rows {
-            return Self::default();
+        if repeats(&counts) * 2 < rows {
+            return (Self::default(), 0.0);
         }
-        Self {
-            strings: common.iter().map(|(string, _)| Bytes::copy_from_slice(string)).collect(),
-            words: Vec::new(),
-        }
+        let strings = counts.iter().map(|(string, _)| Bytes::copy_from_slice(string)).collect();
+        (Self { strings, ..Self::default() }, repeats(&counts) as f64 / rows.max(1) as f64)
+    }
+
+    /// The pattern of these strings, with the commonest of those that do not match it.
+    fn with_template(counts: &[(&[u8], usize)]) -> Option<Self> {
+        let strings = Vec::from_iter(counts.iter().map(|(string, _)| *string));
+        let pattern = template::learn(&strings)?;
+        let strings = BinaryArray::from_iter_values(strings);
+        let Packed { mismatches, .. } = pack(&Template::new(&pattern)?, &strings, 0..strings.len());
+        let missed = counts.iter().zip(mismatches).filter(|(_, mismatch)| *mismatch != 0);
+        let missed = Vec::from_iter(missed.map(|(entry, _)| *entry));
+        let rows = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count).sum::<usize>() as f64;
+        let is_worthwhile = 1.0 - rows(&missed) / rows(counts) >= Self::MIN_TEMPLATE_COVERAGE;
+        is_worthwhile.then(|| Self { pattern, ..Self::of_commonest(missed).0 })
+    }
+
+    fn entry_bytes(string: &[u8]) -> usize {
+        string.len() + 8
     }
 
     /// Adds the commonest words of a sample, unless they would save too little.
     pub fn learn_words(&mut self, field: &Field, sample: &[ArrayRef]) {
         let codec = KeyCodec::new(field.clone(), self);
+        let is_one_word =
+            codec.class != Class::Bytes || codec.template.as_ref().is_some_and(Template::is_short);
         let mut words = Vec::new();
-        for array in sample.iter().filter(|_| codec.class != Class::Bytes) {
+        for array in sample.iter().filter(|_| is_one_word) {
             let mut lanes = Vec::new();
             if codec.encode(array, &mut Recoding::default(), &mut lanes).is_ok() {
                 words.extend_from_slice(&lanes[0].words(array.len()));
@@ -91,6 +132,10 @@ impl Dictionary {
         strings + self.words.len() * WORD_BYTES
     }
 
+    pub fn has_pattern(&self) -> bool {
+        !self.pattern.is_empty()
+    }
+
     /// How many strings it has.
     pub fn entries(&self) -> usize {
         self.strings.len()
@@ -103,6 +148,7 @@ pub struct KeyCodec {
     class: Class,
     entries: Vec<Bytes>,
     codes: HashMap<Bytes, i64>,
+    template: Option<Template>,
     /// Of its first lane.
     pub common: Option<CommonWords>,
 }
@@ -116,11 +162,17 @@ impl KeyCodec {
     pub fn new(field: Field, dictionary: &Dictionary) -> Self {
         let codes = dictionary.strings.iter().cloned().zip(FIRST_ENTRY..).collect();
         let (entries, common) = (dictionary.strings.clone(), CommonWords::new(&dictionary.words));
-        Self { class: ordinal::class(field.data_type()), field, entries, codes, common }
+        let class = ordinal::class(field.data_type());
+        let template = Template::new(&dictionary.pattern).filter(|_| class == Class::Bytes);
+        Self { class, field, entries, codes, template, common }
     }
 
     pub fn lanes(&self) -> usize {
-        if self.class == Class::Narrow { 1 } else { 2 }
+        match (self.class, &self.template) {
+            (Class::Narrow, _) => 1,
+            (_, Some(template)) if !template.is_short() => 2 + template.words(),
+            _ => 2,
+        }
     }
 
     pub fn encode(
@@ -140,7 +192,10 @@ impl KeyCodec {
                 lanes.push(fill_nulls(ordinal::words(&self.field, array)?, nulls.as_ref(), 0));
                 lanes.push(null_flags(nulls.as_ref()));
             }
-            Class::Bytes => lanes.extend(self.encode_strings(array, nulls.as_ref(), recoding)),
+            Class::Bytes => match &self.template {
+                Some(template) => self.encode_by_template(template, array, nulls.as_ref(), lanes),
+                None => lanes.extend(self.encode_strings(array, nulls.as_ref(), recoding)),
+            },
         }
         Ok(())
     }
@@ -172,8 +227,49 @@ impl KeyCodec {
         with_literals(self.codes_of(&strings), nulls, |row| strings.value(row))
     }
 
+    fn encode_by_template(
+        &self,
+        template: &Template,
+        array: &dyn Array,
+        nulls: Option<&NullBuffer>,
+        lanes: &mut Vec<Lane>,
+    ) {
+        let rows = array.len();
+        let dictionary = array.as_dictionary_opt::<Int32Type>();
+        let keys = dictionary.map(|array| array.keys().values());
+        let strings = ordinal::strings(dictionary.map_or(array, |array| array.values()));
+        let string = |row: usize| strings.value(keys.map_or(row, |keys| keys[row] as usize));
+        let Packed { mut words, mut mismatches } = match keys {
+            Some(keys) => pack(template, &strings, keys.iter().map(|&key| key as usize)),
+            None => pack(template, &strings, 0..rows),
+        };
+        if let Some(nulls) = nulls {
+            (!nulls.inner()).set_indices().for_each(|row| mismatches[row] = 1);
+        }
+
+        let mut first = if template.is_short() { words.remove(0) } else { Vec::new() };
+        let mut has_literals = false;
+        for row in (0..rows).filter(|&row| mismatches[row] != 0) {
+            let is_null = nulls.is_some_and(|nulls| nulls.is_null(row));
+            let code = if is_null { NULL } else { self.code_of(string(row)) };
+            has_literals |= code == LITERAL;
+            first.resize(rows, 0);
+            first[row] = !code;
+            words.iter_mut().for_each(|words| words[row] = 0);
+        }
+        let literal = |row: usize| if first[row] == !LITERAL { string(row) } else { &[] };
+        let literals = if has_literals { Lane::strings((0..rows).map(literal)) } else { Lane::ZERO };
+        lanes.push(if first.is_empty() { Lane::ZERO } else { Lane::Words(first.into()) });
+        lanes.push(literals);
+        lanes.extend(words.into_iter().map(|words| Lane::Words(words.into())));
+    }
+
+    fn code_of(&self, string: &[u8]) -> i64 {
+        self.codes.get(string).copied().unwrap_or(LITERAL)
+    }
+
     fn codes_of(&self, strings: &BinaryArray) -> Vec<i64> {
-        (0..strings.len()).map(|row| self.codes.get(strings.value(row)).copied().unwrap_or(LITERAL)).collect()
+        (0..strings.len()).map(|row| self.code_of(strings.value(row))).collect()
     }
 
     pub fn decode(&self, lanes: &[Lane], rows: usize) -> ArrayRef {
@@ -188,15 +284,33 @@ impl KeyCodec {
                 ordinal::from_words(data_type, &first, valid_where(rows, |row| flags[row] == 0))
             }
             Class::Bytes => {
-                let string = |row: usize| match first[row] {
+                let coded = |code: i64, row: usize| match code {
                     NULL => None,
                     LITERAL => Some(lanes[1].string(row)),
                     code => Some(&self.entries[(code - FIRST_ENTRY) as usize][..]),
                 };
-                ordinal::from_strings(data_type, (0..rows).map(string))
+                let Some(template) = &self.template else {
+                    return ordinal::from_strings(data_type, (0..rows).map(|row| coded(first[row], row)));
+                };
+                let words = if template.is_short() { &lanes[..1] } else { &lanes[2..] };
+                let unpacked = template.unpack(&Vec::from_iter(words.iter().map(|lane| lane.words(rows))));
+                let strings = unpacked.chunks_exact(template.length()).enumerate();
+                let string =
+                    |(row, unpacked)| if first[row] < 0 { coded(!first[row], row) } else { Some(unpacked) };
+                ordinal::from_strings(data_type, strings.map(string))
             }
         }
     }
+}
+
+/// Packs the strings at these positions. A position that is out of range, as a NULL's key may be, does not match.
+fn pack(template: &Template, strings: &BinaryArray, positions: impl Iterator<Item = usize>) -> Packed {
+    let offsets = strings.value_offsets();
+    let start_and_length = |position: usize| match offsets.get(position..) {
+        Some(&[start, end, ..]) => (start as usize, (end - start) as usize),
+        _ => (0, 0),
+    };
+    template.pack(strings.value_data(), positions.map(start_and_length))
 }
 
 fn with_literals<'a>(

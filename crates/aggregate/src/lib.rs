@@ -23,6 +23,7 @@ mod ordinal;
 mod state;
 mod sum;
 mod table;
+mod template;
 mod value_text;
 
 pub use combiner::{Combiner, Emit};

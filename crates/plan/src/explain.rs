@@ -133,6 +133,9 @@ fn groups(program: &Program, sample: &Sample) -> Vec<String> {
             key.name()
         ));
     }
+    for (key, _) in keys.iter().zip(&program.key_dictionaries).filter(|(_, it)| it.has_pattern()) {
+        lines.push(format!("Values of {} that follow its usual pattern travel as numbers.", key.name()));
+    }
     lines
 }
 

@@ -38,3 +38,24 @@ fn a_double_is_one_distinct_value_whatever_else_its_batch_holds() {
         &["SELECT k, sum(x) AS a, sum(DISTINCT x) AS b, count(DISTINCT x) AS c FROM t GROUP BY k"],
     );
 }
+
+#[test]
+fn strings_that_miss_their_pattern_stay_distinct_from_those_that_match() {
+    let with_oddities = |usual: &str| {
+        format!(
+            "CASE WHEN h % 50 = 0 THEN NULL WHEN h % 50 = 1 THEN 'unknown' WHEN NOT is_odd THEN {usual}
+             ELSE [upper({usual}), {usual} || '0', {usual}[2:], '', {usual}[:-2] || 'g', {usual}[:-2] || ':'][1 + i % 6] END"
+        )
+    };
+    let id = with_oddities("(md5(h::VARCHAR)::UUID::VARCHAR)");
+    let code = with_oddities("printf('c-%09d', h % 50000)");
+    let columns = format!("{id} AS id, {code} AS code");
+    check(
+        &columns,
+        &[
+            "SELECT id, code, count(*) AS n FROM t GROUP BY id, code",
+            "SELECT code, count(DISTINCT id) AS n FROM t GROUP BY ROLLUP (code)",
+            "SELECT id, count(DISTINCT code) AS n FROM t GROUP BY id ORDER BY id NULLS FIRST LIMIT 50000",
+        ],
+    );
+}
