@@ -80,7 +80,7 @@ impl Grouping {
             keys.into_iter().map(|(field, dictionary)| KeyCodec::new(field, &dictionary)).collect();
         let key_starts = (0..=keys.len()).map(|end| keys[..end].iter().map(KeyCodec::lanes).sum()).collect();
         let (arguments, dictionaries): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
-        let states = States::new(&arguments, aggregates);
+        let states = States::new(&arguments, &dictionaries, aggregates);
         let column = |(argument, states): (usize, _)| DistinctColumn {
             argument,
             codec: KeyCodec::new(arguments[argument].clone(), &dictionaries[argument]),
@@ -274,6 +274,8 @@ impl Grouping {
 pub struct Encoder<'a> {
     grouping: &'a Grouping,
     recodings: Vec<Recoding>,
+    /// For each argument, in case its minimum or maximum is wanted.
+    argument_recodings: Vec<Recoding>,
     longest_value: usize,
 }
 
@@ -295,7 +297,8 @@ impl<'a> Encoder<'a> {
         let strings = codecs.clone().map(|codec| &codec.field).filter(is_string).count()
             + grouping.states.ops.iter().filter(|op| op.holds_strings()).count();
         let recodings = codecs.map(|_| Recoding::default()).collect();
-        Self { grouping, recodings, longest_value: record_bytes / strings.max(1) }
+        let argument_recodings = grouping.arguments.iter().map(|_| Recoding::default()).collect();
+        Self { grouping, recodings, argument_recodings, longest_value: record_bytes / strings.max(1) }
     }
 
     /// How many of these rows to encode at a time. A sum of doubles of every size takes 45 lanes.
@@ -320,7 +323,7 @@ impl<'a> Encoder<'a> {
         for ((codec, array), recoding) in grouping.keys.iter().zip(keys).zip(key_recodings) {
             codec.encode(array, recoding, &mut encoded.keys)?;
         }
-        grouping.states.encode(arguments, &mut encoded.measures)?;
+        grouping.states.encode(arguments, &mut self.argument_recodings, &mut encoded.measures)?;
         for (column, recoding) in grouping.distinct.iter().zip(value_recodings) {
             let (field, array, mut lanes) = (&column.codec.field, &arguments[column.argument], Vec::new());
             column.codec.encode(array, recoding, &mut lanes)?;

@@ -25,8 +25,8 @@ use crate::template::{self, Packed, Position, Template};
 use crate::{CommonWords, Lane};
 
 const NULL: i64 = 0;
-const LITERAL: i64 = 1;
-const FIRST_ENTRY: i64 = 2;
+pub const LITERAL: i64 = 1;
+pub const FIRST_ENTRY: i64 = 2;
 /// The codes of a larger Arrow dictionary would take memory that nothing has set aside.
 const MOST_RECODED: usize = 32 << 10;
 
@@ -82,7 +82,7 @@ impl Dictionary {
         counts.sort_unstable_by(|a, b| b.1.cmp(&a.1).then(a.0.cmp(b.0)));
         let mut bytes = 0;
         counts.retain(|(string, _)| {
-            bytes += Self::entry_bytes(string);
+            bytes += string.len() + 8;
             bytes <= Self::MOST_BYTES
         });
         if repeats(&counts) * 2 < rows {
@@ -103,10 +103,6 @@ impl Dictionary {
         let rows = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count).sum::<usize>() as f64;
         let is_worthwhile = 1.0 - rows(&missed) / rows(counts) >= Self::MIN_TEMPLATE_COVERAGE;
         is_worthwhile.then(|| Self { pattern, ..Self::of_commonest(missed).0 })
-    }
-
-    fn entry_bytes(string: &[u8]) -> usize {
-        string.len() + 8
     }
 
     /// Adds the commonest words of a sample, unless they would save too little.
@@ -134,6 +130,13 @@ impl Dictionary {
 
     pub fn has_pattern(&self) -> bool {
         !self.pattern.is_empty()
+    }
+
+    /// The same strings in ascending order, and nothing else.
+    pub(crate) fn sorted(&self) -> Self {
+        let mut strings = self.strings.clone();
+        strings.sort_unstable();
+        Self { strings, ..Self::default() }
     }
 
     /// How many strings it has.
@@ -165,6 +168,11 @@ impl KeyCodec {
         let class = ordinal::class(field.data_type());
         let template = Template::new(&dictionary.pattern).filter(|_| class == Class::Bytes);
         Self { class, field, entries, codes, template, common }
+    }
+
+    /// The strings of the codes from [`FIRST_ENTRY`] on.
+    pub fn entries(&self) -> &[Bytes] {
+        &self.entries
     }
 
     pub fn lanes(&self) -> usize {
@@ -295,8 +303,9 @@ impl KeyCodec {
                 let words = if template.is_short() { &lanes[..1] } else { &lanes[2..] };
                 let unpacked = template.unpack(&Vec::from_iter(words.iter().map(|lane| lane.words(rows))));
                 let strings = unpacked.chunks_exact(template.length()).enumerate();
-                let string =
-                    |(row, unpacked)| if first[row] < 0 { coded(!first[row], row) } else { Some(unpacked) };
+                let string = |(row, unpacked): (usize, _)| {
+                    if first[row] < 0 { coded(!first[row], row) } else { Some(unpacked) }
+                };
                 ordinal::from_strings(data_type, strings.map(string))
             }
         }

@@ -6,14 +6,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BinaryArray, Int64Array};
+use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::Field;
 use tidewater_model::{Aggregate, Failure, Function};
 
-use crate::Lane;
-use crate::key::{fill_nulls, null_flags, valid_where};
+use crate::extremes::StringExtremes;
+use crate::key::{Recoding, fill_nulls, null_flags, valid_where};
 use crate::ordinal::{self, Class};
 use crate::sum::Sum;
+use crate::{Dictionary, Lane};
 
 /// How two values of a lane become one. Each is associative and commutative.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,15 +82,17 @@ impl Part {
         match self {
             Self::Nulls | Self::DistinctCount => vec![Op::COUNT],
             Self::Sum | Self::DistinctSum => sum.ops(),
-            Self::Min => vec![if strings { Op::MinString } else { Op::Min }],
-            Self::Max => vec![if strings { Op::MaxString } else { Op::Max }],
+            Self::Min if strings => vec![Op::Min, Op::MinString],
+            Self::Max if strings => vec![Op::Max, Op::MaxString],
+            Self::Min => vec![Op::Min],
+            Self::Max => vec![Op::Max],
         }
     }
 }
 
 /// How many lanes a group's state has, those that stay zero among them.
 pub fn state_lanes(arguments: &[Field], aggregates: &[Aggregate]) -> usize {
-    States::new(arguments, aggregates).ops.len()
+    States::new(arguments, &vec![Dictionary::default(); arguments.len()], aggregates).ops.len()
 }
 
 #[derive(Debug)]
@@ -98,11 +101,13 @@ pub struct States {
     aggregates: Vec<Aggregate>,
     /// Each argument's parts with their lanes, in the order of the lanes.
     parts: Vec<(usize, Part, Range<usize>)>,
+    /// For each argument that is a string whose minimum or maximum is wanted.
+    extremes: Vec<Option<StringExtremes>>,
     pub ops: Arc<[Op]>,
 }
 
 impl States {
-    pub fn new(arguments: &[Field], aggregates: &[Aggregate]) -> Self {
+    pub fn new(arguments: &[Field], dictionaries: &[Dictionary], aggregates: &[Aggregate]) -> Self {
         let mut needed = Vec::new();
         for aggregate in aggregates {
             let (count, values) = Part::needed_by(aggregate);
@@ -112,12 +117,23 @@ impl States {
         needed.sort_by_key(|&(argument, part)| (part.is_distinct(), argument, part as u8));
         needed.dedup();
         let (mut ops, mut parts) = (vec![Op::COUNT], Vec::new());
+        let mut extremes = Vec::from_iter(arguments.iter().map(|_| None));
         for (argument, part) in needed {
             let first = ops.len();
             ops.extend(part.ops(&arguments[argument]));
             parts.push((argument, part, first..ops.len()));
+            if ops[first..].iter().any(|op| op.holds_strings()) {
+                let new = || StringExtremes::new(arguments[argument].clone(), &dictionaries[argument]);
+                extremes[argument].get_or_insert_with(new);
+            }
         }
-        Self { arguments: arguments.to_vec(), aggregates: aggregates.to_vec(), parts, ops: ops.into() }
+        Self {
+            arguments: arguments.to_vec(),
+            aggregates: aggregates.to_vec(),
+            parts,
+            extremes,
+            ops: ops.into(),
+        }
     }
 
     fn lanes_of(&self, argument: usize, part: Part) -> Option<Range<usize>> {
@@ -138,21 +154,35 @@ impl States {
         sums.map(|&(at, ..)| Sum::of(self.arguments[at].data_type()).lanes_for(&arguments[at])).sum()
     }
 
-    /// Appends the measures of input rows, each row a group of its own.
-    pub fn encode(&self, arguments: &[ArrayRef], lanes: &mut Vec<Lane>) -> Result<(), Failure> {
+    /// Appends the measures of input rows, each row a group of its own. Each argument has a recoding.
+    pub fn encode(
+        &self,
+        arguments: &[ArrayRef],
+        recodings: &mut [Recoding],
+        lanes: &mut Vec<Lane>,
+    ) -> Result<(), Failure> {
         lanes.push(Lane::Constant(1));
         let mut words = None;
+        let mut strings = None;
         for (argument, part, at) in self.parts.iter().filter(|(_, part, _)| !part.is_distinct()) {
             let (field, array) = (&self.arguments[*argument], &arguments[*argument]);
             let nulls = ordinal::nulls(array);
-            match (part, self.ops[at.start]) {
+            let op = self.ops[at.start];
+            match (part, &self.extremes[*argument]) {
                 (Part::Nulls, _) => {
                     lanes.push(null_flags(nulls.as_ref()));
                     words = None;
+                    strings = None;
                 }
                 (Part::Sum, _) => Sum::of(field.data_type()).encode(field, array, lanes)?,
-                (_, Op::MinString | Op::MaxString) => lanes.push(marked_strings(array)),
-                (_, op) => {
+                (_, Some(extremes)) => {
+                    let coded = strings
+                        .take()
+                        .map_or_else(|| extremes.encode(array, &mut recodings[*argument]), Ok)?;
+                    lanes.extend(extremes.lanes(&coded, op));
+                    strings = Some(coded);
+                }
+                (_, None) => {
                     // Converted once, so that `min(x)` and `max(x)` share a lane and travel as one.
                     let shared = words.take().map_or_else(|| ordinal::words(field, array), Ok)?;
                     words = Some(shared.clone());
@@ -182,12 +212,11 @@ impl States {
         };
         let Some(values) = values.map(lanes_of) else { return Ok(Arc::new(Int64Array::new(counts, None))) };
         let data_type = self.arguments[argument].data_type();
-        Ok(match aggregate.function {
-            Function::Sum => Sum::of(data_type).total(&aggregate.name, values, &counts)?,
-            Function::Avg => Sum::of(data_type).mean(values, &counts),
-            _ if ordinal::class(data_type) == Class::Bytes => {
-                ordinal::from_strings(data_type, (0..rows).map(|row| values[0].string(row).get(1..)))
-            }
+        Ok(match (aggregate.function, &self.extremes[argument]) {
+            (Function::Sum, _) => Sum::of(data_type).total(&aggregate.name, values, &counts)?,
+            (Function::Avg, _) => Sum::of(data_type).mean(values, &counts),
+            (Function::Min, Some(extremes)) => extremes.finish(values, rows, Op::Min),
+            (_, Some(extremes)) => extremes.finish(values, rows, Op::Max),
             _ => ordinal::from_words(
                 data_type,
                 &values[0].words(rows),
@@ -195,18 +224,4 @@ impl States {
             ),
         })
     }
-}
-
-fn marked_strings(array: &dyn Array) -> Lane {
-    let (strings, nulls) = (ordinal::strings(array), ordinal::nulls(array));
-    let mut bytes = Vec::new();
-    let mut offsets = vec![0];
-    for row in 0..strings.len() {
-        if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-            bytes.push(1);
-            bytes.extend_from_slice(strings.value(row));
-        }
-        offsets.push(bytes.len() as i32);
-    }
-    Lane::Bytes(BinaryArray::new(arrow::buffer::OffsetBuffer::new(offsets.into()), bytes.into(), None))
 }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use arrow::array::RecordBatch;
 use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
 use tidewater_format::{Open, Source, longest_value};
-use tidewater_model::{Failure, Function, Hottest};
+use tidewater_model::{Aggregate, Failure, Function, Hottest};
 use tidewater_run::packed_bytes;
 use tidewater_sql::{Query, RowEvaluator, Rows};
 
@@ -223,8 +223,9 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {
             program.key_dictionaries[at].learn_words(field, &arrays);
         }
     }
-    let counted = program.query.aggregates().iter().filter(|aggregate| aggregate.distinct);
-    for at in counted.filter_map(|aggregate| aggregate.argument).collect::<HashSet<_>>() {
+    let is_coded = |it: &&Aggregate| it.distinct || matches!(it.function, Function::Min | Function::Max);
+    let coded = program.query.aggregates().iter().filter(is_coded);
+    for at in coded.filter_map(|aggregate| aggregate.argument).collect::<HashSet<_>>() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
         program.argument_dictionaries[at] = Dictionary::learn(&program.query.arguments()[at], &arrays);
     }

@@ -59,3 +59,16 @@ fn strings_that_miss_their_pattern_stay_distinct_from_those_that_match() {
         ],
     );
 }
+
+#[test]
+fn min_and_max_compare_strings_in_the_dictionary_with_those_outside_it() {
+    check(
+        "h % 40000 AS k, md5(i::VARCHAR) AS rare,
+         CASE WHEN h % 3 = 0 THEN NULL WHEN is_odd THEN ['', 'a', 'd', 'é'][1 + i % 4] ELSE ['e', 'b', 'c'][1 + i % 11 % 3] END AS s",
+        &[
+            "SELECT k, min(s) AS a, max(s) AS b, min(rare) AS c, max(rare) AS d FROM t GROUP BY k",
+            "SELECT k % 9000 AS j, min(s) AS a, max(s) AS b, count(DISTINCT s) AS c FROM t GROUP BY j",
+            "SELECT min(s) AS a, max(s) AS b FROM t WHERE k < 0",
+        ],
+    );
+}
