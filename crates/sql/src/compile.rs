@@ -18,7 +18,7 @@ use crate::like::Like;
 use crate::regex::RegexOperation;
 use crate::room::{Metered, is_string};
 use crate::scalar::{Operation, Scalar};
-use crate::{arguments, functions};
+use crate::{arguments, blend, functions};
 
 pub(crate) type Compiled = Arc<dyn PhysicalExpr>;
 
@@ -105,6 +105,9 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
         (Operation::Not, [value]) => Arc::new(NotExpr::new(value.clone())),
         (Operation::IsNull, [value]) => Arc::new(IsNullExpr::new(value.clone())),
         (Operation::In, [value, list @ ..]) => in_list(value.clone(), list.to_vec(), &false, input)?,
+        (Operation::Case, _) if let Some(blend) = blend::function(operands, input) => {
+            call(blend, operands, input)?
+        }
         (Operation::Case, _) => {
             let (branches, otherwise) = operands.as_chunks();
             let branches = branches.iter().map(|[when, then]| (when.clone(), then.clone())).collect();

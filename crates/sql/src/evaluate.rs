@@ -24,6 +24,7 @@ use crate::footprint::Temporaries;
 use crate::query::{Column, Expression};
 use crate::room::{self, SLICE_BYTES};
 use crate::scalar::Scalar;
+use crate::string_conditions::StringConditions;
 
 /// A row that is a slice by itself has more room, by this many times its own size.
 const LONG_ROW_GROWTH: usize = 4;
@@ -266,8 +267,10 @@ impl Step {
 
 struct Projection {
     outputs: Vec<Output>,
-    /// What the computed outputs see: the logical type of each column that they read, else Null.
+    /// What the computed outputs see: the logical type of each column that they read, else Null, and then the
+    /// results of the `conditions`.
     operands: SchemaRef,
+    conditions: StringConditions,
     /// Of the output that needs the most. Outputs are computed one after another.
     temporaries: Temporaries,
 }
@@ -284,27 +287,30 @@ impl Projection {
         input: &[Column],
         outputs: impl Iterator<Item = &'a Expression> + Clone,
     ) -> Result<Self, Failure> {
-        let mut used = vec![false; input.len()];
-        let computed = outputs.clone().filter(|output| !matches!(output.scalar, Scalar::Column(_)));
-        computed.for_each(|output| output.scalar.mark_columns(&mut used));
+        let mut conditions = StringConditions::new(input);
+        let scalars = Vec::from_iter(outputs.clone().map(|output| conditions.extract(&output.scalar, input)));
+        let mut used = vec![false; input.len() + conditions.fields().len()];
+        let computed =
+            outputs.clone().zip(&scalars).filter(|(output, _)| !matches!(output.scalar, Scalar::Column(_)));
+        computed.for_each(|(_, scalar)| scalar.mark_columns(&mut used));
         let fields = input.iter().zip(used).map(|(column, used)| match used {
             true => column.field(),
             false => Field::new(&column.name, DataType::Null, true),
         });
-        let operands = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let operands = Arc::new(Schema::new(fields.chain(conditions.fields()).collect::<Vec<_>>()));
         let temporaries = outputs.clone().map(|output| Temporaries::of(&output.scalar));
         let temporaries = temporaries.fold(Temporaries::default(), Temporaries::max);
         let mut is_handed_on = vec![false; input.len()];
-        let outputs = outputs.map(|Expression { column, scalar }| match scalar {
+        let outputs = outputs.zip(scalars).map(|(Expression { column, scalar }, extracted)| match scalar {
             Scalar::Column(position) if std::mem::replace(&mut is_handed_on[*position], true) => {
                 Ok(Output::Repeated(*position, column.clone()))
             }
             Scalar::Column(position) => Ok(Output::Bare(*position)),
-            _ => compile_as(scalar, &operands, &column.data_type.0)
+            _ => compile_as(&extracted, &operands, &column.data_type.0)
                 .map(|compiled| Output::Computed(compiled, column.clone()))
                 .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name))),
         });
-        Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands, temporaries })
+        Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands, conditions, temporaries })
     }
 
     fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, Setback> {
@@ -331,8 +337,11 @@ impl Projection {
 
     fn convert(&self, count: usize, columns: &[ArrayRef]) -> Result<RecordBatch, DataFusionError> {
         let strict = CastOptions { safe: false, ..CastOptions::default() };
+        let conditions = self.conditions.evaluate(columns)?;
         let columns =
-            columns.iter().zip(self.operands.fields()).map(|(column, field)| match field.data_type() {
+            columns.iter().chain(&conditions).zip(self.operands.fields()).map(|(column, field)| match field
+                .data_type()
+            {
                 DataType::Null => Ok(unread(count)),
                 logical if logical == column.data_type() => Ok(column.clone()),
                 logical => {

@@ -13,6 +13,7 @@
 //! `docs/sql.md` describes the dialect.
 
 mod arguments;
+mod blend;
 mod check;
 mod compile;
 mod evaluate;
@@ -29,6 +30,7 @@ mod room;
 mod scalar;
 mod selection;
 mod sieve;
+mod string_conditions;
 
 pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};
 pub use footprint::Footprint;

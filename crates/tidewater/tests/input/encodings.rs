@@ -72,3 +72,20 @@ fn min_and_max_compare_strings_in_the_dictionary_with_those_outside_it() {
         ],
     );
 }
+
+#[test]
+fn conditions_on_dictionaries_and_simple_cases_respect_nulls() {
+    check(
+        "i % 11 AS k, CASE WHEN h % 7 > 0 THEN 's' || h % 5 END AS few, CASE WHEN h % 9 > 0 THEN 's' || h % 300 END AS several,
+         's' || h % 20000 AS many, md5(i::VARCHAR) AS plain, CASE WHEN i % 3 > 0 THEN (i % 99)::INT END AS n,
+         (i % 50 / 4)::DOUBLE AS x, (i % 70)::DECIMAL(20, 2) AS d",
+        &[
+            "SELECT k, sum(CASE WHEN few = 's1' THEN x ELSE 0 END) AS a, count(CASE WHEN few <> 's1' THEN 1 ELSE n END) AS b,
+                    sum(CASE WHEN several >= 's2' THEN n ELSE NULL END) AS c, sum(CASE WHEN many < 's5' THEN d ELSE 1 END) AS e,
+                    count(*) FILTER (WHERE several NOT IN ('s1', 's299')) AS f, min(CASE WHEN plain > '8' THEN 7 ELSE k END) AS g
+             FROM t GROUP BY k",
+            "SELECT few = 's1' AS a, NOT several IN ('s1', 's70') AS b, few IN ('s2', NULL) AS c, count(*) AS n
+             FROM t WHERE many > 's3' OR few = 's1' GROUP BY a, b, c",
+        ],
+    );
+}
