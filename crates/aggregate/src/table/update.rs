@@ -85,6 +85,7 @@ impl Table {
         }
         // A minimum comes just before the maximum of the same column.
         let extremes: Vec<_> = extremes.chunk_by(|a, b| (a.op, b.op) == (Op::Min, Op::Max)).collect();
+        let (sparse_sums, sums): (Vec<_>, Vec<_>) = sums.into_iter().partition(Words::looks_sparse);
         let mut wraps = Vec::new();
         for (step, groups) in groups.chunks(STEP_ROWS).enumerate() {
             let records = Records { first: step * STEP_ROWS, groups };
@@ -97,6 +98,7 @@ impl Table {
                     _ => rows.add([&lanes[0]], &mut wraps),
                 }
             }
+            sparse_sums.iter().for_each(|lane| rows.add_sparse(lane, &mut wraps));
             for lanes in &extremes {
                 match lanes {
                     [a, b] => rows.each([a, b], |lane, _, held, word| {
@@ -148,6 +150,14 @@ struct Words {
     words: ScalarBuffer<i64>,
 }
 
+impl Words {
+    /// Whether most of its first words are zero, as in a conditional sum or a count of NULLs.
+    fn looks_sparse(&self) -> bool {
+        let first = self.words.first_chunk::<64>();
+        first.is_some_and(|words| words.iter().filter(|&&word| word != 0).count() <= words.len() / 4)
+    }
+}
+
 /// The table's rows, and some records to combine into them.
 struct Rows<'a> {
     words: &'a mut [i64],
@@ -177,20 +187,56 @@ impl Rows<'_> {
         }
     }
 
-    /// Notes each sum that wraps: its group, the next lane of state, and what that is owed.
     fn add<const N: usize>(&mut self, lanes: [&Words; N], wraps: &mut Vec<(u32, usize, i64)>) {
-        #[cold]
-        #[inline(never)]
-        fn note(wraps: &mut Vec<(u32, usize, i64)>, group: u32, lane: &Words, word: i64) {
-            let Op::Add { carry } = lane.op else { unreachable!("only sums are added") };
-            wraps.push((group, lane.state + 1, word.signum() * carry));
-        }
-        self.each(lanes, |lane, group, held, word| {
-            let wrapped;
-            (*held, wrapped) = held.overflowing_add(word);
-            if wrapped {
-                note(wraps, group, lanes[lane], word);
+        self.each(lanes, |lane, group, held, word| add_word(lanes[lane], group, held, word, wraps));
+    }
+
+    /// As [`Rows::add`], but a vector comparison first finds the words that are not zero.
+    #[inline(never)]
+    fn add_sparse(&mut self, lane: &Words, wraps: &mut Vec<(u32, usize, i64)>) {
+        let Records { first, groups } = self.records;
+        let (chunks, rest) = lane.words[first..][..groups.len()].as_chunks::<64>();
+        let mut add = |group: u32, word: i64| {
+            add_word(lane, group, &mut self.words[group as usize * self.width + lane.at], word, wraps)
+        };
+        for (words, groups) in chunks.iter().zip(groups.as_chunks::<64>().0) {
+            let mut flags = nonzero_flags(words);
+            while flags != 0 {
+                let record = flags.trailing_zeros() as usize;
+                add(groups[record], words[record]);
+                flags &= flags - 1;
             }
-        });
+        }
+        groups[groups.len() - rest.len()..].iter().zip(rest).for_each(|(&group, &word)| add(group, word));
+    }
+}
+
+#[inline(always)]
+fn nonzero_flags(words: &[i64; 64]) -> u64 {
+    static BITS: [u64; 64] = {
+        let mut bits = [1; 64];
+        let mut at = 0;
+        while at < 64 {
+            bits[at] <<= at;
+            at += 1;
+        }
+        bits
+    };
+    !words.iter().zip(&BITS).fold(0, |flags, (&word, bit)| flags | bit & u64::from(word == 0).wrapping_neg())
+}
+
+/// Notes each sum that wraps: its group, the next lane of state, and what that is owed.
+#[inline(always)]
+fn add_word(lane: &Words, group: u32, held: &mut i64, word: i64, wraps: &mut Vec<(u32, usize, i64)>) {
+    #[cold]
+    #[inline(never)]
+    fn note(wraps: &mut Vec<(u32, usize, i64)>, group: u32, lane: &Words, word: i64) {
+        let Op::Add { carry } = lane.op else { unreachable!("only sums are added") };
+        wraps.push((group, lane.state + 1, word.signum() * carry));
+    }
+    let wrapped;
+    (*held, wrapped) = held.overflowing_add(word);
+    if wrapped {
+        note(wraps, group, lane, word);
     }
 }
