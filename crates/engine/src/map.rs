@@ -3,6 +3,7 @@
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lanes};
+use tidewater_format::{RowFilter, Scanned};
 use tidewater_machine::process;
 use tidewater_model::{Failure, TaskError, TaskStats};
 use tidewater_plan::{Program, Route, Shares};
@@ -30,11 +31,22 @@ pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
     if let Some(sieve) = Sieve::new(&program.query) {
         scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
     }
-    for (number, batch) in scan.by_ref().enumerate() {
+    let may_keep_any = |rows, columns: &[_]| evaluator.may_keep_any(rows, columns);
+    let reads = evaluator.filter_columns();
+    let filter = reads.contains(&false).then_some(RowFilter { reads, may_keep_any: &may_keep_any });
+    // A batch that the scan returns is filtered again, so it gets the filter only while nothing passes.
+    let mut kept_nothing = true;
+    let mut is_first = true;
+    while let Some(scanned) = scan.next_filtered(filter.filter(|_| kept_nothing)) {
         attempt.report_progress();
-        mapper.map(&evaluator, &batch?)?;
+        let kept_before = mapper.stats.kept_rows;
+        match scanned? {
+            Scanned::Rows(batch) => mapper.map(&evaluator, &batch)?,
+            Scanned::Skipped(rows) => mapper.stats.input_rows += rows as u64,
+        }
+        kept_nothing = mapper.stats.kept_rows == kept_before;
         // Building expressions takes far more code than running them. It goes before the buffers fill.
-        if number == 0 && program.query.computes() {
+        if std::mem::take(&mut is_first) && program.query.computes() {
             process::release_program_text();
         }
     }

@@ -201,6 +201,11 @@ impl Lane {
     /// Moves forward to these bytes, which lie within one of the lane's ranges.
     pub fn enter(&mut self, bytes: Range<u64>) -> Result<()> {
         (self.position, self.end) = (bytes.start, bytes.end);
+        // What lies before them and has not been requested yet is never read.
+        while self.unrequested.pop_front_if(|range| range.end <= bytes.start).is_some() {}
+        if let Some(range) = self.unrequested.front_mut() {
+            range.start = range.start.max(bytes.start);
+        }
         while !bytes.is_empty() {
             if let Some(block) = &mut self.block {
                 let passed = bytes.start.saturating_sub(block.position).min(block.unread.len() as u64);

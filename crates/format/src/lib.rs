@@ -35,7 +35,7 @@ pub use allowed::Allowed;
 pub use listing::{STARTED, SUCCESS};
 pub use open::{Open, Paths, ReadAt};
 pub use sample::{Sample, has_room_for_columns, sample};
-pub use scan::{Scan, Sieve, scan};
+pub use scan::{RowFilter, Scan, Scanned, Sieve, scan};
 pub use schema::{conform, decode_schema, encode_schema, longest_value};
 pub use source::{Source, cut, pin, pin_for};
 pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

@@ -27,6 +27,25 @@ const OBJECTS_AT_ONCE: usize = 6;
 /// have any. An extent of one row is the column's only value. None says that nothing is known.
 pub type Sieve<'a> = dyn Fn(&[Option<ArrayRef>]) -> bool + Send + 'a;
 
+/// Lets a scan decode the columns of a filter first, and skip the others where it rejects a whole batch
+/// (late materialization). This helps where statistics cannot, as with Spark's INT96 timestamps.
+#[derive(Clone, Copy)]
+pub struct RowFilter<'a> {
+    /// For each wanted column, whether the filter reads it.
+    pub reads: &'a [bool],
+    /// Takes a count of rows and at least the columns that it reads. It may always say yes.
+    pub may_keep_any: &'a MayKeepAny<'a>,
+}
+
+type MayKeepAny<'a> = dyn Fn(usize, &[Option<ArrayRef>]) -> bool + 'a;
+
+/// Some consecutive rows of a scan.
+pub enum Scanned<T = RecordBatch> {
+    Rows(T),
+    /// This many were all rejected by the [`RowFilter`].
+    Skipped(usize),
+}
+
 /// Reads these columns of a split, within `memory` or 6 MiB, whichever is more.
 ///
 /// Batches have up to 4,096 rows, and fewer when rows are wide. Where it is cheaper, a column comes
@@ -67,17 +86,33 @@ impl Scan {
     pub fn pruned_row_groups(&self) -> u64 {
         self.slices.pruned_row_groups
     }
+
+    /// As [`Iterator::next`], but rows that the filter rejects may be skipped. Others of them are still returned.
+    pub fn next_filtered(&mut self, filter: Option<RowFilter>) -> Option<Result<Scanned, TaskError>> {
+        let next = self.slices.next_filtered(&*self.open, filter);
+        let next = next.map_err(|trouble| trouble.in_file(&self.slices.name));
+        if next.is_err() {
+            (self.slices.current, self.slices.waiting) = (None, Vec::new().into_iter());
+        }
+        next.transpose()
+    }
 }
 
 impl Iterator for Scan {
     type Item = Result<RecordBatch, TaskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let next = self.slices.next(&*self.open).map_err(|trouble| trouble.in_file(&self.slices.name));
-        if next.is_err() {
-            (self.slices.current, self.slices.waiting) = (None, Vec::new().into_iter());
+        Some(self.next_filtered(None)?.map(Scanned::unfiltered))
+    }
+}
+
+impl<T> Scanned<T> {
+    /// The rows of a scan that was given no filter.
+    pub(crate) fn unfiltered(self) -> T {
+        match self {
+            Self::Rows(rows) => rows,
+            Self::Skipped(_) => unreachable!("only a filter skips rows"),
         }
-        next.transpose()
     }
 }
 
@@ -109,7 +144,8 @@ impl Density {
 
 /// One slice of a file, in its format.
 pub(crate) trait SliceReader: Send {
-    fn next(&mut self) -> Result<Option<Columns>>;
+    /// The filter is for the columns that are read from the file. A reader is free to ignore it.
+    fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<Scanned<Columns>>>;
 
     fn density(&self) -> Density;
 }
@@ -163,10 +199,16 @@ impl Slices {
     }
 
     pub fn next(&mut self, open: &dyn Open) -> Result<Option<RecordBatch>> {
+        Ok(self.next_filtered(open, None)?.map(Scanned::unfiltered))
+    }
+
+    fn next_filtered(&mut self, open: &dyn Open, filter: Option<RowFilter>) -> Result<Option<Scanned>> {
         loop {
             if let Some(reader) = &mut self.current {
-                if let Some(columns) = reader.next()? {
-                    return Ok(Some(self.batch(columns)?));
+                match next_in_slice(&mut **reader, &self.from_folders, filter)? {
+                    Some(Scanned::Rows(columns)) => return Ok(Some(Scanned::Rows(self.batch(columns)?))),
+                    Some(Scanned::Skipped(rows)) => return Ok(Some(Scanned::Skipped(rows))),
+                    None => {}
                 }
                 self.ended = self.density();
                 self.current = None;
@@ -234,6 +276,22 @@ impl Slices {
         RecordBatch::try_new_with_options(self.physical.clone(), arrays, &options)
             .map_err(|error| Failure::internal(format!("a scan made a bad batch: {error}")).into())
     }
+}
+
+/// Gives the reader the filter in terms of its own columns, without those that come from folders.
+fn next_in_slice(
+    reader: &mut dyn SliceReader,
+    from_folders: &[Option<ArrayRef>],
+    filter: Option<RowFilter>,
+) -> Result<Option<Scanned<Columns>>> {
+    let Some(filter) = filter else { return reader.next(None) };
+    let in_file = filter.reads.iter().zip(from_folders).filter(|(_, value)| value.is_none());
+    let reads = Vec::from_iter(in_file.map(|(reads, _)| *reads));
+    let may_keep_any = |rows: usize, own: &[Option<ArrayRef>]| {
+        let columns = interleave(from_folders, own.to_vec(), |value| Some(folders::repeat(value, rows)));
+        (filter.may_keep_any)(rows, &columns)
+    };
+    reader.next(Some(RowFilter { reads: &reads, may_keep_any: &may_keep_any }))
 }
 
 /// Something for each wanted column: made from its folder's value, or else the next of the file's own.

@@ -65,6 +65,21 @@ impl RowEvaluator {
         self.step.slices(batch.num_rows(), batch.columns().to_vec()).map(|slice| Ok(self.rows(slice?)))
     }
 
+    /// For each of [`Query::columns`], whether WHERE reads it.
+    pub fn filter_columns(&self) -> &[bool] {
+        &self.step.filter_reads
+    }
+
+    /// Returns false only if WHERE rejects all of these rows. Only [`RowEvaluator::filter_columns`] are needed.
+    pub fn may_keep_any(&self, count: usize, columns: &[Option<ArrayRef>]) -> bool {
+        let Some(filter) = &self.step.filter else { return true };
+        let columns =
+            Vec::from_iter(columns.iter().map(|column| column.clone().unwrap_or_else(|| unread(count))));
+        room::begin(SLICE_BYTES);
+        // A failure is reported when the rows are evaluated in full.
+        filter.evaluate(count, &columns).map_or(true, |verdicts| verdicts[0].as_boolean().true_count() > 0)
+    }
+
     /// All the [`RowEvaluator::slices`] in one. It fails if they are too large together.
     pub fn evaluate(&self, batch: &RecordBatch) -> Result<Rows, Failure> {
         Ok(self.rows(self.step.whole(batch.num_rows(), batch.columns().to_vec())?))
@@ -179,6 +194,7 @@ impl Setback {
 /// A filter, then expressions over the rows that pass it.
 struct Step {
     filter: Option<Projection>,
+    filter_reads: Vec<bool>,
     outputs: Projection,
     /// The columns that the outputs read. Only these are worth filtering.
     needed: Vec<bool>,
@@ -192,8 +208,10 @@ impl Step {
     ) -> Result<Self, Failure> {
         let mut needed = vec![false; input.len()];
         outputs.clone().for_each(|output| output.scalar.mark_columns(&mut needed));
+        let mut filter_reads = vec![false; input.len()];
+        filter.inspect(|filter| filter.scalar.mark_columns(&mut filter_reads));
         let filter = filter.map(|filter| Projection::new(input, [filter].into_iter())).transpose()?;
-        Ok(Self { filter, outputs: Projection::new(input, outputs)?, needed })
+        Ok(Self { filter, filter_reads, outputs: Projection::new(input, outputs)?, needed })
     }
 
     /// There is always one, even of no rows. They shrink fast when room runs out, and grow back slowly.

@@ -22,7 +22,7 @@ pub(crate) use self::records::find_cuts;
 pub(crate) use self::types::{Evidence, parse};
 use crate::budget::{BATCH_ROWS, Budget};
 use crate::lane::OpenFile;
-use crate::scan::{Columns, Density, SliceReader};
+use crate::scan::{Columns, Density, RowFilter, Scanned, SliceReader};
 use crate::trouble::{Result, Trouble};
 
 /// For a lane that reads only a file's first lines.
@@ -135,7 +135,7 @@ impl CsvSlice {
 }
 
 impl SliceReader for CsvSlice {
-    fn next(&mut self) -> Result<Option<Columns>> {
+    fn next(&mut self, _: Option<RowFilter>) -> Result<Option<Scanned<Columns>>> {
         let mut texts: Vec<_> = self.positions.iter().map(|_| BinaryBuilder::with_capacity(0, 0)).collect();
         let (mut starts, mut bytes, from) = (Vec::new(), 0, self.records.position());
         while starts.len() < BATCH_ROWS
@@ -167,7 +167,9 @@ impl SliceReader for CsvSlice {
                 self.records.blame(starts[row], Trouble::Unfit(unfit).in_column(field.name()))
             })
         });
-        Ok(Some(Columns { rows, arrays: arrays.collect::<Result<_>>()? }).filter(|_| rows > 0))
+        Ok(Some(Columns { rows, arrays: arrays.collect::<Result<_>>()? })
+            .filter(|_| rows > 0)
+            .map(Scanned::Rows))
     }
 
     fn density(&self) -> Density {

@@ -20,6 +20,9 @@ use crate::schema::stored_type;
 use crate::stream::{Stream, ends_early};
 use crate::trouble::{Result, Trouble, corrupt};
 
+/// Rows that share a page with wanted ones are decoded and dropped, this many at a time.
+const SKIP_STEP_ROWS: u64 = 1024;
+
 pub(super) struct Column {
     leaf: Leaf,
     logical: DataType,
@@ -39,6 +42,8 @@ pub(super) struct Column {
     unmarked: usize,
     /// Values that were decoded ahead, or for a batch that a wider column then cut short.
     surplus: Option<ArrayRef>,
+    /// Rows to pass over before the next that is read.
+    rows_to_skip: u64,
     /// The bytes of the largest dictionary so far.
     pub largest_dictionary: usize,
 }
@@ -70,12 +75,40 @@ impl Column {
             marked: Rows { count: 0, nulls: None },
             unmarked: 0,
             surplus: None,
+            rows_to_skip: 0,
             largest_dictionary: 0,
         })
     }
 
+    /// Passes over some rows. Nothing is done until a row is wanted, so whole pages and chunks are never read.
+    pub fn skip(&mut self, rows: u64) {
+        self.rows_to_skip += rows;
+    }
+
+    /// Takes a step towards the next row that is wanted.
+    fn skip_some(&mut self) -> Result<()> {
+        let in_page = (self.marked.count + self.unmarked) as u64;
+        if self.surplus.is_some() || in_page > self.rows_to_skip {
+            let mut array = self.read(self.rows_to_skip.min(SKIP_STEP_ROWS) as usize)?;
+            let count = self.rows_to_skip.min(array.len() as u64);
+            self.keep_surplus(&mut array, count as usize);
+            self.rows_to_skip -= count;
+            return Ok(());
+        }
+        if in_page == 0 {
+            return self.next_page();
+        }
+        self.rows_to_skip -= in_page;
+        self.marked = Rows { count: 0, nulls: None };
+        self.unmarked = 0;
+        self.end_page()
+    }
+
     /// How many rows it can give without starting another page. It must have rows left.
     pub fn ready(&mut self) -> Result<usize> {
+        while self.rows_to_skip > 0 {
+            self.skip_some()?;
+        }
         if let Some(surplus) = &self.surplus {
             return Ok(surplus.len());
         }
@@ -136,6 +169,10 @@ impl Column {
             self.chunk = self.chunks.next().ok_or_else(ends_early)?;
             self.values.forget_dictionary();
         }
+        if self.rows_to_skip >= self.chunk.rows {
+            self.rows_to_skip -= std::mem::take(&mut self.chunk.rows);
+            return Ok(());
+        }
         let lane = &mut self.page.lane;
         lane.enter(self.chunk.bytes.clone())?;
         let header = Header::read(lane)?;
@@ -144,6 +181,14 @@ impl Column {
             return Err(corrupt("a page runs past its column chunk"));
         }
         self.chunk.bytes.start = body.end;
+        // The chunk has more rows than are to be skipped, so such a page is not its last.
+        if let Contents::Data(Data { rows: rows @ 1.., .. }) = header.contents
+            && rows as u64 <= self.rows_to_skip
+        {
+            self.rows_to_skip -= rows as u64;
+            self.chunk.rows -= rows as u64;
+            return Ok(());
+        }
         lane.enter(body)?;
         (self.checksum, lane.checksum) = (header.checksum, header.checksum.map(|_| crc32fast::Hasher::new()));
         match header.contents {

@@ -34,7 +34,7 @@ use self::inflate::{Codec, WINDOW_MEMORY};
 use self::statistics::Statistics;
 use crate::budget::{BATCH_ROWS, Budget};
 use crate::lane::OpenFile;
-use crate::scan::{Columns, Density, SliceReader};
+use crate::scan::{Columns, Density, RowFilter, Scanned, SliceReader};
 use crate::schema::stored_type;
 use crate::trouble::{Result, Trouble, corrupt};
 
@@ -154,41 +154,67 @@ impl ParquetSlice {
         Ok(())
     }
 
-    fn next_batch(&mut self) -> Result<Columns> {
+    fn next_batch(&mut self, filter: Option<RowFilter>) -> Result<Scanned<Columns>> {
         if self.rows_left_in_pass == 0 {
             self.start_pass()?;
-            let mut already_returned = self.row_in_group;
-            while already_returned > 0 {
-                already_returned -= self.decode(already_returned)?.rows as u64;
+            self.columns.iter_mut().flatten().for_each(|column| column.skip(self.row_in_group));
+        }
+        let mut rows = self.rows_left_in_pass.min(self.batch_rows as u64) as usize;
+        let mut arrays = vec![None; self.columns.len()];
+        // It takes a column's pages to keep a batch within its row group.
+        let reads_pages = |filter: &RowFilter| {
+            self.columns.iter().zip(filter.reads).any(|(column, &reads)| reads && column.is_some())
+        };
+        if let Some(filter) = filter.filter(reads_pages) {
+            rows = self.decode(rows, |column| filter.reads[column], &mut arrays)?;
+            let read = Vec::from_iter(arrays.iter().map(|array| Some(array.as_ref()?.slice(0, rows))));
+            if !(filter.may_keep_any)(rows, &read) {
+                self.finish_batch(rows, arrays);
+                return Ok(Scanned::Skipped(rows));
             }
         }
-        self.decode(self.rows_left_in_pass)
+        let missing = Vec::from_iter(arrays.iter().map(Option::is_none));
+        rows = self.decode(rows, |column| missing[column], &mut arrays)?;
+        Ok(Scanned::Rows(Columns { rows, arrays: self.finish_batch(rows, arrays) }))
     }
 
-    /// Decodes at least one row and at most `max_rows`, all from one page of each column.
-    fn decode(&mut self, max_rows: u64) -> Result<Columns> {
-        let mut rows = max_rows.min(self.batch_rows as u64) as usize;
+    /// Decodes from one page of each chosen column, and returns how many rows all of them then have: at
+    /// least one, and at most `rows`.
+    fn decode(
+        &mut self,
+        mut rows: usize,
+        is_chosen: impl Fn(usize) -> bool,
+        arrays: &mut [Option<ArrayRef>],
+    ) -> Result<usize> {
         let fields = self.wanted.fields();
-        for (column, field) in self.columns.iter_mut().zip(fields) {
-            let Some(column) = column else { continue };
-            rows = rows.min(column.ready().map_err(|error| error.in_column(field.name()))?);
+        let chosen = || (0..fields.len()).filter(|&at| is_chosen(at));
+        for at in chosen() {
+            let Some(column) = &mut self.columns[at] else { continue };
+            rows = rows.min(column.ready().map_err(|error| error.in_column(fields[at].name()))?);
         }
-        let mut arrays: Vec<ArrayRef> = Vec::with_capacity(fields.len());
-        for (column, field) in self.columns.iter_mut().zip(fields) {
-            let array = match column {
-                Some(column) => column.read(rows).map_err(|error| error.in_column(field.name()))?,
-                None => new_null_array(field.data_type(), rows),
+        for at in chosen() {
+            let array = match &mut self.columns[at] {
+                Some(column) => column.read(rows).map_err(|error| error.in_column(fields[at].name()))?,
+                None => new_null_array(fields[at].data_type(), rows),
             };
             rows = rows.min(array.len());
-            arrays.push(array);
+            arrays[at] = Some(array);
         }
+        Ok(rows)
+    }
+
+    /// Leaves every column just after these rows, and returns the arrays that were decoded, cut to them.
+    fn finish_batch(&mut self, rows: usize, mut arrays: Vec<Option<ArrayRef>>) -> Vec<ArrayRef> {
         for (column, array) in self.columns.iter_mut().zip(&mut arrays) {
-            match column {
-                Some(column) => column.keep_surplus(array, rows),
-                None => *array = array.slice(0, rows),
+            match (column, array) {
+                (Some(column), Some(array)) => column.keep_surplus(array, rows),
+                (Some(column), None) => column.skip(rows as u64),
+                (None, Some(array)) => *array = array.slice(0, rows),
+                (None, None) => {}
             }
         }
-        Ok(Columns { rows, arrays })
+        self.advance(rows as u64);
+        arrays.into_iter().flatten().collect()
     }
 
     fn advance(&mut self, rows: u64) {
@@ -258,21 +284,19 @@ fn is_light(columns: &[&[Chunk]]) -> bool {
 }
 
 impl SliceReader for ParquetSlice {
-    fn next(&mut self) -> Result<Option<Columns>> {
+    fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<Scanned<Columns>>> {
         if self.rows_left == 0 {
             return Ok(None);
         }
-        let batch = loop {
-            let trouble = match self.next_batch() {
-                Ok(batch) => break batch,
+        loop {
+            let trouble = match self.next_batch(filter) {
+                Ok(batch) => return Ok(Some(batch)),
                 Err(trouble) => trouble,
             };
             let refused = trouble.bytes_refused_for(WINDOW_MEMORY);
             self.budget = refused.and_then(|bytes| self.budget.with_headroom_for(bytes)).ok_or(trouble)?;
             self.rows_left_in_pass = 0;
-        };
-        self.advance(batch.rows as u64);
-        Ok(Some(batch))
+        }
     }
 
     fn density(&self) -> Density {

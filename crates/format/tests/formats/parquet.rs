@@ -12,7 +12,7 @@ use arrow::array::*;
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, Int32Type, Schema, TimeUnit};
 use rand::prelude::*;
-use tidewater_format::{Open, Paths, ReadAt, ResultWriter, conform, cut, pin, scan};
+use tidewater_format::{Open, Paths, ReadAt, ResultWriter, RowFilter, Scanned, conform, cut, pin, scan};
 use tidewater_model::{ByteCount, InputFile, Splits, TaskError};
 
 use crate::parquet_writers::edit_row_groups;
@@ -126,6 +126,56 @@ fn gives_back_what_was_written_in_any_layout_and_however_it_is_cut() {
         let split_size = fs::metadata(&path).unwrap().len() / random.random_range(1..9);
         assert!(read(&path, split_size).columns() == written.columns(), "seed {seed}");
     }
+}
+
+#[test]
+fn columns_stay_aligned_whichever_batches_a_filter_rejects() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.parquet");
+    let mut skipped_rows = 0;
+    for seed in 0..300 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let written = random_file(&path, if seed % 2 == 0 { 120_000 } else { 3_000 }, &mut random);
+        let source = pin(path.to_str().unwrap()).unwrap();
+        let input = cut(&source, ByteCount::mib(1024), &Paths).unwrap();
+        let whole = Splits::of(&input).get(&input, 0);
+        let mut scan = scan(&input, whole, source.schema.clone(), MEMORY, Arc::new(Paths));
+        let reads = Vec::from_iter((0..written.num_columns()).map(|_| random.random_bool(0.4)));
+        let share_kept = *[0.03, 0.5].choose(&mut random).unwrap();
+        let mut position = 0;
+        loop {
+            let is_kept = random.random_bool(share_kept);
+            let may_keep_any = move |rows: usize, columns: &[Option<ArrayRef>], written: &RecordBatch| {
+                for (column, expected) in columns.iter().zip(written.slice(position, rows).columns()) {
+                    let column = column.as_ref().map(|column| cast(column, expected.data_type()).unwrap());
+                    assert!(column.is_none_or(|column| *column == **expected), "seed {seed}");
+                }
+                is_kept
+            };
+            let filter = RowFilter {
+                reads: &reads,
+                may_keep_any: &|rows, columns| may_keep_any(rows, columns, &written),
+            };
+            position += match scan.next_filtered(Some(filter)).map(Result::unwrap) {
+                None => break,
+                Some(Scanned::Skipped(rows)) => {
+                    assert!(!is_kept, "seed {seed}");
+                    skipped_rows += rows;
+                    rows
+                }
+                Some(Scanned::Rows(batch)) => {
+                    let expected = written.slice(position, batch.num_rows());
+                    assert!(
+                        conform(&batch, &source.schema).unwrap().columns() == expected.columns(),
+                        "seed {seed}"
+                    );
+                    batch.num_rows()
+                }
+            };
+        }
+        assert_eq!(position, written.num_rows(), "seed {seed}");
+    }
+    assert!(skipped_rows > 1_000_000);
 }
 
 /// A file's bytes, whichever file is asked for.
