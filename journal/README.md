@@ -53,6 +53,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Reading S3 in 64 MiB](reading-s3.md) | Large pieces, through the disk | `5074da3` |
 | [Pruning, Hive's folders and Spark's timestamps](pruning.md) | Run the filter's own code on the bounds | `f85f17f` |
 | [A narrow filter that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the others' pages | |
+| [Decoding Spark's files](decoding-spark-files.md) | One zstd call a page, loops for the usual case, and less for each file | |
 | [Saving a large result](saving-results.md) | Send its copies while it is written | `f328802` |
 | [Whole output with no rename](output-to-s3.md) | One owner for the folder, and `_SUCCESS` last | `f85f17f` |
 

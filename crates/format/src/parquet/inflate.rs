@@ -2,16 +2,19 @@
 //!
 //! DuckDB writes pages of up to 100 MB, so no page is assumed to fit in memory. Snappy and plain
 //! pages flow straight through the window. The other codecs need a large window of their own, which
-//! a scan cannot afford for every column, so each such page is first inflated into a [`Stash`].
+//! a scan cannot afford for every column, so each such page is first inflated into a [`Stash`]. The
+//! exception is a zstd page for which there is room: it is decompressed in one call, into a larger window.
 
+use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use tidewater_machine::Reservation;
+use zstd::zstd_safe::DCtx;
 
 use super::lz4;
 use super::snappy::{self, BLOCK};
-use crate::budget::Budget;
+use crate::budget::{Budget, Granted};
 use crate::lane::Lane;
 use crate::stash::Stash;
 use crate::stream::{LOOK_AHEAD, Stream};
@@ -47,6 +50,11 @@ impl Codec {
     }
 }
 
+thread_local! {
+    /// Making a context takes longer than decompressing a small page. It holds about 100 KiB, and no window.
+    static ZSTD: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
 enum Origin {
     Plain,
     /// With the page's place in the file, in case it must be read again.
@@ -65,6 +73,8 @@ pub(super) struct Page {
     window: Vec<u8>,
     unread: Range<usize>,
     reserved: Option<Reservation>,
+    /// Present while the window is larger than a block.
+    enlarged: Option<(Granted, Reservation)>,
 }
 
 impl Page {
@@ -78,6 +88,7 @@ impl Page {
             window: vec![],
             unread: 0..0,
             reserved: None,
+            enlarged: None,
         }
     }
 
@@ -95,7 +106,16 @@ impl Page {
     /// Starts on the page that is the rest of the lane's stream.
     pub fn start(&mut self, codec: Codec, size: usize) -> Result<()> {
         (self.origin, self.size, self.inflated, self.unread) = (Origin::Plain, size, 0, 0..0);
+        // The next page of a column is usually much like the last, and can then use its window.
+        let suits_page = codec == Codec::Zstd
+            && (size..2 * size).contains(&(self.window.len().saturating_sub(LOOK_AHEAD)));
+        if !suits_page && self.enlarged.take().is_some() {
+            self.window = vec![0; LOOK_AHEAD + BLOCK];
+        }
         self.make_room(size)?;
+        if codec == Codec::Zstd && size > 0 && self.inflate_zstd_whole()? {
+            return Ok(());
+        }
         self.origin = match codec {
             _ if size == 0 => Origin::Plain,
             // Different sizes mean that the page is compressed after all, or that its header is damaged.
@@ -146,6 +166,36 @@ impl Page {
         self.inflated += length;
         self.unread = LOOK_AHEAD - kept..LOOK_AHEAD + length;
         Ok(())
+    }
+
+    /// Decompresses all of a zstd page into the window. Returns false, having read nothing, if there is no room.
+    fn inflate_zstd_whole(&mut self) -> Result<bool> {
+        if self.window.len() < LOOK_AHEAD + self.size {
+            let room = self.size + self.size / 32;
+            self.enlarged = self.budget.ask_to_stash(room);
+            if self.enlarged.is_none() {
+                return Ok(false);
+            }
+            self.window = vec![0; LOOK_AHEAD + room];
+        }
+        let length = (self.lane.rest().end - self.lane.rest().start) as usize;
+        let out = &mut self.window[LOOK_AHEAD..][..self.size];
+        let mut decompress = |packed: &[u8]| ZSTD.with_borrow_mut(|context| context.decompress(out, packed));
+        let decompressed = if let Some(packed) = self.lane.fill(1)?.get(..length) {
+            decompress(packed)
+        } else if let Ok(_reserved) = self.budget.reserve(length, "a compressed page") {
+            let mut packed = Vec::with_capacity(length);
+            self.lane.append_to(&mut packed, length)?;
+            decompress(&packed)
+        } else {
+            return Ok(false);
+        };
+        if decompressed.map_err(|code| corrupt(zstd::zstd_safe::get_error_name(code)))? != self.size {
+            return Err(wrong_size());
+        }
+        self.inflated = self.size;
+        self.unread = LOOK_AHEAD..LOOK_AHEAD + self.size;
+        Ok(true)
     }
 
     fn inflate_stream(&mut self, codec: Codec) -> Result<Stash> {
