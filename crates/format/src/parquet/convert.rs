@@ -87,11 +87,34 @@ pub(super) fn check_precision(array: &ArrayRef) -> Result<()> {
     }
 }
 
+/// Appends each of the plain INT96 timestamps, as [`int96_microseconds`] converts it.
+pub(super) fn int96_timestamps(plain: &[u8], out: &mut Vec<i64>) -> Result<()> {
+    /// Times with fewer bits than these, up to the year 87,000, need no check for overflow.
+    const NANOSECOND_BITS: u32 = 47;
+    const DAY_BITS: u32 = 25;
+    let start = out.len();
+    let mut unusual = 0;
+    out.extend(plain.as_chunks().0.iter().map(|&[nanoseconds @ .., a, b, c, d]: &[u8; 12]| {
+        let nanoseconds = u64::from_le_bytes(nanoseconds);
+        let day = u32::from_le_bytes([a, b, c, d]);
+        let per_microsecond = NANOSECONDS_PER_MICROSECOND as u64;
+        unusual |=
+            (nanoseconds % per_microsecond) | (nanoseconds >> NANOSECOND_BITS) | u64::from(day >> DAY_BITS);
+        let midnight = (i64::from(day) - JULIAN_DAY_OF_UNIX_EPOCH).wrapping_mul(MICROSECONDS_PER_DAY);
+        midnight.wrapping_add((nanoseconds / per_microsecond) as i64)
+    }));
+    if unusual == 0 {
+        return Ok(());
+    }
+    out.truncate(start);
+    try_each(plain, out, int96_microseconds)
+}
+
 /// Converts an INT96 timestamp, which is nanoseconds into the day and then the Julian day, to
 /// microseconds since 1970. Only microseconds reach the years 1 and 9999 that Spark writes, and the type
 /// is chosen before any value is seen, so a value with finer digits is refused.
 #[inline]
-pub(super) fn int96_microseconds([nanoseconds @ .., a, b, c, d]: [u8; 12]) -> Result<i64> {
+fn int96_microseconds([nanoseconds @ .., a, b, c, d]: [u8; 12]) -> Result<i64> {
     const UNIX_EPOCH: i64 = JULIAN_DAY_OF_UNIX_EPOCH * MICROSECONDS_PER_DAY;
     let nanoseconds = i64::from_le_bytes(nanoseconds);
     if nanoseconds % NANOSECONDS_PER_MICROSECOND != 0 {

@@ -76,12 +76,9 @@ impl Numbers {
     /// Unpacks whole groups into `out` and counts their numbers, or failing that, one into `spare`.
     fn read_groups(&mut self, input: &mut impl Stream, out: &mut [u32]) -> Result<usize> {
         let (bytes, bits) = (input.fill(GROUP_REACH)?, self.bits);
-        let mut groups = 0;
-        for group in out.as_chunks_mut().0.iter_mut().take(self.groups_left) {
-            let Some(packed) = bytes[groups * bits..].first_chunk() else { break };
-            *group = unpack(packed, bits);
-            groups += 1;
-        }
+        let groups = out.as_chunks_mut().0;
+        let wanted = groups.len().min(self.groups_left);
+        let groups = unpack_groups(bytes, bits, &mut groups[..wanted]);
         if groups > 0 {
             input.consume(groups * bits);
             self.groups_left -= groups;
@@ -104,7 +101,29 @@ impl Numbers {
     }
 }
 
-#[inline]
+/// Fills groups for as long as `bytes` has their reach, and returns how many.
+fn unpack_groups(bytes: &[u8], bits: usize, out: &mut [[u32; GROUP]]) -> usize {
+    #[inline(always)]
+    fn of_width(bytes: &[u8], bits: usize, out: &mut [[u32; GROUP]]) -> usize {
+        for (done, group) in out.iter_mut().enumerate() {
+            let Some(packed) = bytes[done * bits..].first_chunk() else { return done };
+            *group = unpack(packed, bits);
+        }
+        out.len()
+    }
+    // The loop is compiled once for each usual width, in which its shifts and offsets are constants.
+    macro_rules! by_width {
+        ($($width:literal)*) => {
+            match bits {
+                $($width => of_width(bytes, $width, out),)*
+                _ => of_width(bytes, bits, out),
+            }
+        };
+    }
+    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18)
+}
+
+#[inline(always)]
 fn unpack(packed: &[u8; GROUP_REACH], bits: usize) -> [u32; GROUP] {
     std::array::from_fn(|index| {
         let word = packed[index * bits / 8 % 32..].first_chunk().expect("within reach");

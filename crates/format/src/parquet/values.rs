@@ -10,7 +10,7 @@ use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, DataType, Float16Typ
 use parquet::basic::Type;
 
 use super::convert::{
-    big_endian, decimal_from_bytes, each, int96_microseconds, narrow_signed, narrow_unsigned, try_each,
+    big_endian, decimal_from_bytes, each, int96_timestamps, narrow_signed, narrow_unsigned, try_each,
 };
 use super::encodings::{Encoded, Scratch, SpilledDictionary, bad_index, plain_length};
 use super::footer::Leaf;
@@ -94,9 +94,7 @@ pub(super) fn values_for(
         (Type::INT64 | Type::DOUBLE, _) => {
             fixed(narrow(kind, 8), 8, |plain, _, out| each(plain, out, i64::from_le_bytes), scratch)
         }
-        (Type::INT96, _) => {
-            fixed(same, 12, |plain, _, out| try_each(plain, out, int96_microseconds), scratch)
-        }
+        (Type::INT96, _) => fixed(same, 12, |plain, _, out| int96_timestamps(plain, out), scratch),
         _ if leaf.is_half_float => {
             let widen: Convert<f32> = |plain, _, out| {
                 each(plain, out, |bytes| {
@@ -162,6 +160,12 @@ fn next_value(page: &mut Page, encoded: &mut Encoded, width: Option<usize>, out:
     }
 }
 
+/// A page is under 2 GiB, so a dictionary has fewer than 2^31 entries, and its indices fit an `i32`.
+fn check_indices(indices: &[u32], entries: usize) -> Result<()> {
+    let largest = indices.iter().fold(0, |largest, &index| largest.max(index));
+    if indices.is_empty() || (largest as usize) < entries { Ok(()) } else { Err(bad_index()) }
+}
+
 /// Turns whole plain values of the given width into Arrow's.
 type Convert<T> = fn(&[u8], usize, &mut Vec<T>) -> Result<()>;
 
@@ -196,11 +200,7 @@ impl<T: ArrowNativeType> Fixed<T> {
             (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) => {
                 self.indices.resize(count, 0);
                 indices.read(page, &mut self.indices)?;
-                if self.indices.iter().fold(0, |most, &index| most.max(index)) as usize >= values.len()
-                    && count > 0
-                {
-                    return Err(bad_index());
-                }
+                check_indices(&self.indices, values.len())?;
                 Ok(self.indices.iter().map(|&index| values[index as usize]).collect())
             }
             (Encoded::Indices(indices), Dictionary::Spilled(dictionary)) => {
@@ -280,19 +280,48 @@ impl Varying {
         Ok(Arc::new(BinaryArray::try_new(offsets, bytes, nulls).map_err(corrupt)?))
     }
 
+    /// Reads plain values for as long as they are short and at hand, and returns whether it read any rows.
+    fn read_short_plain(&mut self, page: &mut Page, rows: &Rows, ends: &mut Vec<i32>) -> Result<bool> {
+        /// Copying this many bytes and then dropping some is faster than copying a varying number.
+        const SHORT: usize = 64;
+        let window = page.fill(1)?;
+        let mut rest = window;
+        let mut bytes = std::mem::take(&mut self.scratch.bytes);
+        let first = ends.len() - 1;
+        for row in first..rows.count {
+            if rows.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+                let Some(&[a, b, c, d, ref padded @ ..]) = rest.first_chunk::<{ 4 + SHORT }>() else { break };
+                let length @ ..=SHORT = u32::from_le_bytes([a, b, c, d]) as usize else { break };
+                let end = bytes.len() + length;
+                bytes.extend_from_slice(padded);
+                bytes.truncate(end);
+                rest = &rest[4 + length..];
+            }
+            ends.push(bytes.len() as i32);
+            if bytes.len() >= self.scratch.share {
+                break;
+            }
+        }
+        self.scratch.bytes = bytes;
+        let consumed = window.len() - rest.len();
+        page.consume(consumed);
+        Ok(ends.len() - 1 > first)
+    }
+
     fn read_each(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
         self.scratch.clear();
         let mut ends = Vec::with_capacity(rows.count + 1);
         ends.push(0);
-        for row in 0..rows.count {
-            if rows.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
+        let is_plain = matches!(encoded, Encoded::Plain) && self.width.is_none();
+        while ends.len() <= rows.count && (ends.len() == 1 || self.scratch.bytes.len() < self.scratch.share) {
+            if is_plain && self.read_short_plain(page, rows, &mut ends)? {
+                continue;
+            }
+            if rows.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(ends.len() - 1)) {
                 next_value(page, encoded, self.width, &mut self.scratch)?;
             }
             let end = self.scratch.bytes.len();
             ends.push(end.try_into().map_err(|_| page.budget.too_large(end, "a single value"))?);
-            if end >= self.scratch.share {
-                break;
-            }
         }
         let nulls = rows.nulls.as_ref().map(|nulls| nulls.slice(0, ends.len() - 1));
         // The next batch will be much like this one.
@@ -351,7 +380,10 @@ impl Values for Varying {
             }
             Dictionary::None => return Err(bad_index()),
         };
+        check_indices(&keys, values.len())?;
         let keys = Int32Array::new(ScalarBuffer::from(Buffer::from_vec(rows.spread(keys))), rows.nulls);
-        Ok(Arc::new(DictionaryArray::try_new(keys, values.clone()).map_err(|_| bad_index())?))
+        // SAFETY: every key was checked above, or is the zero of a NULL, and the dictionary is not empty.
+        // Arrow's own check has a branch for each key, and costs as much as decoding them.
+        Ok(Arc::new(unsafe { DictionaryArray::new_unchecked(keys, values.clone()) }))
     }
 }
