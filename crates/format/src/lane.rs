@@ -24,6 +24,8 @@ use crate::trouble::{Result, corrupt};
 const LARGEST_BLOCK: usize = 1 << 20;
 /// Reading this much that is not needed costs less than another request.
 const SMALL_GAP: u64 = 32 << 10;
+/// Copying this much from the page cache costs less than waking the reading thread and being woken by it.
+const MAX_INLINE_READ: u64 = 256 << 10;
 /// Long enough for a read to fail over from one holder of a file to the others.
 const READ_PATIENCE: Duration = Duration::from_secs(60);
 /// Enough for most footers, and for the whole of a tiny file.
@@ -48,6 +50,13 @@ struct Block {
     position: u64,
 }
 
+impl Block {
+    fn read(file: &dyn ReadAt, bytes: Range<u64>, mut buffer: Pages) -> Result<Self, TaskError> {
+        let at = file.read(bytes.clone(), &mut buffer[HEADROOM..])?;
+        Ok(Self { buffer, unread: HEADROOM + at.start..HEADROOM + at.end, position: bytes.start })
+    }
+}
+
 /// A reading thread, which ends when the last clone of this does. A lane has one request out at
 /// most, and that bounds the queue.
 #[derive(Clone)]
@@ -57,13 +66,9 @@ impl ReadAhead {
     pub fn start() -> Result<Self, TaskError> {
         let (requests, queue) = channel::<Request>();
         let serve = move || {
-            for Request { file, bytes, mut buffer, answer } in queue {
+            for Request { file, bytes, buffer, answer } in queue {
                 let Some(file) = file.upgrade() else { continue };
-                let block = file.read(bytes.clone(), &mut buffer[HEADROOM..]).map(|at| Block {
-                    buffer,
-                    unread: HEADROOM + at.start..HEADROOM + at.end,
-                    position: bytes.start,
-                });
+                let block = Block::read(&*file, bytes, buffer);
                 // No one listens if the lane was dropped.
                 let _ = answer.send(block);
             }
@@ -137,8 +142,9 @@ impl OpenFile {
     ) -> Result<Lane> {
         let unrequested = joined(ranges)?;
         let longest = unrequested.iter().map(DirectFile::room_for).max().unwrap_or(ALIGN);
-        let block_size =
-            (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, LARGEST_BLOCK).min(longest);
+        let block_size = (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, LARGEST_BLOCK);
+        // A round size, so that the next file's lane can reuse the buffers.
+        let block_size = block_size.min(longest.next_power_of_two());
         let (answer, answers) = sync_channel(1);
         let ((first, one), (second, other)) =
             (budget.buffer(HEADROOM + block_size)?, budget.buffer(HEADROOM + block_size)?);
@@ -238,6 +244,8 @@ impl Lane {
             let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
             buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
             let _ = self.answer.send(Ok(Block { buffer, unread, position: bytes.start }));
+        } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
+            let _ = self.answer.send(Block::read(&**file, bytes, buffer));
         } else {
             let _ = reader.0.send(Request {
                 file: Arc::downgrade(file),

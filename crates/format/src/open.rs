@@ -17,6 +17,11 @@ pub trait ReadAt: Send + Sync {
     /// the answer says where in it the bytes are.
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError>;
 
+    /// Whether these bytes are known to be in this machine's memory, so that reading them does not wait.
+    fn is_cached(&self, _bytes: &Range<u64>) -> bool {
+        false
+    }
+
     /// What it reads, if that is in S3.
     fn object(&self) -> Option<&Object> {
         None
@@ -95,6 +100,10 @@ impl ReadAt for Pinned {
         // Checked after each read, because a file may be rewritten in place while it is open.
         self.check_unchanged()?;
         read.map_err(|error| unreadable(&self.path, &error))
+    }
+
+    fn is_cached(&self, bytes: &Range<u64>) -> bool {
+        self.cached.is_cached(bytes)
     }
 }
 

@@ -21,6 +21,8 @@ use crate::error::Result;
 
 /// Enough to keep a few downloads and their checksums going.
 const CLIENT_THREADS: usize = 4;
+/// A client reads every input file's footer on many threads, and unmapping a buffer interrupts them all.
+const CLIENT_SPARE_PAGES: usize = 8 << 20;
 
 #[global_allocator]
 static ALLOCATOR: tidewater_executor::Allocator = tidewater_executor::Allocator;
@@ -51,6 +53,7 @@ fn execute(command: Command) -> Result<()> {
 }
 
 fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tidewater_machine::keep_spare_pages(CLIENT_SPARE_PAGES);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
     let outcome = runtime.block_on(command);
