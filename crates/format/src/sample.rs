@@ -33,6 +33,8 @@ pub struct Sample {
     pub column_bytes: ByteCount,
     /// What a scan of these columns would take to hold the largest dictionaries that were seen.
     pub dictionary_bytes: ByteCount,
+    /// The size of a row group, in the file that was seen to have the smallest. It is zero for CSV.
+    pub row_group_bytes: ByteCount,
 }
 
 /// About `rows` rows, from up to 16 even stretches of the input: the same ones every time.
@@ -72,6 +74,7 @@ pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open
         estimated_rows: scale(seen.rows),
         column_bytes: ByteCount(scale(seen.wanted_bytes)),
         dictionary_bytes: ByteCount(seen.dictionary_bytes as u64),
+        row_group_bytes: ByteCount(seen.row_group_bytes.unwrap_or(0)),
     })
 }
 

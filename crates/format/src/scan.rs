@@ -129,6 +129,8 @@ pub(crate) struct Density {
     pub wanted_bytes: u64,
     /// The most that those columns' dictionaries took together.
     pub dictionary_bytes: usize,
+    /// The least size of a file divided by its number of row groups.
+    pub row_group_bytes: Option<u64>,
 }
 
 impl Density {
@@ -138,6 +140,7 @@ impl Density {
             rows: self.rows.saturating_add(other.rows),
             wanted_bytes: self.wanted_bytes.saturating_add(other.wanted_bytes),
             dictionary_bytes: self.dictionary_bytes.max(other.dictionary_bytes),
+            row_group_bytes: self.row_group_bytes.into_iter().chain(other.row_group_bytes).min(),
         }
     }
 }

@@ -98,8 +98,9 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let sample = Sample::take(&mut program, source, open)?;
     program.task_memory = Shares::beside_long_rows(task_memory, sample.longest_row_bytes);
 
-    let split_size =
-        overrides.split_size.unwrap_or_else(|| cluster.split_size(size, sample.input_rows, task_memory));
+    let split_size = overrides.split_size.unwrap_or_else(|| {
+        cluster.split_size(size, sample.input_rows, task_memory).max(sample.min_split_size)
+    });
     let input = tidewater_format::cut(source, split_size, open)?;
     let splits = Splits::of(&input).count();
 

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use arrow::array::RecordBatch;
 use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
 use tidewater_format::{Open, Source, longest_value};
-use tidewater_model::{Aggregate, Failure, Function, Hottest};
+use tidewater_model::{Aggregate, ByteCount, Failure, Function, Hottest};
 use tidewater_run::packed_bytes;
 use tidewater_sql::{Query, RowEvaluator, Rows};
 
@@ -26,6 +26,8 @@ const GUESSED_SHARE: f64 = 0.1;
 pub struct Sample {
     pub sampled_rows: usize,
     pub input_rows: f64,
+    /// A row group is never divided, so splits that are smaller than this would often be empty.
+    pub min_split_size: ByteCount,
     /// Of the input's rows, those that pass the filter.
     pub rows: f64,
     /// Whether the filter let none of the sample through, as one day of many does. It may still let much
@@ -187,6 +189,8 @@ impl Sample {
         Ok(Self {
             sampled_rows,
             input_rows: sample.estimated_rows as f64,
+            // A little less than a row group, so that no split gets two where one would do.
+            min_split_size: ByteCount(sample.row_group_bytes.0 / 4 * 3),
             is_guess,
             longest_row_bytes: longest_row_bytes(&program.query, &sample.batches, &evaluated),
             rows: sample.estimated_rows as f64

@@ -150,7 +150,7 @@ impl SliceReader for CsvSlice {
             }
         }
         let (rows, file_bytes) = (starts.len(), self.records.position() - from);
-        let read = Density { file_bytes, rows: rows as u64, wanted_bytes: file_bytes, dictionary_bytes: 0 };
+        let read = Density { file_bytes, rows: rows as u64, wanted_bytes: file_bytes, ..Density::default() };
         self.density = self.density.plus(read);
         let arrays = texts.iter_mut().zip(self.wanted.fields()).map(|(text, field)| {
             let (text, kind) = (text.finish(), field.data_type());

@@ -69,6 +69,7 @@ pub(super) struct Layout {
     pub pruned_row_groups: u64,
     /// The remaining fields describe the whole file.
     pub file_rows: u64,
+    pub file_row_groups: u64,
     pub wanted_bytes: u64,
     pub created_by: CreatedBy,
     /// The indices of the wanted leaves whose statistics must not be used.
@@ -214,6 +215,7 @@ impl Footer {
 
 impl Layout {
     fn add(&mut self, wanted: &[Leaf], chunks: &[ChunkMetadata], rows: u64, is_kept: bool) -> Result<()> {
+        self.file_row_groups += 1;
         self.file_rows = self.file_rows.saturating_add(rows);
         self.rows = self.rows.saturating_add(if is_kept { rows } else { 0 });
         for (leaf, kept) in wanted.iter().zip(&mut self.chunks) {

@@ -100,6 +100,7 @@ impl ParquetSlice {
                 rows: layout.file_rows,
                 wanted_bytes: layout.wanted_bytes,
                 dictionary_bytes: 0,
+                row_group_bytes: file.size.checked_div(layout.file_row_groups),
             },
             file,
         })
