@@ -29,6 +29,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [UUIDs and codes as integers](string-templates.md) | Learn a fixed pattern from the sample, and pack its digits | |
 | [The minimum and maximum of strings](string-extremes.md) | Codes in the order of the strings, beside a lane for the rest | |
 | [Pivots](conditional-sums.md) | Compare each dictionary entry once, blend, and skip zeros | |
+| [Ten million string groups](many-string-groups.md) | Pass the combiner by unless one key is hot | |
 | [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |

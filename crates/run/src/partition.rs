@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{Batch, Lane, StreamId};
+use tidewater_aggregate::{Batch, Lane, StreamId, copy_string};
 use tidewater_machine::{Pages, prefetch};
 
 use crate::block::{Block, CHECKSUM_BYTES};
@@ -307,7 +307,7 @@ impl Partitioner {
             }
             let mut end = row_bytes;
             for string in strings.iter().map(|lane| lane.string(row)) {
-                room[end..][..string.len()].copy_from_slice(string);
+                copy_string(string, &mut room[end..][..string.len()]);
                 end += string.len();
             }
         }

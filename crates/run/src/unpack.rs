@@ -1,7 +1,8 @@
 //! Unpacking rows into lanes, and gathering the rows of many blocks into one batch.
 
-use arrow::array::BinaryBuilder;
-use tidewater_aggregate::{Batch, Emit, Lane, StreamId};
+use arrow::array::BinaryArray;
+use arrow::buffer::OffsetBuffer;
+use tidewater_aggregate::{Batch, Emit, Lane, StreamId, copy_string};
 use tidewater_model::TaskError;
 
 use crate::block::{Block, Corrupt};
@@ -24,7 +25,11 @@ enum Gathering {
     Constant(i64),
     Twin(usize),
     Words(Vec<i64>),
-    Bytes(BinaryBuilder),
+    /// The offsets start with a zero, as Arrow's do.
+    Bytes {
+        offsets: Vec<i32>,
+        bytes: Vec<u8>,
+    },
 }
 
 /// The `width` bits from bit `at` of the row that starts at byte `start`.
@@ -92,7 +97,7 @@ impl Unpacker {
             match (field, &self.lanes[lane]) {
                 (Field::Constant(word), Gathering::Constant(held)) if word == *held => {}
                 (Field::Twin(twin), Gathering::Twin(held)) if twin == *held => {}
-                (Field::Length { .. }, _) | (Field::Constant(0), Gathering::Bytes(_)) => {
+                (Field::Length { .. }, _) | (Field::Constant(0), Gathering::Bytes { .. }) => {
                     self.gather_strings(lane, block, rows, &mut cursors)?;
                 }
                 _ => {
@@ -183,21 +188,26 @@ impl Unpacker {
         cursors: &mut [usize],
     ) -> Result<(), Corrupt> {
         if let Gathering::Constant(0) = self.lanes[lane] {
-            let mut strings = BinaryBuilder::new();
-            strings.append_value_n([], self.rows);
-            self.lanes[lane] = Gathering::Bytes(strings);
+            self.lanes[lane] = Gathering::Bytes { offsets: vec![0; 1 + self.rows], bytes: Vec::new() };
         }
-        let Gathering::Bytes(strings) = &mut self.lanes[lane] else {
+        let Gathering::Bytes { offsets, bytes } = &mut self.lanes[lane] else {
             return Err(Corrupt("a lane holds both words and strings"));
         };
         let (Field::Length { width }, at) = block.layout.fields[lane] else {
-            strings.append_value_n([], rows);
+            offsets.resize(offsets.len() + rows, bytes.len() as i32);
             return Ok(());
         };
-        for (&start, cursor) in self.starts.iter().zip(cursors) {
-            let length = bits(block.padded, start, at, width.into()) as usize;
-            strings.append_value(&block.padded[*cursor..][..length]);
-            *cursor += length;
+        let first = offsets.len() - 1;
+        let mut end = bytes.len();
+        offsets.extend(self.starts.iter().map(|&start| {
+            end += bits(block.padded, start, at, width.into()) as usize;
+            end as i32
+        }));
+        bytes.resize(end, 0);
+        for (ends, cursor) in offsets[first..].windows(2).zip(cursors) {
+            let string = &mut bytes[ends[0] as usize..ends[1] as usize];
+            copy_string(&block.padded[*cursor..][..string.len()], string);
+            *cursor += string.len();
         }
         Ok(())
     }
@@ -212,7 +222,9 @@ impl Unpacker {
                 Gathering::Constant(word) => Lane::Constant(word),
                 Gathering::Twin(twin) => lanes[twin].clone(),
                 Gathering::Words(words) => Lane::Words(words.into()),
-                Gathering::Bytes(mut strings) => Lane::Bytes(strings.finish()),
+                Gathering::Bytes { offsets, bytes } => {
+                    Lane::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
+                }
             });
         }
         (rows > 0).then_some(Batch { rows, lanes })

@@ -10,10 +10,10 @@ mod update;
 
 use std::sync::Arc;
 
-use tidewater_machine::Pages;
+use tidewater_machine::{Pages, prefetch};
 
 use crate::state::Op;
-use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, random_seed};
+use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, copy_string, random_seed};
 use shortcut::Shortcut;
 pub use update::Sightings;
 
@@ -79,8 +79,15 @@ impl Heap {
         }
         let start = self.used;
         self.used += string.len();
-        self.bytes[start..self.used].copy_from_slice(string);
+        copy_string(string, &mut self.bytes[start..self.used]);
         (start as i64) << 32 | string.len() as i64
+    }
+
+    #[inline]
+    fn prefetch(&self, word: i64) {
+        let start = (word >> 32) as usize;
+        prefetch(&self.bytes, start);
+        prefetch(&self.bytes, start + (word as u32 as usize).saturating_sub(1));
     }
 
     #[inline]

@@ -4,6 +4,7 @@ use arrow::buffer::ScalarBuffer;
 use tidewater_machine::prefetch;
 
 use super::{Heap, Place, SLOTS_PER_GROUP, Table};
+use crate::short_strings::are_equal;
 use crate::{Batch, Lane, hash_lanes};
 
 const GROUP_MASK: u32 = (1 << 24) - 1;
@@ -27,6 +28,10 @@ fn tag(hash: u64) -> u32 {
 trait Keys {
     fn matches(&self, record: usize, row: &[i64], heap: &Heap) -> bool;
     fn store(&self, record: usize, row: &mut [i64], heap: &mut Heap);
+
+    /// Fetches what `matches` will need beyond the row itself.
+    #[inline(always)]
+    fn prefetch<'a>(&self, _row: impl FnOnce() -> &'a [i64], _: &Heap) {}
 }
 
 /// Lanes of words, each with its position in a row.
@@ -50,13 +55,19 @@ impl Keys for WithStrings<'_> {
     #[inline(always)]
     fn matches(&self, record: usize, row: &[i64], heap: &Heap) -> bool {
         self.0.matches(record, row, heap)
-            && self.1.iter().all(|&(at, lane)| heap.get(row[at]) == lane.string(record))
+            && self.1.iter().all(|&(at, lane)| are_equal(heap.get(row[at]), lane.string(record)))
     }
 
     #[inline(always)]
     fn store(&self, record: usize, row: &mut [i64], heap: &mut Heap) {
         self.0.store(record, row, heap);
         self.1.iter().for_each(|&(at, lane)| row[at] = heap.push(lane.string(record)));
+    }
+
+    #[inline(always)]
+    fn prefetch<'a>(&self, row: impl FnOnce() -> &'a [i64], heap: &Heap) {
+        let row = row();
+        self.1.iter().for_each(|&(at, _)| heap.prefetch(row[at]));
     }
 }
 
@@ -103,6 +114,9 @@ impl Table {
                 prefetch(index, home(far, index.len()));
                 let near = index[home(hashes[record + PREFETCH_DISTANCE], index.len())];
                 prefetch(rows, (near & GROUP_MASK) as usize * width);
+                let nearest =
+                    || index[home(hashes[record + PREFETCH_DISTANCE / 2], index.len())] & GROUP_MASK;
+                keys.prefetch(|| &rows[nearest() as usize * width..], &self.heap);
             }
             let mut at = home(hash, index.len());
             *found = loop {
