@@ -22,6 +22,7 @@ const MANY_LANES: usize = 32;
 const MIN_BATCHES_IN_MEMORY: usize = 8;
 /// A full table pays for itself only if it removes this share of its records.
 const WORTHWHILE: f64 = 0.2;
+const WORTH_A_SMALL_TABLE: f64 = 0.1;
 /// The groups in a table that is kept only to catch hot keys. It stays in the cache.
 const SMALL_TABLE: usize = 16 << 10;
 /// After a small table has caught nothing, this many records pass by before the next look.
@@ -166,7 +167,10 @@ impl Combiner {
         let table = state.table.as_mut().expect("a table in use");
         let taken = std::mem::take(&mut state.taken);
         let removed = 1.0 - table.groups() as f64 / taken.max(1) as f64;
-        if removed < self.hot_share {
+        // Many keys that are each a little common overload no reader, and save too little to be worth a table.
+        let has_no_hot_key =
+            || table.largest_count().is_some_and(|rows| (rows as f64) < self.hot_share * taken as f64);
+        if removed < self.hot_share || (removed < WORTH_A_SMALL_TABLE && has_no_hot_key()) {
             state.bypass_rows = BYPASS_ROWS;
         }
         if removed < WORTHWHILE && state.small_rows == 0 && self.hot_share > 0.0 {

@@ -123,6 +123,12 @@ impl Table {
         self.groups
     }
 
+    /// The most input rows that any group stands for, if its groups count their rows.
+    pub fn largest_count(&self) -> Option<i64> {
+        let Place::Word(at) = *self.places.get(self.shape.keys)? else { return None };
+        self.rows.words().chunks_exact(self.blank.len()).take(self.groups).map(|row| row[at]).max()
+    }
+
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         self.rows.len()
