@@ -125,7 +125,12 @@ impl Dictionary {
         const ENTRY_BYTES: usize = 160;
         const WORD_BYTES: usize = 48;
         let strings: usize = self.strings.iter().map(|string| string.len() + ENTRY_BYTES).sum();
-        strings + self.words.len() * WORD_BYTES
+        strings + (self.words.len() + self.pattern.len()) * WORD_BYTES
+    }
+
+    /// How many more lanes its template gives a key than the usual two.
+    pub fn extra_lanes(&self) -> usize {
+        Template::new(&self.pattern).filter(|template| !template.is_short()).map_or(0, |it| it.words())
     }
 
     pub fn has_pattern(&self) -> bool {

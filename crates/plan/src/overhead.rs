@@ -13,7 +13,7 @@ use tidewater_sql::Query;
 const LANE_BYTES: usize = 600;
 /// And in each grouping set's table and packer.
 const LANE_BYTES_PER_SET: usize = 75;
-/// The most lanes that a key has.
+/// The most lanes that a key has, apart from those of a template, which count towards its dictionary.
 const LANES_PER_KEY: usize = 2;
 /// Each grouping set is a stream with a table and a packer, and is another for each DISTINCT column.
 const STREAM_BYTES: usize = 400;
@@ -21,6 +21,11 @@ const STREAM_BYTES: usize = 400;
 const FREE_BYTES: usize = 1 << 20;
 /// A block may name 65,536.
 const MAX_LANES: usize = 60_000;
+
+/// What one more lane of a key takes in a query with this many streams.
+pub(crate) fn key_lane_bytes(streams: usize) -> usize {
+    LANE_BYTES + streams * LANE_BYTES_PER_SET
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Overhead {

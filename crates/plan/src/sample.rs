@@ -11,6 +11,7 @@ use tidewater_sql::{Query, RowEvaluator, Rows};
 
 use crate::Program;
 use crate::dividers::SortKeys;
+use crate::overhead::key_lane_bytes;
 
 const MOST_ROWS: usize = 128 << 10;
 /// Over all streams, so that a query with many grouping sets is still planned at once.
@@ -233,9 +234,10 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
         program.argument_dictionaries[at] = Dictionary::learn(&program.query.arguments()[at], &arrays);
     }
+    let lane_bytes = key_lane_bytes(program.grouping().streams());
     let mut free = MAX_DICTIONARY_BYTES;
     for dictionary in program.key_dictionaries.iter_mut().chain(&mut program.argument_dictionaries) {
-        match free.checked_sub(dictionary.memory()) {
+        match free.checked_sub(dictionary.memory() + dictionary.extra_lanes() * lane_bytes) {
             Some(rest) => free = rest,
             None => *dictionary = Dictionary::default(),
         }
