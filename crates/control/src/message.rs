@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Sealed, Task, TaskError, WorkerId};
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Sealed, Speeds, Task, TaskError, WorkerId};
 
 use crate::channel::Batch;
 use crate::crash::CrashReport;
@@ -190,4 +190,5 @@ pub struct Vitals {
     pub disk_size: ByteCount,
     pub rss: ByteCount,
     pub peak_rss: ByteCount,
+    pub speeds: Speeds,
 }

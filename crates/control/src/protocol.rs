@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
     ByteCount, Failure, JobId, JobLabel, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan,
-    QuorumRisk, WorkerId,
+    QuorumRisk, Speeds, WorkerId,
 };
 
 pub use crate::fingerprint::{Fingerprint, InputState};
@@ -174,6 +174,7 @@ pub struct WorkerStatus {
     pub rss: ByteCount,
     /// Of the file system that holds its data folder.
     pub disk_size: ByteCount,
+    pub speeds: Speeds,
     /// Attempts that it is running, or has waiting.
     pub attempts: u32,
     /// It has fallen silent, and jobs have begun to do without it.

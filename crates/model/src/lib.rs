@@ -20,6 +20,7 @@ mod plan;
 mod quorum;
 mod report;
 mod run_set;
+mod speeds;
 mod table;
 mod task;
 mod units;
@@ -41,6 +42,7 @@ pub use report::{
     RedoneReport, ShuffleReport, StageReport, WorkerReport,
 };
 pub use run_set::RunSet;
+pub use speeds::Speeds;
 pub use table::{Manifest, StoredFile};
 pub use task::{Sealed, Source, SourceList, Task, TaskKey, TaskStats};
 pub use units::{ByteCount, Ranges};

@@ -16,7 +16,7 @@ use tidewater_consensus::Write;
 use tidewater_control::{Event, Vitals};
 use tidewater_executor::{Executors, Slot};
 use tidewater_machine::{Cancel, process};
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, StoredFile, Task, TaskError};
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, Speeds, StoredFile, Task, TaskError};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -51,6 +51,7 @@ struct Shared {
     executors: Arc<Executors>,
     store: Arc<Store>,
     events: Events,
+    speeds: Speeds,
     running: Mutex<HashMap<(JobId, AttemptId), Cancel>>,
     /// A permit for each slot's memory.
     task_turns: Arc<Semaphore>,
@@ -72,9 +73,11 @@ impl Hands {
         log: LogFile,
         data_runtime: Handle,
         events: Events,
+        speeds: Speeds,
     ) -> io::Result<Self> {
         let task_turns = Arc::new(Semaphore::new(slots as usize));
-        let shared = Arc::new(Shared { executors, store, events, running: Mutex::default(), task_turns });
+        let shared =
+            Arc::new(Shared { executors, store, events, speeds, running: Mutex::default(), task_turns });
         shared.tell_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
@@ -199,6 +202,7 @@ impl Shared {
             disk_size: ByteCount(disk.size_bytes),
             rss: memory.now,
             peak_rss: memory.peak,
+            speeds: self.speeds,
         };
         tell(&self.events, Event::Vitals(vitals));
     }

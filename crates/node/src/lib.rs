@@ -40,7 +40,7 @@ use tidewater_control::{Control, Event};
 use tidewater_executor::{Executors, ExecutorsConfig};
 use tidewater_machine::crash::{self, PreviousCrash};
 use tidewater_machine::process;
-use tidewater_model::{Member, MemoryPlan};
+use tidewater_model::{Member, MemoryPlan, Speeds};
 use tidewater_net::{Dialer, Identity, Listener};
 use tidewater_store::{Change, Store, StoreConfig};
 use tokio::runtime::{self, Handle, Runtime};
@@ -173,8 +173,16 @@ async fn live(
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data, previous_crash)?;
     previous_note.into_iter().for_each(|found| tell(&events, found));
 
-    let hands =
-        Hands::start(memory.slots, executors.clone(), store.clone(), log, data.clone(), events.clone())?;
+    let speeds = Speeds { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..Speeds::default() };
+    let hands = Hands::start(
+        memory.slots,
+        executors.clone(),
+        store.clone(),
+        log,
+        data.clone(),
+        events.clone(),
+        speeds,
+    )?;
     let (callers, calls) =
         Callers::new(me.memory, executors, store.clone(), data.clone(), hands.task_turns());
     if let Some(address) = config.health {

@@ -163,6 +163,7 @@ pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
             peak_rss: vitals.peak_rss,
             rss: vitals.rss,
             disk_size: vitals.disk_size,
+            speeds: vitals.speeds,
             attempts: link.map_or(0, |link| link.attempts.len() as u32),
             suspected: links.is_suspect(member.id),
             down_for: links.down_since(member.id).map(|since| cx.awake.saturating_sub(since)),

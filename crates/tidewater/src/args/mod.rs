@@ -235,6 +235,9 @@ pub struct Size {
     /// The cap on each local worker's whole process [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = memory_cap)]
     pub memory: Option<ByteCount>,
+    /// The most data that each local worker sends, and receives, in a second [default: no limit]
+    #[arg(long, value_name = "SIZE")]
+    pub network_rate: Option<ByteCount>,
 }
 
 #[derive(Clone, Copy, Debug, Args)]

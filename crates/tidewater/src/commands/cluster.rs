@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use serde::Serialize;
 use tidewater_client::{Cluster, WorkerState};
-use tidewater_model::{ByteCount, QuorumRisk, WorkerId};
+use tidewater_model::{ByteCount, QuorumRisk, Speeds, WorkerId};
 use tidewater_net::ClusterId;
 
 use super::{Place, connect, warn_of_quorum_risk};
@@ -98,6 +98,7 @@ struct Facts {
     memory_bytes: ByteCount,
     peak_rss_bytes: ByteCount,
     free_disk_bytes: ByteCount,
+    speeds: Speeds,
 }
 
 /// What this machine knows of a local worker.
@@ -142,6 +143,7 @@ impl Status {
                 memory_bytes: worker.member.memory,
                 peak_rss_bytes: worker.peak_rss,
                 free_disk_bytes: worker.free_disk,
+                speeds: worker.speeds,
             }),
             process: None,
         });

@@ -63,6 +63,8 @@ struct Roster {
     credentials: Option<PathBuf>,
     #[serde(default)]
     allow_paths: Vec<String>,
+    /// Like the cap, it applies to each worker from its next start.
+    network_rate: Option<ByteCount>,
 }
 
 pub struct Slot {
@@ -127,6 +129,7 @@ impl LocalCluster {
             .into());
         }
         roster.memory = size.memory.unwrap_or(roster.memory);
+        roster.network_rate = size.network_rate.or(roster.network_rate);
         roster.grow_to(wanted.max(roster.addresses.len()))?;
         for slot in empty.iter().take(wanted - present) {
             fs::remove_file(departure_mark(&slot.data)).map_err(unusable(&slot.data))?;

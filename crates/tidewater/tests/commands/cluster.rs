@@ -95,3 +95,15 @@ fn workers_are_drained_and_removed() {
     assert_eq!(cluster.workers().iter().filter(|worker| worker.state == "up").count(), 6);
     check_trips(&cluster);
 }
+
+#[test]
+fn the_network_rate_reaches_every_worker_and_outlasts_a_restart() {
+    let cluster = Cluster::with_options(&["--workers", "3", "--network-rate", "20MB"], Vec::new());
+    cluster.run(&["cluster", "down"]).succeeded();
+    cluster.up();
+    eventually("every worker to report its rate", || {
+        let status = cluster.ask(&["cluster", "status"]);
+        let mut workers = status["workers"].as_array().unwrap().iter();
+        workers.all(|worker| worker["speeds"]["link_bytes_per_s"] == 20_000_000).then_some(())
+    });
+}
