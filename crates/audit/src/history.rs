@@ -86,6 +86,10 @@ pub enum Sight {
     PeakMemory { worker: String, bytes: u64, cap: u64 },
     /// A worker's process ended, though nobody had ended it.
     Crashed { worker: String, how: String },
+    /// The kernel has killed this many of a worker's processes so far, at their cgroup's limit.
+    OomKills { worker: String, count: u64 },
+    /// A worker logged that a task's process crashed. A retry elsewhere can hide that from every client.
+    TaskCrashed { worker: String, job: String, how: String },
     /// A worker was still there when its grace after SIGTERM had run out.
     Lingered { worker: String },
     /// These workers were not all up in good time after their faults were undone.

@@ -13,7 +13,7 @@ use std::fmt;
 use self::jobs::Requests;
 use self::outages::Outages;
 pub(crate) use self::timing::{DEATH_BOUND_MS, DEATH_SLACK_MS};
-use crate::history::{Call, Event, Millis, Sight};
+use crate::history::{Ask, Call, Event, Millis, Sight};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -62,6 +62,9 @@ pub fn check(history: &[Event]) -> Verdict {
             Event::Call(call) => calls.push(&**call),
             Event::Fault { fault, workers, .. } => verdict.count(format!("fault: {fault:?}"), workers.len()),
             Event::Healing { .. } => verdict.count("episodes".into(), 1),
+            Event::Seen { sight: Sight::TaskCrashed { job, .. }, .. } if is_hostile(job, history) => {
+                verdict.count("tasks of hostile queries that crashed".into(), 1)
+            }
             Event::Seen { at, sight } => verdict.judge_sight(*at, sight),
             Event::Whole { .. } => {}
         }
@@ -79,6 +82,11 @@ pub fn check(history: &[Event]) -> Verdict {
     timing::check(&calls, &requests, &outages, &mut verdict);
     verdict.violations.sort_by_key(|violation| violation.at);
     verdict
+}
+
+fn is_hostile(job: &str, history: &[Event]) -> bool {
+    let names_it = |call: &Call| matches!(call.ask, Ask::Hostile { .. }) && call.message.contains(job);
+    history.iter().any(|event| matches!(event, Event::Call(call) if names_it(call)))
 }
 
 impl Verdict {
@@ -121,7 +129,8 @@ impl Verdict {
             Sight::PeakMemory { worker, bytes, cap } => return self.judge_memory(at, worker, *bytes, *cap),
             // Nothing else kills a worker but the kernel, at its cgroup's limit.
             Sight::Crashed { how, .. } if how.contains("SIGKILL") => Promise::Bounded,
-            Sight::Crashed { .. } | Sight::Absent { .. } => Promise::Available,
+            Sight::OomKills { .. } => Promise::Bounded,
+            Sight::Crashed { .. } | Sight::TaskCrashed { .. } | Sight::Absent { .. } => Promise::Available,
             Sight::Lingered { .. } => Promise::Ends,
             Sight::Unrepaired { .. } => Promise::Repaired,
             Sight::Leftovers { .. } => Promise::Tidy,

@@ -83,6 +83,16 @@ fn a_hostile_query_succeeds_or_fails_for_another_cause() {
 }
 
 #[test]
+fn a_retry_hides_the_death_of_an_executor() {
+    let hostile = Event::Call(Box::new(call((1, 2), Ask::Hostile { cause: Some("the cause".into()) }, 1)));
+    let judge = |sight| check(&[hostile.clone(), Event::Seen { at: 0, sight }]);
+    let crash = |job: &str| Sight::TaskCrashed { worker: "0".into(), job: job.into(), how: String::new() };
+    assert!(judge(crash("1")).violations.is_empty());
+    assert!(judge(crash("2")).breaks(Available));
+    assert!(judge(Sight::OomKills { worker: "0".into(), count: 1 }).breaks(Bounded));
+}
+
+#[test]
 fn a_reader_gets_a_mixture() {
     let writes = [save((1, 2), 1, 1, 0), save((3, 6), 2, 1, 0)];
     expect(&[], 0, &[&writes[..], &[sees((4, 5), 1), sees((4, 5), 2)]].concat());

@@ -23,6 +23,14 @@ impl Cgroup {
         Ok(group)
     }
 
+    /// How many of its processes the kernel has killed for lack of memory.
+    pub fn oom_kills(&self) -> io::Result<u64> {
+        let read = |name| fs::read_to_string(self.0.join(name));
+        let counts = read("memory.events").or_else(|_| read("memory.oom_control"))?;
+        let count = counts.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok());
+        count.ok_or_else(|| io::Error::other("this cgroup does not count its out-of-memory kills"))
+    }
+
     /// What to put before a command, so that it is in the group from its first page on.
     pub fn enter(&self) -> Vec<String> {
         let script = format!("echo $$ > '{}/cgroup.procs' && exec \"$@\"", self.0.display());

@@ -56,8 +56,8 @@ struct Machine {
     process: Option<Child>,
     memory: Option<MemoryWatch>,
     cgroup: Option<Cgroup>,
-    /// How many of the crashes in its log are in the history.
-    logged_crashes: usize,
+    /// How much of its log has been searched for crashes.
+    searched_log_bytes: usize,
 }
 
 pub struct Rig {
@@ -91,7 +91,7 @@ impl Rig {
             let address = format!("{}:{PORT}", ip(number));
             let name = format!("tidewater-audit-{high}-{low}-{number}");
             let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, CAP_BYTES))).flatten();
-            Machine { address, mount, process: None, memory: None, cgroup, logged_crashes: 0 }
+            Machine { address, mount, process: None, memory: None, cgroup, searched_log_bytes: 0 }
         };
         let machines = mounts.into_iter().enumerate().map(machine).collect();
         Ok(Self {
@@ -217,7 +217,12 @@ impl Rig {
         let Some(bytes) = self.machines[machine].memory.take().map(|watch| watch.peak_bytes()) else {
             return Ok(());
         };
-        self.history.saw(Sight::PeakMemory { worker: self.address(machine).into(), bytes, cap: CAP_BYTES })
+        let Machine { address, cgroup, .. } = &self.machines[machine];
+        // The kernel prefers to kill an executor, which costs only a retry and so shows nowhere else.
+        if let Some(count @ 1..) = cgroup.as_ref().map(Cgroup::oom_kills).transpose()? {
+            self.history.saw(Sight::OomKills { worker: address.clone(), count })?;
+        }
+        self.history.saw(Sight::PeakMemory { worker: address.clone(), bytes, cap: CAP_BYTES })
     }
 
     /// Whether its process is gone. One that ended by itself, with an error, is recorded as a crash.
@@ -236,15 +241,20 @@ impl Rig {
         Ok(true)
     }
 
-    /// A worker that crashes during a job restarts in place, so only its log shows the crash.
+    /// A worker that crashes during a job restarts in place, and a task is retried, so only the log shows either.
     fn record_logged_crashes(&mut self, machine: usize) -> io::Result<()> {
-        let Machine { address, mount, logged_crashes, .. } = &mut self.machines[machine];
+        let Machine { address, mount, searched_log_bytes, .. } = &mut self.machines[machine];
         let log = fs::read(mount.with_extension("log")).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let crashes = log.lines().filter(|line| line.contains("previous process of this worker crashed"));
-        for line in crashes.skip(*logged_crashes) {
-            self.history.saw(Sight::Crashed { worker: address.clone(), how: line.into() })?;
-            *logged_crashes += 1;
+        let end = log.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+        let start = std::mem::replace(searched_log_bytes, end);
+        for line in String::from_utf8_lossy(&log[start..end]).lines() {
+            let worker = address.clone();
+            if line.contains("previous process of this worker crashed") {
+                self.history.saw(Sight::Crashed { worker, how: line.into() })?;
+            } else if line.contains("an attempt failed") && line.contains("it crashed") {
+                let job = line.split_whitespace().find_map(|field| field.strip_prefix("job=")).unwrap_or("?");
+                self.history.saw(Sight::TaskCrashed { worker, job: job.into(), how: line.into() })?;
+            }
         }
         Ok(())
     }

@@ -148,5 +148,6 @@ fn reduce_side_merges_run_beside_hostile_queries_while_executors_and_workers_die
     let verdict = trial.play(episodes).unwrap();
     assert_kept(&verdict, folder);
     assert!(verdict.counts["fault: KillExecutors"] > 0);
+    assert!(verdict.counts["tasks of hostile queries that crashed"] > 0);
     assert!(verdict.counts["run, of a query that crashes: Code(1)"] > 0);
 }
