@@ -140,10 +140,14 @@ impl RunStore {
 
     fn select(&self, selection: &Selection) -> Result<Vec<(AttemptId, Arc<HeldRun>)>, Lost> {
         let (runs, wanted) = (self.runs.lock(), &selection.buckets);
-        let find = |attempt: AttemptId| {
+        let find = |(position, attempt): (usize, AttemptId)| {
             let held = runs
                 .get(&(selection.job, attempt))
                 .ok_or_else(|| Lost::new(attempt, "it is not held here"))?;
+            // A short request can repeat long spans of runs, and the answer's memory grows with each.
+            if position >= runs.len() {
+                return Err(Lost::new(attempt, "the request names some runs more than once"));
+            }
             let has = &held.run.buckets.span;
             if held.stage != selection.stage
                 || wanted.is_empty()
@@ -154,7 +158,7 @@ impl RunStore {
             }
             Ok((attempt, held.clone()))
         };
-        selection.runs.iter().map(find).collect()
+        selection.runs.iter().enumerate().map(find).collect()
     }
 
     pub(crate) async fn describe(self: Arc<Self>, selection: Selection) -> Result<Description, Lost> {

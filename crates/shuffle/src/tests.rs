@@ -186,3 +186,13 @@ fn readers_that_stall_do_not_starve_a_healthy_one() {
     let _stalled: Vec<_> = (0..12).map(stall).map(Result::unwrap).collect();
     assert!(cluster.fetch(1, 4 << 20, None).unwrap() == cluster.contents);
 }
+
+/// A span takes a few bytes however many runs it names, so one request could name millions.
+#[test]
+fn a_request_that_repeats_runs_is_refused() {
+    let mut cluster = Cluster::start(1);
+    let run = cluster.add_run(1, 0, 10);
+    let runs = std::iter::repeat_n(run, 1000).collect();
+    let selection = Selection { job: JOB, stage: StageId(0), runs, buckets: 0..BUCKETS };
+    assert!(cluster.runtime.block_on(cluster.workers[0].runs.clone().describe(selection)).is_err());
+}
