@@ -72,8 +72,9 @@ class Setting:
             "--split-size": ["64KiB", "1MiB"] if is_large else ["4KiB", "32KiB"],
             "--levels": "123",
             "--fan-in": "2238",
-            "--merge-on-reducers": ["true", "true", "false"],
             "--compress": ["true", "true", "false"],
+            # New flags go last, so that each seed keeps its choices for the others.
+            "--merge-on-reducers": ["true", "true", "false"],
         }
         return [word for flag, values in choices.items() if random.random() < 0.55 for word in (flag, random.choice(values))]
 

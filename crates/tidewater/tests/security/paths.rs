@@ -12,11 +12,11 @@ use crate::{Forger, TOTALS, TOTALS_CSV, trips};
 fn no_link_or_dots_lead_out_of_the_allowed_paths() {
     let folder = crate::scratch();
     let path = |name: &str| format!("{}/{name}", folder.path().display());
-    for name in ["data/trips.csv", "database/trips.csv", "private/trips.csv", "more/trips.csv"] {
+    for name in ["data/trips.csv", "database/trips.csv", "dataset/trips.csv", "more/trips.csv"] {
         trips(&path(name));
     }
     for (link, to) in
-        [("data/out.csv", "private/trips.csv"), ("data/out", "database"), ("in", "data"), ("alias", "more")]
+        [("data/out.csv", "dataset/trips.csv"), ("data/out", "database"), ("in", "data"), ("alias", "more")]
     {
         symlink(path(to), path(link)).unwrap();
     }
