@@ -99,5 +99,50 @@ The review left four gaps open:
 
 - A partitioned worker keeps its links to a leader that is mute or deaf, so a soak may raise the same false alarm.
 - Nothing asserts that both compressed and plain runs met a flipped bit.
-- A worker's peak is read before its SIGTERM, and not while it winds down.
+- A worker's peak was read before its SIGTERM, and not while it wound down. The sampling described below closed this.
 - The siege lets a malformed client request be dropped in silence, where a refusal is promised.
+
+## After tasks moved to child processes
+
+**The problem.** The move weakened the audit in three ways, although no test changed. `VmHWM` no longer included the tasks. A
+pause stopped the worker while its tasks ran on. And a task that crashed once, or that the kernel killed at a cgroup's limit,
+used to end its worker and be reported, but was now retried without a trace.
+
+| For | Not chosen | Chosen |
+|---|---|---|
+| Memory | The worker's own figure, which comes from the code being judged. A cgroup's peak, which includes the page cache | Proportional sizes of the whole family every 20 ms, and each process's `VmHWM`. A child that has not yet executed its program is skipped, because it shows all its parent's pages |
+| Pauses, kills and power cuts | Signalling each child, which misses one that is just starting | Signalling the process group |
+| Hidden deaths of executors | | The cgroup's count of kills, and the workers' logs. A crash is a violation unless its job is a hostile one |
+| Killed executors | A new choice for the soak's draw, which would change what every old seed plays | An extra fault with `--hostile`. It excuses no failure |
+
+**The result.** Five soaks with new seeds made 13,148 calls in 74 episodes, and 6,371 answers were exact. 587 executors were
+killed, and no promise was broken. The highest peak was 57.9 MiB, with hostile queries, and 39.8 MiB without.
+[promises.md](../docs/promises.md#with-tasks-in-child-processes) has each seed and its commit.
+
+**The earlier failures, tried again** through the command line on `77c9849`, with variants of each: extreme integers in eleven
+functions, wide queries and long strings (at most 53 MiB), a cancelled `levenshtein` (its slots were free in 0.03 s), table
+formats, foreign and lossy CSV, reused request ids, date patterns, division, far dates, the two public Parquet files, two
+clusters' addresses, foreign folders, nine kinds of damage to a log, recovery from one folder, and three patterns of keys that
+collide under simple hashes. Each gave the right answer or a clear refusal. The seccomp filter, the stalled readers and the nightly
+script were checked only by running their tests.
+
+**Reviewed**, the tests that changed with those fixes:
+
+| Change | Finding |
+|---|---|
+| The stamp is the planning time (`15d7b27`) | As strict. With a wrapper that drops `--request-id`, a short soak reported "ran twice" ten times |
+| The escaping links (`e3ca4aa`) | One link no longer led to a folder whose name starts with the allowed one. Restored |
+| `--merge-on-reducers` in the differential test | It was drawn before `--compress`, which changed that choice for old seeds. It is now drawn last |
+| `infers_the_common_types` | `F` is now text by design, and another test asserts that |
+| The log's cuts and flips (`235ddfd`) | Stricter: damage must also be reported, and the file left as it is |
+| `check_frames`, and `/` replaced by `//` | The same sizes and values are asserted. `/` has cases of its own |
+| The simulator | It excuses deaths only in the new scenarios whose tasks crash workers |
+
+**Found and left open.**
+
+- Planning evaluates expressions in the client or the gateway, with no limit. `levenshtein` of two constants of 500 KB was
+  still being planned after 40 s. In a gateway, it goes on after its client is killed, outside `--max-queries`.
+- By reading: a fetcher trusts the sizes that its source gives. A huge `selection_bytes` makes it list transfers without
+  bound, and one that differs from the described size can reach an `expect` in the worker. Both take a peer that lies.
+- By reading: an executor that reports success is credited with its input's coverage even if it did not fetch all of it.
+  That takes a bug in the engine.
