@@ -38,7 +38,7 @@ limit and the cores have time. The default was changed twice before that was mea
 
 Now rows are compressed whenever they will meet a disk or a network (`14ed66b`), and `--compress` overrules that. Where
 the disk is very fast and the cores are not, that should cost up to a tenth. The second exchange never is: its partials
-shrank by only 7%.
+shrank by only 7%. That, and the codings, changed later: see [width-classes.md](width-classes.md).
 
 ## A wrong guess: congestion control
 

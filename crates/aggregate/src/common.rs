@@ -1,62 +1,73 @@
-//! The commonest words of a key, so that a compressed run can name each in a few bits.
+//! The commonest words of a key, so that a compressed run can name each by its rank.
+
+use std::hint::select_unpredictable;
 
 use hashbrown::HashMap;
 
-/// The plan goes to every worker, and each doubling of this would save only about one more bit a row.
-const MOST_WORDS: usize = 1024;
-/// A dictionary must save this many bits a row, to pay for being looked up.
-const LEAST_SAVING: usize = 4;
+/// A dictionary must save this many bits a row, to pay for being sent and looked up.
+const MIN_SAVING_BITS: usize = 5;
+const SLOTS_PER_WORD: usize = 4;
 
-/// A word's code is its hash, so finding it takes one load. Of two words with one hash, the rarer has no code.
+/// A direct-mapped table, so a lookup has no branch. Of two words with one slot, the rarer is not found.
 #[derive(Debug)]
 pub struct CommonWords {
-    by_code: Box<[i64]>,
+    by_rank: Box<[i64]>,
+    ranks: Box<[u16]>,
     shift: u32,
 }
 
+#[inline(always)]
+fn slot(word: i64, shift: u32) -> usize {
+    ((word as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize
+}
+
 impl CommonWords {
-    /// The words of a sample that are worth a code, the commonest first.
-    pub(crate) fn learn(sample: &[i64]) -> Vec<i64> {
+    pub const NO_RANK: u16 = u16::MAX;
+
+    /// The words of a sample that are worth a rank, the commonest first.
+    pub(crate) fn learn(sample: &[i64], max_words: usize) -> Vec<i64> {
+        let (Some(min), Some(max)) = (sample.iter().min(), sample.iter().max()) else { return Vec::new() };
         let mut counts: HashMap<i64, usize> = HashMap::new();
         sample.iter().for_each(|&word| *counts.entry(word).or_default() += 1);
-        let mut counts: Vec<_> = counts.into_iter().filter(|(_, count)| *count > 2).collect();
+        let mut counts: Vec<_> = counts.into_iter().filter(|(_, count)| *count > 1).collect();
         counts.sort_unstable_by_key(|&(word, count)| (std::cmp::Reverse(count), word));
-        let words: Vec<_> = counts.iter().take(MOST_WORDS).map(|(word, _)| *word).collect();
-        let (Some(common), Some(least), Some(most)) =
-            (Self::new(&words), sample.iter().min(), sample.iter().max())
-        else {
-            return Vec::new();
-        };
-        let has_code = |word: &i64| common.word(common.code(*word)) == *word;
-        let saving = (most.abs_diff(*least).max(1).ilog2() as usize + 1).saturating_sub(common.bits());
-        let pays =
-            sample.iter().filter(|word| has_code(word)).count() * saving >= (1 + LEAST_SAVING) * sample.len();
-        if pays { words } else { Vec::new() }
+        counts.truncate(max_words);
+
+        let width = |number: u64| (u64::BITS - number.leading_zeros()) as usize;
+        let word_width = width(max.abs_diff(*min));
+        // One sighting of each word is discounted, as the word was chosen for having been seen.
+        let saving =
+            |(rank, (_, count)): (u64, &(i64, usize))| (count - 1) * word_width.saturating_sub(width(rank));
+        let pays = (0..).zip(&counts).map(saving).sum::<usize>() >= MIN_SAVING_BITS * sample.len();
+        if pays { counts.into_iter().map(|(word, _)| word).collect() } else { Vec::new() }
     }
 
     /// From its words, the commonest first.
     pub fn new(words: &[i64]) -> Option<Self> {
-        let codes = (4 * words.len()).next_power_of_two().clamp(2, 2 * MOST_WORDS);
-        let mut common = Self { by_code: vec![*words.first()?; codes].into(), shift: 64 - codes.ilog2() };
-        for &word in words.iter().rev() {
-            common.by_code[common.code(word) as usize] = word;
+        let count = u16::try_from(words.len()).ok().filter(|&count| count > 0)?;
+        let slots = (SLOTS_PER_WORD * words.len()).next_power_of_two();
+        let mut common =
+            Self { by_rank: words.into(), ranks: vec![0; slots].into(), shift: 64 - slots.ilog2() };
+        for rank in (0..count).rev() {
+            common.ranks[slot(words[usize::from(rank)], common.shift)] = rank;
         }
         Some(common)
     }
 
-    /// The width of a code.
-    pub fn bits(&self) -> usize {
-        64 - self.shift as usize
+    /// Replaces `found` with the rank of each word.
+    #[inline]
+    pub fn find_ranks(&self, words: impl Iterator<Item = i64>, found: &mut Vec<u16>) {
+        let by_rank = &self.by_rank[..];
+        let ranks = &self.ranks[..];
+        let shift = self.shift;
+        found.clear();
+        found.extend(words.map(move |word| {
+            let rank = ranks[slot(word, shift)];
+            select_unpredictable(by_rank[usize::from(rank)] == word, rank, Self::NO_RANK)
+        }));
     }
 
-    /// The only code that this word could have. It has it if [`CommonWords::word`] gives the word back.
-    #[inline]
-    pub fn code(&self, word: i64) -> u64 {
-        (word as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> self.shift
-    }
-
-    #[inline]
-    pub fn word(&self, code: u64) -> i64 {
-        self.by_code[code as usize]
+    pub fn by_rank(&self) -> &[i64] {
+        &self.by_rank
     }
 }

@@ -106,7 +106,7 @@ impl Dictionary {
     }
 
     /// Adds the commonest words of a sample, unless they would save too little.
-    pub fn learn_words(&mut self, field: &Field, sample: &[ArrayRef]) {
+    pub fn learn_words(&mut self, field: &Field, sample: &[ArrayRef], max_words: usize) {
         let codec = KeyCodec::new(field.clone(), self);
         let is_one_word =
             codec.class != Class::Bytes || codec.template.as_ref().is_some_and(Template::is_short);
@@ -117,7 +117,7 @@ impl Dictionary {
                 words.extend_from_slice(&lanes[0].words(array.len()));
             }
         }
-        self.words = CommonWords::learn(&words);
+        self.words = CommonWords::learn(&words, max_words);
     }
 
     /// About what it takes on a worker, with the tables that are built from it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tidewater_aggregate::{CommonWords, Grouping, StreamId};
 use tidewater_model::{ByteCount, JobPlan, MemoryPlan, Ranges, Splits, Task, TaskError};
-use tidewater_plan::{Program, Shares};
+use tidewater_plan::{Program, Purpose, Shares};
 use tidewater_run::{Buckets, Codebook, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
 
 use crate::services::{InputStats, WorkerServices};
@@ -62,7 +62,8 @@ impl Job {
     /// makes never cross the network.
     pub fn compresses(&self, exchange: usize, level: usize) -> bool {
         let stays_local = level > 0 && self.plan.exchanges[exchange].merges_on_reducers;
-        exchange == 0 && self.program.compresses && !stays_local
+        let is_sort = self.program.exchanges[exchange].purpose == Purpose::Order;
+        self.program.compresses && !stays_local && !is_sort
     }
 }
 

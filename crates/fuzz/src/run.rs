@@ -61,8 +61,11 @@ fn write_compressed(is_hashed: bool) -> Run {
     let words: Lane =
         (0..).map(|row| row * (i64::MAX / 9999)).filter(is_kept).take(COMPRESSED_ROWS).collect();
     let lane = |word: fn(i64) -> i64| (0..COMPRESSED_ROWS as i64).map(word).collect::<Lane>();
-    let (coded, plain) = (lane(|row| if row % 5 == 0 { row << 9 | 1 } else { 0 }), lane(|row| row % 3));
-    let lanes = vec![words, coded, plain.clone(), lane(|row| row % 7 * 1000), plain, Lane::Constant(5)];
+    let (coded, plain) =
+        (lane(|row| if row % 5 == 0 { (row - 60) << 9 | 1 } else { 0 }), lane(|row| row % 3));
+    let skewed = lane(|row| 1 << (row % 20));
+    let lanes =
+        vec![words, coded, plain.clone(), lane(|row| row % 7 * 1000), plain, Lane::Constant(5), skewed];
     let mut buffer = Partitioner::new(buckets.clone(), 64 << 10);
     let writer = RunWriter::local("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
     let (mut writer, batch) = (writer.compressing(&*CODES), Batch { rows: COMPRESSED_ROWS, lanes });

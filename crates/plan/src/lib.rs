@@ -95,7 +95,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let compresses = overrides.compress.unwrap_or_else(|| spills || are_apart(workers));
     let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
-    let sample = Sample::take(&mut program, source, open)?;
+    let sample = Sample::take(&mut program, source, open, cluster.workers)?;
     program.task_memory = Shares::beside_long_rows(task_memory, sample.longest_row_bytes);
 
     let split_size = overrides.split_size.unwrap_or_else(|| {

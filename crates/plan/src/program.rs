@@ -41,7 +41,7 @@ pub struct Program {
     pub exchanges: Vec<ExchangeProgram>,
     /// The least sort key of each range of an ordered result, but the first.
     pub dividers: Vec<Vec<u8>>,
-    /// Whether the runs of the first exchange are compressed.
+    /// Whether runs are compressed, other than those of a sort.
     pub compresses: bool,
     /// What a task divides into its [`Shares`](crate::Shares). It is lowered to leave room for long rows, and by a
     /// worker that has less, or that retries a task which ran out of memory.

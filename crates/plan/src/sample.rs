@@ -20,6 +20,11 @@ const MOST_RECORDS: usize = 1 << 20;
 const HOT_SIGHTINGS: usize = 8;
 /// What all of a plan's dictionaries may take on a worker. A column that gets none only costs time.
 const MAX_DICTIONARY_BYTES: usize = 2 << 20;
+/// The common words of all keys together. Doubling those of a skewed key saves a bit or two of each row, but the
+/// leader must send them to every worker before its first task, so a large cluster gets fewer.
+const MAX_COMMON_WORDS: usize = 24 << 10;
+const MAX_COMMON_WORDS_SENT: usize = 8 << 20;
+const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
 const MANY_KEYS: usize = 1024;
 /// What is taken to pass a filter that none of the sample passed.
 const GUESSED_SHARE: f64 = 0.1;
@@ -149,7 +154,12 @@ fn key_with_mark(
 
 impl Sample {
     /// Also gives the program its dictionaries.
-    pub fn take(program: &mut Program, source: &Source, open: &dyn Open) -> Result<Self, Failure> {
+    pub fn take(
+        program: &mut Program,
+        source: &Source,
+        open: &dyn Open,
+        workers: u32,
+    ) -> Result<Self, Failure> {
         let wanted = (MOST_RECORDS / program.grouping().streams()).clamp(1024, MOST_ROWS);
         let sample = tidewater_format::sample(source, &program.query.columns(), wanted, open)?;
         program.input_dictionaries = sample.dictionary_bytes;
@@ -165,7 +175,7 @@ impl Sample {
         if is_guess {
             evaluated = evaluate(RowEvaluator::unfiltered(&program.query)?);
         }
-        learn_dictionaries(program, &evaluated);
+        learn_dictionaries(program, &evaluated, workers);
 
         let grouping = program.grouping();
         let seed = program.hot_seed();
@@ -220,12 +230,14 @@ fn longest_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -
     evaluated.iter().map(of_group).chain(input.iter().map(of_input)).max().unwrap_or(0)
 }
 
-fn learn_dictionaries(program: &mut Program, sample: &[Rows]) {
+fn learn_dictionaries(program: &mut Program, sample: &[Rows], workers: u32) {
+    let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
+    let max_words = (all_keys / program.query.keys().len().max(1)).max(MIN_COMMON_WORDS_PER_KEY);
     for (at, field) in program.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
         program.key_dictionaries[at] = Dictionary::learn(field, &arrays);
         if program.compresses && program.query.aggregates().iter().any(|aggregate| aggregate.distinct) {
-            program.key_dictionaries[at].learn_words(field, &arrays);
+            program.key_dictionaries[at].learn_words(field, &arrays, max_words);
         }
     }
     let is_coded = |it: &&Aggregate| it.distinct || matches!(it.function, Function::Min | Function::Max);

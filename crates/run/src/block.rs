@@ -70,6 +70,25 @@ impl Block<'_> {
         self.rows().len() / self.layout.row_bytes * self.layout.row_bytes.max(row_bytes)
     }
 
+    /// How many rows it has, if they have no strings.
+    pub(crate) fn fixed_rows(&self) -> usize {
+        self.rows().len() / self.layout.row_bytes
+    }
+
+    /// The `width` bits from bit `at` of each of the first `rows` rows, which must have no strings.
+    #[inline(always)]
+    pub(crate) fn fields(&self, at: usize, width: usize, rows: usize) -> impl Iterator<Item = u64> {
+        let row_bytes = self.layout.row_bytes;
+        let mask = u64::MAX >> (64 - width);
+        let first = self.padded[at / 8..][..rows.saturating_sub(1) * row_bytes + 8].as_ptr();
+        (0..rows).map(move |row| {
+            // SAFETY: the slice above spans the last row's eight bytes, and the iterator borrows the block.
+            // Checking every row's bounds instead doubles the cost of unpacking.
+            let word = unsafe { first.add(row * row_bytes).cast::<u64>().read_unaligned() };
+            u64::from_le(word) >> (at % 8) & mask
+        })
+    }
+
     pub(crate) fn rows(&self) -> &[u8] {
         &self.padded[..self.padded.len() - CHECKSUM_BYTES]
     }

@@ -10,6 +10,9 @@
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Batch, Lane};
 
+/// A block that claims more lanes than this is corrupt.
+pub const MAX_LANES: usize = 1 << 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Field {
     Constant(i64),
@@ -41,6 +44,7 @@ pub struct Layout {
     pub fields: Vec<(Field, usize)>,
     /// Of the fixed part. Never zero, so that rows can be counted.
     pub row_bytes: usize,
+    has_strings: bool,
 }
 
 /// A layout as it is written down: the number of lanes, and those that are not zero.
@@ -57,7 +61,12 @@ impl Layout {
                 bits = *at + field.width();
             }
         }
-        Self { fields: placed, row_bytes: bits.div_ceil(8).max(1) }
+        let has_strings = fields.iter().any(|field| matches!(field, Field::Length { .. }));
+        Self { fields: placed, row_bytes: bits.div_ceil(8).max(1), has_strings }
+    }
+
+    pub fn has_strings(&self) -> bool {
+        self.has_strings
     }
 
     /// How many lanes are not zero.
@@ -82,9 +91,8 @@ impl Layout {
 
     /// Reads a layout from the start of `bytes`, and gives what follows it.
     pub fn from_bytes(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        const MOST_LANES: usize = 1 << 16;
         let ((lanes, written), rest) = postcard::take_from_bytes::<Written>(bytes).ok()?;
-        let mut fields = vec![Field::Constant(0); (lanes <= MOST_LANES).then_some(lanes)?];
+        let mut fields = vec![Field::Constant(0); (lanes <= MAX_LANES).then_some(lanes)?];
         for (lane, field) in written {
             *fields.get_mut(lane)? = field;
         }

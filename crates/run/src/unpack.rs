@@ -168,15 +168,10 @@ impl Unpacker {
         if !self.starts.is_empty() {
             return words.extend(self.starts.iter().map(|&start| word(bits(block.padded, start, at, width))));
         }
-        let (row_bytes, shift, mask) = (block.layout.row_bytes, at % 8, u64::MAX >> (64 - width));
-        let first = block.padded[at / 8..][..(rows - 1) * row_bytes + 8].as_ptr();
-        // SAFETY: the slice above spans the last row's eight bytes. Checking every row's instead
-        // doubles the cost of unpacking.
-        let load =
-            |row: usize| u64::from_le(unsafe { first.add(row * row_bytes).cast::<u64>().read_unaligned() });
+        let fields = block.fields(at, width, rows);
         match step {
-            1 => words.extend((0..rows).map(|row| base.wrapping_add(((load(row) >> shift) & mask) as i64))),
-            _ => words.extend((0..rows).map(|row| word((load(row) >> shift) & mask))),
+            1 => words.extend(fields.map(|field| base.wrapping_add(field as i64))),
+            _ => words.extend(fields.map(word)),
         }
     }
 

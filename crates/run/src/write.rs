@@ -9,7 +9,7 @@ use tidewater_model::{ByteCount, Failure, TaskError};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
 use crate::builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};
-use crate::compress::{Codebook, compress};
+use crate::compress::{Codebook, Compressor};
 use crate::partition::{Buckets, Partitioner};
 use crate::run::Run;
 
@@ -129,10 +129,11 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
         let output = &mut self.output;
         let mut staging = Staging { seal: self.seal, bytes, filled: 0, written: 0, output, is_in_memory };
 
+        let mut compressor = self.codebook.map(Compressor::new);
         let mut bucket_ends = Vec::new();
         let mut packed_bytes = 0;
         for bucket in buckets {
-            packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, self.codebook)?;
+            packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, compressor.as_mut())?;
             if (bucket + 1).is_multiple_of(self.sub_buckets) {
                 bucket_ends.push(staging.position() as u32);
             }
@@ -187,38 +188,64 @@ impl<S: SpillSink> Staging<'_, S> {
         self.filled += bytes.len();
     }
 
-    /// Joins one bucket's extents with the same layout into blocks, and gives the size of their rows.
+    /// Joins one bucket's extents into blocks, and gives the size of their rows.
     fn add_bucket<'a>(
         &mut self,
         extents: impl Iterator<Item = (u32, Block<'a>)>,
         layouts: &[Vec<u8>],
-        codebook: Option<&dyn Codebook>,
+        mut compressor: Option<&mut Compressor>,
     ) -> Result<u64, TaskError> {
-        let (mut extents, mut packed) = (extents.peekable(), 0);
-        while let Some(&(layout, first)) = extents.peek() {
-            let (start, layout_bytes) = (self.filled, &layouts[layout as usize]);
-            self.filled += HEADER_BYTES;
-            self.add(layout_bytes);
-            let rows = self.filled;
-            let full = rows + BLOCK_BYTES.min(BLOCK_ROWS * first.layout.row_bytes);
-            while let Some((_, block)) = extents.next_if(|(next, _)| *next == layout && self.filled < full) {
-                self.add(block.rows());
+        let mut extents = extents.peekable();
+        let mut packed = 0;
+        let mut parts = Vec::new();
+        let mut part_layouts = Vec::new();
+        while let Some(&(_, first)) = extents.peek() {
+            let full = BLOCK_BYTES.min(BLOCK_ROWS * first.layout.row_bytes);
+            let mut bytes = 0;
+            parts.clear();
+            part_layouts.clear();
+            // Only rows without strings can be compressed, so the two kinds are kept apart.
+            let belongs = |next: &Block| {
+                next.stream == first.stream && next.layout.has_strings() == first.layout.has_strings()
+            };
+            while let Some((layout, part)) = extents.next_if(|(_, next)| bytes < full && belongs(next)) {
+                bytes += part.rows().len();
+                parts.push(part);
+                part_layouts.push(layout as usize);
             }
-            packed += (self.filled - rows) as u64;
-            let joined = Block { padded: &self.bytes[rows..self.filled + CHECKSUM_BYTES], ..first };
-            if let Some(compressed) = codebook.and_then(|codebook| compress(joined, codebook))
-                && compressed.len() < layout_bytes.len() + joined.rows().len()
+            packed += bytes as u64;
+            if let Some([header, body]) =
+                compressor.as_mut().and_then(|compressor| compressor.compress(&parts))
+                && header.len() + body.len() < layouts[part_layouts[0]].len() + bytes
             {
-                self.filled = start + HEADER_BYTES;
-                self.add(&compressed);
+                self.add_block(first, header, [body])?;
+                continue;
             }
-            self.filled += CHECKSUM_BYTES;
-            self.seal.close(&mut self.bytes[start..self.filled], first.bucket, first.stream);
-            if self.filled >= WRITE_BYTES {
-                self.write(align_down(self.filled as u64) as usize)?;
+            let mut parts = parts.iter();
+            for same in part_layouts.chunk_by(usize::eq) {
+                self.add_block(first, &layouts[same[0]], parts.by_ref().take(same.len()).map(Block::rows))?;
             }
         }
         Ok(packed)
+    }
+
+    /// Adds a block with the bucket and stream of `like`.
+    fn add_block<'a>(
+        &mut self,
+        like: Block,
+        layout: &[u8],
+        rows: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<(), TaskError> {
+        let start = self.filled;
+        self.filled += HEADER_BYTES;
+        self.add(layout);
+        rows.into_iter().for_each(|rows| self.add(rows));
+        self.filled += CHECKSUM_BYTES;
+        self.seal.close(&mut self.bytes[start..self.filled], like.bucket, like.stream);
+        if self.filled >= WRITE_BYTES {
+            self.write(align_down(self.filled as u64) as usize)?;
+        }
+        Ok(())
     }
 
     /// Adds the index after the last block, and passes on all that is left.

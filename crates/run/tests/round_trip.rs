@@ -51,7 +51,12 @@ fn words(rows: usize) -> impl Strategy<Value = Lane> {
             .collect()
     };
     let mixed = prop::collection::vec(prop_oneof![any::<i64>(), prop::sample::select(&COMMON[..])], rows);
+    let skewed = (any::<i64>(), 0..64u32, prop::collection::vec((any::<u64>(), 0..64u32), rows));
+    let skewed = skewed.prop_map(|(base, narrowing, draws)| {
+        draws.iter().map(|(draw, own)| base.wrapping_add((draw >> narrowing >> own) as i64)).collect()
+    });
     prop_oneof![
+        skewed,
         mixed.prop_map(Lane::from_iter),
         Just(Lane::ZERO),
         any::<i64>().prop_map(Lane::Constant),
@@ -165,6 +170,36 @@ fn compression_drops_the_bits_of_order_and_bucket_and_of_common_words() {
     assert_eq!(read(&run, 700, 1).unwrap(), expected);
     assert_eq!(run.packed_bytes, 16 * run.rows);
     assert!(run.bytes() < 7 * run.rows, "{} bytes for {} rows", run.bytes(), run.rows);
+}
+
+/// The bytes that a row takes in a compressed run of one bucket, after checking that the rows come back.
+fn compressed_row_bytes(batches: &[(u32, Batch)]) -> f64 {
+    let folder = tempfile::tempdir().unwrap();
+    let (run, mut expected) = write(folder.path(), batches, &Buckets::all(1), 0, true);
+    let mut expected = expected.remove(&0).unwrap();
+    expected.sort();
+    assert_eq!(read(&run, 0, 1).unwrap(), expected);
+    run.bytes() as f64 / run.rows as f64
+}
+
+#[test]
+fn a_few_large_numbers_do_not_widen_the_small_ones() {
+    let skewed =
+        |period: i64| (0..1000).map(|row| if row % period == 0 { row << 30 } else { row % 4 }).collect();
+    let lanes = vec![skewed(50), skewed(51), skewed(52), Lane::ZERO];
+    let bytes = compressed_row_bytes(&[(0, Batch { rows: 1000, lanes })]);
+    assert!(bytes < 2.0, "{bytes}");
+}
+
+#[test]
+fn rows_with_different_layouts_share_a_compressed_block() {
+    // The batches are too short to compress alone, and keep outgrowing their layouts.
+    let batch = |number: i64| {
+        let times = (0..20).map(|row| 1_700_000_000_000 + (number * 20 + row) * 1000).collect();
+        (0, Batch { rows: 20, lanes: vec![times, Lane::Constant(number / 25), Lane::ZERO, Lane::ZERO] })
+    };
+    let bytes = compressed_row_bytes(&Vec::from_iter((0..50).map(batch)));
+    assert!(bytes < 0.6, "{bytes}");
 }
 
 #[test]

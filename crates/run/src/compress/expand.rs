@@ -2,111 +2,159 @@
 
 use tidewater_aggregate::{Batch, CommonWords, Lane, unhash};
 
-use super::{Codebook, Coded, Contents, Place, Sorted, bits, most_rows, plain_columns};
+use super::bits::{self, BitReader, MAX_NARROW_WIDTH};
+use super::{CLASS_BITS, CLASSES, CLASSES_PER_WORD, Codebook, Column, Contents, EliasFano, Frame, max_rows};
 use crate::block::{Block, Corrupt};
-use crate::layout::{Field, Layout};
+use crate::layout::MAX_LANES;
 
-const SENSELESS: Corrupt = Corrupt("a compressed block makes no sense");
+/// The low bit of each class in a word of them.
+const LOW_BITS: u64 = 0x5555_5555_5555_5555;
+const MALFORMED: Corrupt = Corrupt("a compressed block is malformed");
 
 impl Block<'_> {
     /// The records of a block that [is compressed](Block::is_compressed).
     pub fn expand(&self, codebook: &dyn Codebook) -> Result<Batch, Corrupt> {
-        let (layout, rest) = Layout::from_bytes(self.padded).ok_or(SENSELESS)?;
-        let (contents, mut body): (Contents, _) = postcard::take_from_bytes(rest).or(Err(SENSELESS))?;
-        let Contents { rows, sorted, .. } = contents;
-        if !(1..=most_rows(&layout)).contains(&rows) || contents.coded.len() > layout.fields.len() {
-            return Err(SENSELESS);
+        let (contents, padded) = postcard::take_from_bytes(self.padded).or(Err(MALFORMED))?;
+        let Contents { rows, lanes, columns } = contents;
+        if !(1..=max_rows(columns.len())).contains(&rows) || !(1..=MAX_LANES).contains(&lanes) {
+            return Err(MALFORMED);
         }
-        let place = |lane| Place::all(&layout).find(|place| place.lane == lane).ok_or(SENSELESS);
-        let mut lanes = vec![Lane::ZERO; layout.fields.len()];
-
-        let (widest, numbers) = (place(sorted.lane)?, take_sorted(&mut body, rows, sorted)?);
-        lanes[sorted.lane] = match sorted.least_hash {
-            Some(least) => unhash(
-                numbers.into_iter().map(|number| number.wrapping_add(least)),
-                codebook.seed(self.stream),
-            ),
-            None => words(widest, numbers.into_iter()),
-        };
-        for &coded in &contents.coded {
-            let (place, common) = (place(coded.lane)?, codebook.common(self.stream, coded.lane));
-            lanes[coded.lane] = take_coded(&mut body, rows, coded, place, common.ok_or(SENSELESS)?)?;
-        }
-        for column in plain_columns(&layout, &contents) {
-            let (at, end) = (column[0].at, column[column.len() - 1].end());
-            let numbers = bits::take(&mut body, rows, end - at)?;
-            for place in column {
-                let (shift, mask) = (place.at - at, bits::mask(place.width));
-                lanes[place.lane] = words(place, numbers.iter().map(|number| number >> shift & mask));
-            }
-        }
-        for (lane, (field, _)) in layout.fields.iter().enumerate() {
-            match *field {
-                Field::Constant(word) => lanes[lane] = Lane::Constant(word),
-                Field::Twin(twin) => lanes[lane] = lanes[twin].clone(),
-                Field::Bits { .. } => {}
-                Field::Length { .. } => return Err(SENSELESS),
-            }
+        let mut body = Body { padded, rows };
+        let mut lanes = vec![Lane::ZERO; lanes];
+        for (lane, column) in columns {
+            let expanded = match column {
+                Column::Constant(word) => Lane::Constant(word),
+                // Its twin is listed before it, or is zero.
+                Column::Twin(twin) => lanes.get(twin).ok_or(MALFORMED)?.clone(),
+                Column::Fixed(frame, width) => words(frame, body.take_fixed(width)?),
+                Column::Classes(frame, widths) => {
+                    Lane::Words(body.take_classes(widths, [frame; CLASSES])?.into())
+                }
+                Column::Dictionary(frame, widths) => {
+                    let common = codebook.common(self.stream, lane).ok_or(MALFORMED)?;
+                    Lane::Words(body.take_ranks(widths, frame, common)?.into())
+                }
+                Column::Sorted(frame, coding) => words(frame, body.take_sorted(coding)?),
+                Column::SortedHashes(min, coding) => unhash(
+                    body.take_sorted(coding)?.into_iter().map(|number| number.wrapping_add(min)),
+                    codebook.seed(self.stream),
+                ),
+            };
+            *lanes.get_mut(lane).ok_or(MALFORMED)? = expanded;
         }
         Ok(Batch { rows, lanes })
     }
 }
 
-#[inline(always)]
-fn words(place: Place, fields: impl Iterator<Item = u64>) -> Lane {
-    match place.step {
-        1 => fields.map(|field| place.base.wrapping_add(field as i64)).collect(),
-        _ => fields.map(|field| place.word(field)).collect(),
+fn words(frame: Frame, numbers: Vec<u64>) -> Lane {
+    match frame.step {
+        1 => numbers.into_iter().map(|number| frame.base.wrapping_add(number as i64)).collect(),
+        _ => numbers.into_iter().map(|number| frame.word(number)).collect(),
     }
 }
 
-fn take_sorted(
-    body: &mut &[u8],
+/// The columns that have not been read yet.
+struct Body<'a> {
+    padded: &'a [u8],
     rows: usize,
-    Sorted { low_bits, marks, .. }: Sorted,
-) -> Result<Vec<u64>, Corrupt> {
-    if low_bits >= 64 {
-        return Err(SENSELESS);
+}
+
+fn checked_width(width: u8) -> Result<usize, Corrupt> {
+    if width <= 64 { Ok(width.into()) } else { Err(MALFORMED) }
+}
+
+impl Body<'_> {
+    fn take_fixed(&mut self, width: u8) -> Result<Vec<u64>, Corrupt> {
+        bits::take_fixed(&mut self.padded, self.rows, checked_width(width)?)
     }
-    let mut numbers = bits::take(body, rows, low_bits)?;
-    let mut row = 0;
-    for (first, mut word) in (0..).step_by(64).zip(bits::take_flags(body, marks)?) {
-        let end = row + word.count_ones() as usize;
-        for number in numbers.get_mut(row..end).ok_or(SENSELESS)? {
-            *number |= ((first + word.trailing_zeros() as usize - row) as u64) << low_bits;
-            (word, row) = (word & (word - 1), row + 1);
+
+    #[inline(never)]
+    fn take_ranks(
+        &mut self,
+        widths: [u8; CLASSES],
+        frame: Frame,
+        common: &CommonWords,
+    ) -> Result<Vec<i64>, Corrupt> {
+        const RANK: Frame = Frame { base: 0, step: 1 };
+        let class_words = bits::take_words(&mut { self.padded }, self.rows * CLASS_BITS)?;
+        let mut words = self.take_classes(widths, [RANK, RANK, RANK, frame])?;
+        let by_rank = common.by_rank();
+        for (words, classes) in words.chunks_mut(CLASSES_PER_WORD).zip(class_words) {
+            let mut ranked = !(classes & classes >> 1) & LOW_BITS & bits::mask(words.len() * CLASS_BITS);
+            while ranked != 0 {
+                let word = &mut words[ranked.trailing_zeros() as usize / CLASS_BITS];
+                *word = *by_rank.get(*word as usize).ok_or(MALFORMED)?;
+                ranked &= ranked - 1;
+            }
         }
+        Ok(words)
     }
-    if row == rows { Ok(numbers) } else { Err(SENSELESS) }
+
+    fn take_classes(&mut self, widths: [u8; CLASSES], frames: [Frame; CLASSES]) -> Result<Vec<i64>, Corrupt> {
+        #[inline(never)]
+        fn read<const WIDE: bool>(
+            words: &mut [i64],
+            class_words: impl Iterator<Item = u64>,
+            mut reader: BitReader,
+            widths: [usize; CLASSES],
+            frames: [Frame; CLASSES],
+        ) {
+            let bases = frames.map(|frame| frame.base);
+            let steps = frames.map(|frame| frame.step);
+            let masks = widths.map(bits::mask);
+            for (words, mut classes) in words.chunks_mut(CLASSES_PER_WORD).zip(class_words) {
+                for out in words {
+                    let class = classes as usize % CLASSES;
+                    let frame = Frame { base: bases[class], step: steps[class] };
+                    *out = frame.word(reader.get::<WIDE>(widths[class], masks[class]));
+                    classes >>= CLASS_BITS;
+                }
+            }
+        }
+        let max_width = checked_width(widths.into_iter().fold(0, u8::max))?;
+        let widths = widths.map(usize::from);
+        let class_words = bits::take_words(&mut self.padded, self.rows * CLASS_BITS)?;
+        let counts = count_classes(class_words.clone(), self.rows);
+        let bits = counts.into_iter().zip(widths).map(|(count, width)| count * width).sum();
+        let reader = BitReader::take(&mut self.padded, bits)?;
+        let mut words = vec![0; self.rows];
+        if max_width > MAX_NARROW_WIDTH {
+            read::<true>(&mut words, class_words, reader, widths, frames);
+        } else {
+            read::<false>(&mut words, class_words, reader, widths, frames);
+        }
+        Ok(words)
+    }
+
+    #[inline(never)]
+    fn take_sorted(&mut self, EliasFano { low_bits, marks }: EliasFano) -> Result<Vec<u64>, Corrupt> {
+        if low_bits >= 64 {
+            return Err(MALFORMED);
+        }
+        let mut numbers = self.take_fixed(low_bits)?;
+        let mut row = 0;
+        for (first, mut word) in (0..).step_by(64).zip(bits::take_words(&mut self.padded, marks)?) {
+            let end = row + word.count_ones() as usize;
+            for number in numbers.get_mut(row..end).ok_or(MALFORMED)? {
+                *number |= ((first + word.trailing_zeros() as usize - row) as u64) << low_bits;
+                word &= word - 1;
+                row += 1;
+            }
+        }
+        if row == self.rows { Ok(numbers) } else { Err(MALFORMED) }
+    }
 }
 
-fn take_coded(
-    body: &mut &[u8],
-    rows: usize,
-    Coded { common_rows, .. }: Coded,
-    place: Place,
-    common: &CommonWords,
-) -> Result<Lane, Corrupt> {
-    let flags = bits::take_flags(body, rows)?;
-    if flags.iter().map(|flags| flags.count_ones() as usize).sum::<usize>() != common_rows {
-        return Err(SENSELESS);
+/// How many of the rows are in each class.
+fn count_classes(class_words: impl Iterator<Item = u64>, rows: usize) -> [usize; CLASSES] {
+    let mut counts = [0; CLASSES];
+    for word in class_words {
+        let low = word & LOW_BITS;
+        let high = word >> 1 & LOW_BITS;
+        counts[1] += (low & !high).count_ones() as usize;
+        counts[2] += (high & !low).count_ones() as usize;
+        counts[3] += (high & low).count_ones() as usize;
     }
-    let codes = bits::take(body, common_rows, common.bits())?;
-    let others = bits::take(body, rows - common_rows, place.width)?;
-    let (mut words, mut codes, mut others) = (vec![0; rows], &codes[..], &others[..]);
-    for (words, flags) in words.chunks_mut(64).zip(flags) {
-        let rest = !flags & bits::mask(words.len());
-        deal(words, flags, &mut codes, |code| common.word(code));
-        deal(words, rest, &mut others, |field| place.word(field));
-    }
-    Ok(Lane::Words(words.into()))
-}
-
-/// Gives the next of `numbers` to each row that has a flag.
-#[inline(always)]
-fn deal(words: &mut [i64], mut flags: u64, numbers: &mut &[u64], word: impl Fn(u64) -> i64) {
-    for &number in numbers.split_off(..flags.count_ones() as usize).expect("flags that were counted") {
-        words[flags.trailing_zeros() as usize] = word(number);
-        flags &= flags - 1;
-    }
+    counts[0] = rows - counts.iter().sum::<usize>();
+    counts
 }

@@ -1,29 +1,40 @@
 //! Compressing a block, for runs that will cross a network or a slow disk.
 //!
-//! A general compressor finds nothing in packed rows. What is left to save comes from knowing that they
-//! are a *set* of records in one bucket:
+//! A general compressor finds nothing in packed rows. A compressed block instead stores each lane as a
+//! column, counted from the lane's minimum in that block (frame of reference), in one of these codings:
 //!
-//! - **Their order is free.** Sorted by their widest lane, its top ten bits or so take two.
-//! - **Their bucket is known.** If that lane is what routed them, its hash is stored in its place,
-//!   without the bits that all of them share.
-//! - **Some keys are common.** Those in the plan's dictionary are stored as their place in it.
+//! - **Fixed width.** Every number takes the bits of the largest.
+//! - **Width classes.** Two bits choose one of four widths for each number, as in Stream VByte but by the bit.
+//!   This suits skewed lanes, such as counts, amounts and the codes of strings.
+//! - **Dictionary.** The same, but the first three classes hold a word's rank in the plan's dictionary.
+//! - **Sorted** (Elias-Fano). The order of a block's rows is free, so they are sorted by one lane, which stores
+//!   its top ten bits or so in two. If that lane routed the rows, its hash is stored in its place, without the
+//!   bits that the bucket implies.
 //!
-//! The rows are cut into columns for this. Fields that none of it applies to are moved several at a time,
-//! as they were packed. Rows with strings are not compressed.
+//! `scheme` chooses the codings from a stream's first block in each spill. Rows with strings are not compressed.
 
 mod bits;
 mod expand;
+mod numbers;
+mod scheme;
 mod shrink;
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{BATCH_BYTES, CommonWords, StreamId};
 
-use crate::layout::{Field, Layout};
-pub(crate) use shrink::compress;
+pub(crate) use shrink::Compressor;
+
+const CLASSES: usize = 4;
+const CLASS_BITS: usize = 2;
+/// The last class holds any number. In a dictionary coding, it holds the words that have no rank.
+const LAST_CLASS: usize = CLASSES - 1;
+/// The classes of this many rows fill a word.
+const CLASSES_PER_WORD: usize = 64 / CLASS_BITS;
+const MAX_ROWS: usize = 8192;
 
 /// A block is expanded all at once, and a lane that packs into one bit or none then takes a word a row.
-fn most_rows(layout: &Layout) -> usize {
-    (4 * BATCH_BYTES / (8 * layout.used_lanes().max(1))).min(8192)
+fn max_rows(used_lanes: usize) -> usize {
+    (4 * BATCH_BYTES / (8 * used_lanes.max(1))).min(MAX_ROWS)
 }
 
 /// What the writer and the reader of an exchange's runs both know from the plan.
@@ -33,73 +44,47 @@ pub trait Codebook {
     fn common(&self, stream: StreamId, lane: usize) -> Option<&CommonWords>;
 }
 
-/// Follows the rows' layout. Then come the sorted column, each coded column and the [`plain_columns`].
+/// The start of a compressed block. The columns' bits follow, in the order of `columns`.
 #[derive(Serialize, Deserialize)]
 struct Contents {
     rows: usize,
-    sorted: Sorted,
-    coded: Vec<Coded>,
+    lanes: usize,
+    /// The lanes that are not zero.
+    columns: Vec<(usize, Column)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Column {
+    Constant(i64),
+    /// The same as this earlier lane.
+    Twin(usize),
+    Fixed(Frame, u8),
+    /// Each row's class, and then each row's number in the width of its class.
+    Classes(Frame, [u8; CLASSES]),
+    Dictionary(Frame, [u8; CLASSES]),
+    Sorted(Frame, EliasFano),
+    /// As `Sorted`, for the words' hashes, counted from this one.
+    SortedHashes(u64, EliasFano),
+}
+
+/// How a column's numbers become words.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Frame {
+    base: i64,
+    step: u64,
+}
+
+impl Frame {
+    #[inline(always)]
+    fn word(self, number: u64) -> i64 {
+        self.base.wrapping_add(number.wrapping_mul(self.step) as i64)
+    }
 }
 
 /// The low bits of each row. Then its high bits, which never fall from row to row, in `marks` bits: a
 /// row sets the one at its own position plus their value.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Sorted {
-    lane: usize,
-    /// The least of the lane's hashes, if they are stored, counted from this, in place of its field.
-    least_hash: Option<u64>,
-    low_bits: usize,
+struct EliasFano {
+    low_bits: u8,
     marks: usize,
-}
-
-/// A flag for each row, the codes of the rows that are common, and the fields of the others.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Coded {
-    lane: usize,
-    common_rows: usize,
-}
-
-/// Where a lane's field lies in a row, and how its bits become a word.
-#[derive(Clone, Copy)]
-struct Place {
-    lane: usize,
-    at: usize,
-    width: usize,
-    base: i64,
-    step: u64,
-}
-
-impl Place {
-    fn all(layout: &Layout) -> impl Iterator<Item = Self> {
-        layout.fields.iter().enumerate().filter_map(|(lane, &(field, at))| match field {
-            Field::Bits { base, step, width } => Some(Self { lane, at, width: width.into(), base, step }),
-            _ => None,
-        })
-    }
-
-    #[inline(always)]
-    fn word(self, field: u64) -> i64 {
-        self.base.wrapping_add(field.wrapping_mul(self.step) as i64)
-    }
-
-    fn end(self) -> usize {
-        self.at + self.width
-    }
-}
-
-/// The fields that are neither sorted nor coded. Neighbours share a column while one load can reach them.
-fn plain_columns(layout: &Layout, contents: &Contents) -> Vec<Vec<Place>> {
-    let is_coded = |place: &Place| contents.coded.iter().any(|coded| coded.lane == place.lane);
-    let mut columns: Vec<Vec<Place>> = Vec::new();
-    for place in Place::all(layout).filter(|place| place.lane != contents.sorted.lane && !is_coded(place)) {
-        match columns.last_mut() {
-            Some(column)
-                if column[column.len() - 1].end() == place.at && place.end() - column[0].at / 8 * 8 <= 64 =>
-            {
-                column.push(place)
-            }
-            _ => columns.push(vec![place]),
-        }
-    }
-    columns
 }
