@@ -6,22 +6,17 @@
 
 use tidewater_model::TaskError;
 
-use crate::table::{Shape, Sightings, Table};
+use crate::duplicates::DuplicateFinder;
 use crate::{Batch, Combiner, Emit, Grouping, Stream};
-
-/// Tables are kept for the next batch while they take no more than this together, since a query may have
-/// hundreds of DISTINCT columns.
-const MAX_KEPT_BYTES: usize = 1 << 20;
 
 pub struct DistinctCounter<'a> {
     grouping: &'a Grouping,
-    /// For each DISTINCT column, a table that numbers the values of one batch.
-    values: Vec<Option<Table>>,
+    duplicates: DuplicateFinder,
 }
 
 impl<'a> DistinctCounter<'a> {
     pub fn new(grouping: &'a Grouping) -> Self {
-        Self { grouping, values: (0..grouping.distinct_columns()).map(|_| None).collect() }
+        Self { grouping, duplicates: DuplicateFinder::new() }
     }
 
     /// Adds a batch of [`Stream::Rows`] to the partial aggregates in `groups`.
@@ -34,42 +29,17 @@ impl<'a> DistinctCounter<'a> {
         groups: &mut Combiner,
         emit: Emit,
     ) -> Result<(), TaskError> {
-        let values = Batch { rows: rows.rows, lanes: self.grouping.value_lanes(column, rows).to_vec() };
-        let table =
-            self.values[column].get_or_insert_with(|| Table::new(Shape::keys_only(values.lanes.len())));
-        table.clear();
-        table.make_room(&values, 0);
-        let numbers = table.find(&values);
-        let order = sort_by_number(&numbers, table.groups());
-        let sightings =
-            Sightings { values: &numbers, order: &order, once: self.grouping.distinct_lanes(column) };
+        self.duplicates.set_values(self.grouping.value_lanes(column, rows), rows.rows);
         for set in 0..self.grouping.sets() {
             let partials = self.grouping.partials_to_count(column, set, rows);
             let stream = self.grouping.id(Stream::Partials { set });
-            groups.with_table(stream, &partials, emit, |table| table.add_counting(&partials, &sightings))?;
+            let duplicates = self.duplicates.find(self.grouping.routing_lanes(stream, &partials));
+            let once = self.grouping.distinct_lanes(column);
+            groups.with_table(stream, &partials, emit, |table| {
+                table.add_counting(&partials, duplicates, once)
+            })?;
         }
-        if self.values.iter().flatten().map(Table::bytes).sum::<usize>() > MAX_KEPT_BYTES {
-            let others = self.values.iter_mut().enumerate().filter(|(other, _)| *other != column);
-            others.for_each(|(_, table)| *table = None);
-        }
+        self.duplicates.clear();
         Ok(())
     }
-}
-
-/// A counting sort: the positions of `numbers`, each below `count`, in the order of the numbers.
-fn sort_by_number(numbers: &[u32], count: usize) -> Vec<u32> {
-    let mut next = vec![0u32; count];
-    for &number in numbers {
-        next[number as usize] += 1;
-    }
-    let mut total = 0;
-    for slot in &mut next {
-        total += std::mem::replace(slot, total);
-    }
-    let mut order = vec![0; numbers.len()];
-    for (position, &number) in (0..).zip(numbers) {
-        order[next[number as usize] as usize] = position;
-        next[number as usize] += 1;
-    }
-    order
 }

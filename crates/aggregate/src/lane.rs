@@ -62,7 +62,7 @@ impl Lane {
         }
     }
 
-    fn take(&self, rows: &[u32]) -> Self {
+    pub(crate) fn take(&self, rows: &[u32]) -> Self {
         match self {
             Self::Constant(word) => Self::Constant(*word),
             Self::Words(words) => rows.iter().map(|&row| words[row as usize]).collect(),

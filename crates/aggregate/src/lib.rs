@@ -14,6 +14,7 @@
 mod combiner;
 mod common;
 mod distinct;
+mod duplicates;
 mod extremes;
 mod grouping;
 mod hash;

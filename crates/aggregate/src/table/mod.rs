@@ -15,7 +15,6 @@ use tidewater_machine::{Pages, prefetch};
 use crate::state::Op;
 use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, copy_string, random_seed};
 use shortcut::Shortcut;
-pub use update::Sightings;
 
 /// A slot of the index has 24 bits for a group's number.
 const MOST_GROUPS: usize = 1 << 24;
@@ -49,9 +48,6 @@ enum Place {
 pub struct Table {
     shape: Shape,
     places: Vec<Place>,
-    /// The word that remembers the last value that [`Sightings`] showed to each group.
-    stamp: Place,
-    stamps_used: i64,
     /// A new group's row. Its length is that of every row.
     blank: Vec<i64>,
     rows: Pages,
@@ -100,8 +96,6 @@ impl Table {
     pub fn new(shape: Shape) -> Self {
         let mut table = Self {
             places: vec![Place::Absent; shape.keys + shape.ops.len()],
-            stamp: Place::Absent,
-            stamps_used: 0,
             blank: Vec::new(),
             rows: Pages::empty(),
             index: Pages::empty(),

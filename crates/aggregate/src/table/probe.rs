@@ -10,7 +10,7 @@ use crate::{Batch, Lane, hash_lanes};
 const GROUP_MASK: u32 = (1 << 24) - 1;
 /// A table smaller than this is in the cache already.
 const CACHED_BYTES: usize = 256 << 10;
-const PREFETCH_DISTANCE: usize = 12;
+const PREFETCH_DISTANCE: usize = 20;
 
 /// The hash's high bits choose the slot...
 #[inline(always)]
@@ -109,11 +109,18 @@ impl Table {
         let index = &mut self.index.half_words_mut()[..self.capacity * SLOTS_PER_GROUP];
         let (rows, hashes, mut groups) = (self.rows.words_mut(), &self.hashes[..], self.groups);
         let mut found = vec![0; hashes.len()];
+        if is_large {
+            hashes
+                .iter()
+                .take(2 * PREFETCH_DISTANCE)
+                .for_each(|&hash| prefetch(index, home(hash, index.len())));
+        }
         for (record, (&hash, found)) in hashes.iter().zip(&mut found).enumerate() {
             if is_large && let Some(&far) = hashes.get(record + 2 * PREFETCH_DISTANCE) {
                 prefetch(index, home(far, index.len()));
                 let near = index[home(hashes[record + PREFETCH_DISTANCE], index.len())];
                 prefetch(rows, (near & GROUP_MASK) as usize * width);
+                prefetch(rows, (near & GROUP_MASK) as usize * width + width - 1);
                 let nearest =
                     || index[home(hashes[record + PREFETCH_DISTANCE / 2], index.len())] & GROUP_MASK;
                 keys.prefetch(|| &rows[nearest() as usize * width..], &self.heap);

@@ -6,6 +6,7 @@ use std::ops::Range;
 use arrow::buffer::ScalarBuffer;
 
 use super::{Place, Table};
+use crate::duplicates::Duplicates;
 use crate::state::Op;
 use crate::{Batch, Lane};
 
@@ -20,16 +21,6 @@ struct Records<'a> {
     groups: &'a [u32],
 }
 
-/// The values that a batch's records hold, when the batch has every record that holds any of them.
-pub struct Sightings<'a> {
-    /// Each record's value, as a number from zero.
-    pub values: &'a [u32],
-    /// The records, with those of each value next to each other.
-    pub order: &'a [u32],
-    /// The lanes of state that a group takes once for each value, and not once for each record.
-    pub once: Range<usize>,
-}
-
 impl Table {
     /// Combines records into their groups. [`Table::make_room`] comes first.
     pub fn add(&mut self, batch: &Batch) {
@@ -37,33 +28,27 @@ impl Table {
         self.update(&groups, &batch.lanes[self.shape.keys..]);
     }
 
-    /// Like [`Table::add`], but some lanes count only for the first record of each group and value.
-    ///
-    /// Values are visited one after another, so a group has seen this one if and only if it was the
-    /// last that it saw. One word for each group does the work of a set.
-    pub fn add_counting(&mut self, batch: &Batch, sightings: &Sightings) {
-        let groups = self.find(batch);
-        if self.stamp == Place::Absent {
-            self.stamp = Place::Word(self.widen(-1));
-        }
-        let Place::Word(at) = self.stamp else { unreachable!("just placed") };
-        let (rows, width) = (self.rows.words_mut(), self.blank.len());
-        let mut is_first = vec![0; batch.rows];
-        for &record in sightings.order {
-            let record = record as usize;
-            let stamp = self.stamps_used + i64::from(sightings.values[record]);
-            let last = std::mem::replace(&mut rows[groups[record] as usize * width + at], stamp);
-            is_first[record] = i64::from(last != stamp);
-        }
-        self.stamps_used += batch.rows as i64;
+    /// Like [`Table::add`], but the lanes of state in `once` count only once for each class of duplicates.
+    /// The records of a class have the same key, so only its representative is looked up.
+    pub fn add_counting(&mut self, batch: &Batch, duplicates: &Duplicates, once: Range<usize>) {
+        let Duplicates { representative_of, representatives } = duplicates;
+        let (keys, states) = batch.lanes.split_at(self.shape.keys);
+        let lanes = keys.iter().map(|lane| lane.take(representatives)).collect();
+        let found = self.find(&Batch { rows: representatives.len(), lanes });
 
-        let mut states = batch.lanes[self.shape.keys..].to_vec();
-        let (count, sum) = states[sightings.once.clone()].split_first_mut().expect("a count");
-        for lane in sum.iter_mut().filter(|lane| !lane.is_zero()) {
-            *lane = lane.words(batch.rows).iter().zip(&is_first).map(|(word, first)| word * first).collect();
+        let mut for_each_record = states.to_vec();
+        let mut for_each_class: Vec<_> =
+            self.shape.ops.iter().map(|op| Lane::Constant(op.identity())).collect();
+        for state in once {
+            for_each_class[state] = states[state].take(representatives);
+            for_each_record[state] = Lane::ZERO;
         }
-        *count = Lane::Words(is_first.into());
-        self.update(&groups, &states);
+        self.update(&found, &for_each_class);
+
+        let mut by_record = vec![0; batch.rows];
+        representatives.iter().zip(found).for_each(|(&record, group)| by_record[record as usize] = group);
+        let groups: Vec<_> = representative_of.iter().map(|&record| by_record[usize::from(record)]).collect();
+        self.update(&groups, &for_each_record);
     }
 
     fn update(&mut self, groups: &[u32], states: &[Lane]) {
