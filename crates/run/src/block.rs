@@ -1,5 +1,6 @@
 //! The block: some packed rows of one stream, with their layout and a checksum.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use tidewater_aggregate::StreamId;
@@ -12,6 +13,10 @@ use crate::layout::Layout;
 pub const HEADER_BYTES: usize = 12;
 /// Also lets the last row be read with whole-word loads.
 pub const CHECKSUM_BYTES: usize = 8;
+
+/// A reader keeps this many parsed layouts, or fewer if they have this many lanes together.
+const MAX_KEPT_LAYOUTS: usize = 8;
+const MAX_KEPT_LANES: usize = 1024;
 
 /// Seeds a run's checksums, so that a sound block of some other run is refused too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,14 +103,14 @@ impl Block<'_> {
 pub struct BlockReader {
     /// The start of a block that the last piece did not finish.
     carried: Vec<u8>,
-    /// Neighbouring blocks mostly share a layout, so the last is kept with its written form.
-    layout: (Vec<u8>, Layout),
+    /// The blocks of a spill share a few layouts, so the latest are kept with their written forms.
+    layouts: VecDeque<(Vec<u8>, Layout)>,
     longest_block: usize,
 }
 
 impl BlockReader {
     pub fn new(longest_block: usize) -> Self {
-        Self { carried: Vec::new(), layout: (Vec::new(), Layout::new(&[])), longest_block }
+        Self { carried: Vec::new(), layouts: VecDeque::new(), longest_block }
     }
 
     /// Takes the next whole block from `piece`. Every block must be of one of `buckets`.
@@ -134,19 +139,9 @@ impl BlockReader {
         if !buckets.contains(&number(block, 1)) {
             return Err(Corrupt("a block is of the wrong range"));
         }
-        let after_header = &body[HEADER_BYTES..];
-        if self.layout.0.is_empty() || !after_header.starts_with(&self.layout.0) {
-            let (layout, rows) =
-                Layout::from_bytes(after_header).ok_or(Corrupt("a block's layout makes no sense"))?;
-            self.layout = (after_header[..after_header.len() - rows.len()].to_vec(), layout);
-        }
-        let padded = &block[HEADER_BYTES + self.layout.0.len()..];
-        Ok(Some(Block {
-            stream: StreamId(number(block, 2)),
-            bucket: number(block, 1),
-            layout: &self.layout.1,
-            padded,
-        }))
+        let (written, layout) = find_layout(&mut self.layouts, &body[HEADER_BYTES..])?;
+        let padded = &block[HEADER_BYTES + written.len()..];
+        Ok(Some(Block { stream: StreamId(number(block, 2)), bucket: number(block, 1), layout, padded }))
     }
 
     /// Moves bytes from `piece` to the carried block, and says whether that is now whole.
@@ -178,6 +173,24 @@ impl BlockReader {
         self.carried.clear();
         if is_whole { Ok(()) } else { Err(Corrupt("a block is cut short")) }
     }
+}
+
+/// The layout at the start of `bytes`, with its written form. It is parsed unless it is among those `kept`.
+fn find_layout<'a>(
+    kept: &'a mut VecDeque<(Vec<u8>, Layout)>,
+    bytes: &[u8],
+) -> Result<&'a (Vec<u8>, Layout), Corrupt> {
+    if let Some(at) = kept.iter().position(|(written, _)| bytes.starts_with(written)) {
+        return Ok(&kept[at]);
+    }
+    let (layout, rows) = Layout::from_bytes(bytes).ok_or(Corrupt("a block's layout makes no sense"))?;
+    kept.push_front((bytes[..bytes.len() - rows.len()].to_vec(), layout));
+    kept.truncate(MAX_KEPT_LAYOUTS);
+    while kept.len() > 1 && kept.iter().map(|(_, layout)| layout.fields.len()).sum::<usize>() > MAX_KEPT_LANES
+    {
+        kept.pop_back();
+    }
+    Ok(&kept[0])
 }
 
 fn number(header: &[u8], position: usize) -> u32 {

@@ -45,6 +45,7 @@ pub struct Layout {
     /// Of the fixed part. Never zero, so that rows can be counted.
     pub row_bytes: usize,
     has_strings: bool,
+    used_lanes: usize,
 }
 
 /// A layout as it is written down: the number of lanes, and those that are not zero.
@@ -62,7 +63,8 @@ impl Layout {
             }
         }
         let has_strings = fields.iter().any(|field| matches!(field, Field::Length { .. }));
-        Self { fields: placed, row_bytes: bits.div_ceil(8).max(1), has_strings }
+        let used_lanes = fields.iter().filter(|&&field| field != Field::Constant(0)).count();
+        Self { fields: placed, row_bytes: bits.div_ceil(8).max(1), has_strings, used_lanes }
     }
 
     pub fn has_strings(&self) -> bool {
@@ -71,7 +73,7 @@ impl Layout {
 
     /// How many lanes are not zero.
     pub fn used_lanes(&self) -> usize {
-        self.fields.iter().filter(|(field, _)| *field != Field::Constant(0)).count()
+        self.used_lanes
     }
 
     /// The width and first bit of each string's length.

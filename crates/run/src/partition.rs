@@ -20,6 +20,8 @@ const EXTENT_BYTES: Range<usize> = 128..32 << 10;
 /// Positions in the arena are kept in 32 bits.
 const LARGEST_ARENA: usize = 1 << 30;
 const EXTENTS_PER_CHAIN: usize = 12;
+/// Each extent costs cache misses when it is spilled, so a chain of shorter ones than this has half as many.
+const SHORT_EXTENT_BYTES: usize = 2 << 10;
 /// Layouts after each stream's first may take an eighth as much as the arena, or this.
 const LEAST_LAYOUT_BYTES: usize = 256 << 10;
 const NONE: u32 = u32::MAX;
@@ -241,6 +243,7 @@ impl Partitioner {
     fn extend(&mut self, chains: &mut Chains, bucket: usize, bytes: usize) -> bool {
         // Each chain's last extent is half empty on average, so a chain should have many.
         let share = self.arena.len() / (EXTENTS_PER_CHAIN * self.chains_used);
+        let share = share.max((2 * share).min(SHORT_EXTENT_BYTES));
         let end = self.used
             + share.clamp(EXTENT_BYTES.start, EXTENT_BYTES.end).max(bytes + PADDING).next_multiple_of(64);
         // What keeps track of the arena is counted as part of it.
@@ -343,6 +346,18 @@ impl Partitioner {
     /// One bucket's rows, stream by stream.
     pub fn blocks(&self, bucket: u32) -> impl Iterator<Item = Block<'_>> {
         self.extents(bucket).map(|(_, block)| block)
+    }
+
+    /// The number of each extent's layout and the size of its rows, in no order. Unlike
+    /// [`Partitioner::extents`], this neither follows the chains nor touches the arena.
+    pub(crate) fn extent_sizes(&self) -> impl Iterator<Item = (u32, usize)> {
+        let closed = self.extents.iter().map(|extent| (extent, extent.end));
+        let open = self.streams.iter().flat_map(|chains| chains.ends.iter().zip(&chains.cursors));
+        let open =
+            open.filter_map(|(&(_, last), cursor)| Some((self.extents.get(last as usize)?, cursor.at)));
+        // An open extent has no end yet, so it seems empty among the closed ones.
+        let sizes = closed.chain(open).map(|(extent, end)| (extent.layout, (end - extent.start) as usize));
+        sizes.filter(|&(_, bytes)| bytes > 0)
     }
 
     /// The layouts, as they are written.

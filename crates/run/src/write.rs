@@ -113,9 +113,8 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
         }
         let layouts = buffer.written_layouts();
         let buckets = buffer.buckets().span.clone();
-        let extents = buckets.clone().flat_map(|bucket| buffer.extents(bucket));
-        let sizes =
-            extents.map(|(layout, rows)| HEADER_BYTES + layouts[layout as usize].len() + rows.padded.len());
+        let overhead = |layout: u32| HEADER_BYTES + layouts[layout as usize].len() + CHECKSUM_BYTES;
+        let sizes = buffer.extent_sizes().map(|(layout, bytes)| overhead(layout) + bytes);
         let (all_extents, largest_extent) =
             sizes.fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
         let index_bytes = size_of::<u32>() * (buckets.len() / self.sub_buckets as usize) + CHECKSUM_BYTES;
