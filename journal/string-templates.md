@@ -19,5 +19,8 @@ Matching depends only on the string and the plan, so every attempt routes alike.
 - A template of one word shares the lane of the code, so the key is a single integer, and its common values are compressed.
 - The high digits of a counter are often constant in a sample. They count as digits if that adds no word.
 
+**A mistake.** The pattern was first learnt from all 128,000 rows of the sample. That took about 0.1 s on one core while the job waited,
+which is a third of DuckDB's whole time for a short query. It now uses 8,192 of them, and the rest are counted only if those repeat.
+
 **Left out:** letters other than hexadecimal digits, and numbers of varying length such as `C-7` beside `C-1234`. Only the
 commonest length gets a template, and only if it covers three quarters of the sample.

@@ -49,6 +49,8 @@ impl Dictionary {
     const LONGEST_ENTRY: usize = 128;
     /// A column whose strings are in the dictionary this often has no template, as codes are smaller.
     const AMPLE_COVERAGE: f64 = 0.95;
+    /// This many rows show a pattern. The job waits while the planner counts strings, on one core.
+    const SUBSAMPLE_ROWS: usize = 8192;
     /// A string that misses the template costs more than it would without one.
     const MIN_TEMPLATE_COVERAGE: f64 = 0.75;
 
@@ -59,21 +61,23 @@ impl Dictionary {
             return Self::default();
         }
         let arrays: Vec<_> = sample.iter().map(|array| ordinal::strings(array)).collect();
-        let mut counts: HashMap<&[u8], usize> = HashMap::new();
-        for string in arrays.iter().flatten().flatten() {
-            *counts.entry(string).or_default() += 1;
+        let strings = || arrays.iter().flatten().flatten();
+        let rows: usize = arrays.iter().map(|array| array.len() - array.null_count()).sum();
+        let subsample = count(strings().step_by(rows.div_ceil(Self::SUBSAMPLE_ROWS).max(1)));
+        // A dictionary that covered half of the rows would show many more repeats than this.
+        if subsample.len() > Self::SUBSAMPLE_ROWS / 4 && subsample.len() * 50 > total_of(&subsample) * 49 {
+            return Self::with_template(&subsample).unwrap_or_default();
         }
-        let counts = Vec::from_iter(counts);
-        let (common, coverage) = Self::of_commonest(counts.clone());
+        let (common, coverage) = Self::of_commonest(count(strings()));
         if coverage >= Self::AMPLE_COVERAGE {
             return common;
         }
-        Self::with_template(&counts).unwrap_or(common)
+        Self::with_template(&subsample).unwrap_or(common)
     }
 
     /// Takes strings with their counts. Also gives the share of other such rows that it is likely to cover.
     fn of_commonest(mut counts: Vec<(&[u8], usize)>) -> (Self, f64) {
-        let rows: usize = counts.iter().map(|(_, count)| count).sum();
+        let rows = total_of(&counts);
         let repeats = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count - 1).sum::<usize>();
         counts.retain(|(string, _)| string.len() <= Self::LONGEST_ENTRY);
         if repeats(&counts) * 2 < rows {
@@ -100,8 +104,8 @@ impl Dictionary {
         let Packed { mismatches, .. } = pack(&Template::new(&pattern)?, &strings, 0..strings.len());
         let missed = counts.iter().zip(mismatches).filter(|(_, mismatch)| *mismatch != 0);
         let missed = Vec::from_iter(missed.map(|(entry, _)| *entry));
-        let rows = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count).sum::<usize>() as f64;
-        let is_worthwhile = 1.0 - rows(&missed) / rows(counts) >= Self::MIN_TEMPLATE_COVERAGE;
+        let coverage = 1.0 - total_of(&missed) as f64 / total_of(counts) as f64;
+        let is_worthwhile = coverage >= Self::MIN_TEMPLATE_COVERAGE;
         is_worthwhile.then(|| Self { pattern, ..Self::of_commonest(missed).0 })
     }
 
@@ -148,6 +152,17 @@ impl Dictionary {
     pub fn entries(&self) -> usize {
         self.strings.len()
     }
+}
+
+/// Each different string, with how often it occurs.
+fn count<'a>(strings: impl Iterator<Item = &'a [u8]>) -> Vec<(&'a [u8], usize)> {
+    let mut counts: HashMap<&[u8], usize> = HashMap::new();
+    strings.for_each(|string| *counts.entry(string).or_default() += 1);
+    Vec::from_iter(counts)
+}
+
+fn total_of(counts: &[(&[u8], usize)]) -> usize {
+    counts.iter().map(|(_, count)| count).sum()
 }
 
 #[derive(Debug)]
@@ -361,4 +376,28 @@ pub fn null_flags(nulls: Option<&NullBuffer>) -> Lane {
 
 pub fn valid_where(rows: usize, is_valid: impl Fn(usize) -> bool) -> Option<NullBuffer> {
     Some(NullBuffer::new(BooleanBuffer::collect_bool(rows, is_valid))).filter(|nulls| nulls.null_count() > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use arrow::datatypes::DataType;
+
+    use super::*;
+
+    /// Returns how many entries it learns from a sample of the usual size, and whether it learns a pattern.
+    fn learn(string: impl Fn(u64) -> String) -> (usize, bool) {
+        let random = |row: u64| xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes());
+        let sample = StringArray::from_iter_values((0..128 << 10).map(|row| string(random(row))));
+        let dictionary = Dictionary::learn(&Field::new("s", DataType::Utf8, true), &[Arc::new(sample)]);
+        (dictionary.entries(), dictionary.has_pattern())
+    }
+
+    #[test]
+    fn few_strings_get_a_dictionary_and_many_get_a_template_if_they_have_a_pattern() {
+        assert_eq!(learn(|n| format!("D-{:04}", n % 5000)), (5000, false));
+        assert_eq!(learn(|n| format!("{n:016x}")), (0, true));
+        assert_eq!(learn(|n| if n % 10 == 0 { "none".into() } else { format!("{n:016x}") }), (1, true));
+        assert_eq!(learn(|n| format!("{}@{}", n >> (n % 40), n % 77)), (0, false));
+    }
 }
