@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_consensus::{Roster, Write};
 use tidewater_model::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, Sealed, StoredFile, Task, TaskError, WorkerId,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, RunMove, Sealed, StoredFile, Task, TaskError, WorkerId,
 };
 
 use crate::crash::CrashCause;
@@ -89,6 +89,12 @@ pub enum Action {
     Cancel {
         job: JobId,
         attempt: AttemptId,
+    },
+    /// Some runs that a running attempt reads were lost, and have been recomputed.
+    Redirect {
+        job: JobId,
+        attempt: AttemptId,
+        moves: Arc<[RunMove]>,
     },
     DropRun {
         job: JobId,

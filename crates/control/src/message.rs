@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Sealed, Speeds, Task, TaskError, WorkerId};
+use tidewater_model::{
+    AttemptId, ByteCount, FileId, JobId, RunMove, Sealed, Speeds, Task, TaskError, WorkerId,
+};
 
 use crate::channel::Batch;
 use crate::crash::CrashReport;
@@ -128,6 +130,7 @@ pub(crate) enum Order {
         is_alone: bool,
     },
     Cancel(JobId, AttemptId),
+    Redirect(JobId, AttemptId, Arc<[RunMove]>),
     Drop(JobId, AttemptId),
     RollCall(u64),
     /// Answers [`News::AskVersion`]: nothing later than `version` was committed when it was asked.

@@ -21,6 +21,7 @@ mod protocol;
 mod worker;
 
 pub use child::{Allocator, main};
+pub use tidewater_shuffle::AttemptHandle;
 pub use worker::{Executors, ExecutorsConfig, MemoryUsage, Slot};
 
 /// When this is the program's only argument, the program must call [`main`].

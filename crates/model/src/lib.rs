@@ -44,6 +44,6 @@ pub use report::{
 pub use run_set::RunSet;
 pub use speeds::Speeds;
 pub use table::{Manifest, StoredFile};
-pub use task::{Sealed, Source, SourceList, Task, TaskKey, TaskStats};
+pub use task::{RunMove, Sealed, Source, SourceList, Task, TaskKey, TaskStats};
 pub use units::{ByteCount, Ranges};
 pub use untrusted::{TOO_MUCH, decode_untrusted};

@@ -1,5 +1,6 @@
 //! What the leader asks of a worker, and what it hears back.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,32 @@ impl SourceList {
     pub fn iter(&self) -> impl Iterator<Item = &Source> {
         (0..self.len()).map(|position| self.get(position))
     }
+
+    /// The same input, with each run that has moved replaced by its new one.
+    pub fn redirected(&self, moves: &[RunMove]) -> Self {
+        let moves: BTreeMap<AttemptId, &RunMove> = moves.iter().map(|moved| (moved.old, moved)).collect();
+        let mut new_runs = BTreeMap::<WorkerId, Vec<AttemptId>>::new();
+        let mut list = Vec::new();
+        for source in self.iter() {
+            for moved in source.runs.iter().filter_map(|run| moves.get(&run)) {
+                new_runs.entry(moved.holder).or_default().push(moved.new);
+            }
+            let runs: RunSet = source.runs.iter().filter(|run| !moves.contains_key(run)).collect();
+            list.extend((!runs.is_empty()).then_some(Source { holder: source.holder, runs }));
+        }
+        list.extend(
+            new_runs.into_iter().map(|(holder, runs)| Source { holder, runs: runs.into_iter().collect() }),
+        );
+        Self::new(list.into(), 0)
+    }
+}
+
+/// A lost run has been recomputed, as the run `new` on `holder`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunMove {
+    pub old: AttemptId,
+    pub new: AttemptId,
+    pub holder: WorkerId,
 }
 
 /// Runs that one worker holds.

@@ -88,6 +88,10 @@ impl Dialer {
         });
     }
 
+    pub fn is_dead(&self, worker: WorkerId) -> bool {
+        self.0.directory.borrow().dead.contains(&worker)
+    }
+
     /// While a worker is dead, every data call to or from it fails at once, those under way included.
     pub fn set_dead(&self, worker: WorkerId, dead: bool) {
         let died = self.0.directory.send_if_modified(|directory| {

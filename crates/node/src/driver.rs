@@ -138,6 +138,7 @@ impl Driver {
             Action::Write(write) => self.hands.write(write),
             Action::Start { plan, plans, task } => self.hands.run(plan, plans, task),
             Action::Cancel { job, attempt } => self.hands.cancel(job, attempt),
+            Action::Redirect { job, attempt, moves } => self.hands.redirect(job, attempt, moves),
             Action::DropRun { job, attempt } => self.hands.chore(Chore::DropRun(job, attempt)),
             Action::DropJob(job) => self.hands.chore(Chore::DropJob(job)),
             Action::DeleteFiles(files) => self.hands.chore(Chore::DeleteFiles(files)),

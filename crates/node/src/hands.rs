@@ -14,9 +14,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_consensus::Write;
 use tidewater_control::{Event, Vitals};
-use tidewater_executor::{Executors, Slot};
-use tidewater_machine::{Cancel, process};
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, Speeds, StoredFile, Task, TaskError};
+use tidewater_executor::{AttemptHandle, Executors, Slot};
+use tidewater_machine::process;
+use tidewater_model::{
+    AttemptId, ByteCount, FileId, JobId, JobPlan, RunMove, Speeds, StoredFile, Task, TaskError,
+};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -44,7 +46,7 @@ struct Attempt {
     plan: Arc<JobPlan>,
     plans: ByteCount,
     task: Task,
-    cancel: Cancel,
+    handle: AttemptHandle,
 }
 
 struct Shared {
@@ -52,7 +54,7 @@ struct Shared {
     store: Arc<Store>,
     events: Events,
     speeds: Speeds,
-    running: Mutex<HashMap<(JobId, AttemptId), Cancel>>,
+    running: Mutex<HashMap<(JobId, AttemptId), AttemptHandle>>,
     /// A permit for each slot's memory.
     task_turns: Arc<Semaphore>,
 }
@@ -103,14 +105,20 @@ impl Hands {
     }
 
     pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, task: Task) {
-        let cancel = Cancel::default();
-        self.shared.running.lock().insert((task.job, task.attempt), cancel.clone());
-        self.attempts.send(Attempt { plan, plans, task, cancel }).expect("task threads outlive their queue");
+        let handle = AttemptHandle::default();
+        self.shared.running.lock().insert((task.job, task.attempt), handle.clone());
+        self.attempts.send(Attempt { plan, plans, task, handle }).expect("task threads outlive their queue");
     }
 
     pub fn cancel(&self, job: JobId, attempt: AttemptId) {
-        if let Some(cancel) = self.shared.running.lock().get(&(job, attempt)) {
-            cancel.cancel();
+        if let Some(handle) = self.shared.running.lock().get(&(job, attempt)) {
+            handle.cancel.cancel();
+        }
+    }
+
+    pub fn redirect(&self, job: JobId, attempt: AttemptId, moves: Arc<[RunMove]>) {
+        if let Some(handle) = self.shared.running.lock().get(&(job, attempt)) {
+            handle.redirects.add(moves);
         }
     }
 
@@ -143,10 +151,10 @@ impl Shared {
                 slot.stop_executor();
                 waiting.recv()
             });
-            let Ok(Attempt { plan, plans, task, cancel }) = next else { return };
+            let Ok(Attempt { plan, plans, task, handle }) = next else { return };
             let _turn = runtime.block_on(self.task_turns.acquire());
             let (job, attempt, started) = (task.job, task.attempt, Instant::now());
-            let result = slot.run(&plan, plans, &task, &cancel);
+            let result = slot.run(&plan, plans, &task, &handle);
             match &result {
                 Ok(_) => {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")

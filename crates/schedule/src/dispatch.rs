@@ -47,13 +47,17 @@ impl Dispatcher<'_> {
 
     /// A task to wait behind a running one, which hides the round trip to the leader.
     pub fn take_for_queue(&mut self) -> Option<TaskId> {
-        if self.has_task_that_needs_a_free_slot() { None } else { self.take_local(true) }
+        if self.has_task_that_needs_a_free_slot() || self.execution.has_waiting_attempt(self.worker) {
+            return None;
+        }
+        self.take_local(true)
     }
 
     pub fn take_pinned(&mut self) -> Option<TaskId> {
         while let Some(pinned) = self.execution.workers[self.worker].pinned.pop_front() {
             let expected = if pinned.is_speculative { TaskState::Running } else { TaskState::Held };
             if self.execution.graph.state(pinned.task) == expected
+                && self.execution.graph.has_inputs(pinned.task)
                 && !self.execution.is_running_on(pinned.task, self.worker)
             {
                 return Some(pinned.task);

@@ -4,7 +4,7 @@
 //! [`crate::exclusion`]. Whichever reaches its limit first is taken to be the cause.
 //!
 //! Recovery starts before a worker's death is certain. A *suspected* worker is treated as lost: its attempts
-//! and those that read from it are cancelled, and its runs are recomputed. But it is not told to drop them,
+//! are cancelled, and its runs are recomputed while their readers wait. But it is not told to drop them,
 //! and its replicas of the result still count. If it turns out to be alive, every run that has not been
 //! recomputed by then is taken back. A wrong suspicion therefore costs only the cancelled attempts.
 
@@ -213,10 +213,17 @@ impl Schedule {
                         &error,
                         now,
                     );
+                    self.execution.requeue_if_stopped(task, now);
                     self.count_worker_failure(holder, now);
+                }
+                None if !self.execution.graph.has_inputs(task) => {
+                    self.execution.requeue_if_stopped(task, now)
                 }
                 None => self.retry(task, failure(FailureCause::Other), &error, now),
             },
+            TaskError::Peer { peer, .. } if self.is_explained_by_a_loss(task, *peer) => {
+                self.execution.requeue_if_stopped(task, now)
+            }
             TaskError::Peer { peer, .. } => {
                 let peer = self.execution.workers.find(*peer);
                 let cause = peer.map_or(FailureCause::Other, FailureCause::Unreachable);
@@ -232,6 +239,13 @@ impl Schedule {
                 }
             }
         }
+    }
+
+    /// Whether an attempt that could not reach `peer` was waiting for that worker's runs to be recomputed.
+    fn is_explained_by_a_loss(&self, task: TaskId, peer: WorkerId) -> bool {
+        let workers = &self.execution.workers;
+        !self.execution.graph.has_inputs(task)
+            && workers.find(peer).is_some_and(|peer| workers[peer].is_unavailable())
     }
 
     /// One crash of a task's process may be the machine's fault, for example bad memory. A crash on a

@@ -53,7 +53,7 @@ use std::time::Duration;
 pub use placement::Placement;
 use tidewater_model::{
     AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Manifest, Member,
-    MemoryPlan, Receipt, RedoneReport, Sealed, StageId, Task, TaskError, TaskKey, WorkerId,
+    MemoryPlan, Receipt, RedoneReport, RunMove, Sealed, StageId, Task, TaskError, TaskKey, WorkerId,
 };
 
 use crate::adoption::{Adoption, Verdict};
@@ -72,12 +72,14 @@ use crate::retry::RetryTracker;
 use crate::workers::WorkerIdx;
 
 /// Something for the caller to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SchedulerAction {
     /// This worker was refused a task, and may now get one: call [`Schedule::next_task`] again.
     Wake(WorkerId),
     /// Stop this attempt. The schedule has already forgotten it, and its end need not be reported.
     Cancel(WorkerId, AttemptId),
+    /// Tell this attempt that some of the runs that it reads have been recomputed.
+    Redirect(WorkerId, AttemptId, Arc<[RunMove]>),
     /// Delete this attempt's run, and forget that it was sealed. Never given for files of the result.
     Drop(WorkerId, AttemptId),
 }
@@ -217,6 +219,7 @@ impl Schedule {
         self.retry_suspects_first(now);
         self.assign_retries(now);
         self.execution.close_idle_batches(now);
+        self.execution.make_room_for_recovery(now);
         let open_stages = self.open_stages();
         self.balancer.rebalance(&mut self.execution, open_stages, now);
         self.metrics.update_progress(&self.job, &self.execution.graph);
@@ -366,8 +369,8 @@ impl Schedule {
         let execution = &mut self.execution;
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
-        let covers = &execution.inputs_of(task).covers;
-        if usize::from(sealed.stage.0) != task.stage || sealed.ranges != ranges || sealed.covers != *covers {
+        let covers = execution.covers(task);
+        if usize::from(sealed.stage.0) != task.stage || sealed.ranges != ranges || sealed.covers != covers {
             let message = format!(
                 "{} on {} was to cover {covers} in {ranges}, but covers {} in {}",
                 self.job.describe(&execution.graph, task),
@@ -398,6 +401,7 @@ impl Schedule {
         {
             return;
         }
+        let is_recomputation = execution.graph[task.stage].ever_accepted.contains(task.index);
         execution.cancel_all(task, now);
         execution.mark_done(task, worker, sealed.attempt.serial, age);
         self.retries.task_succeeded(task);
@@ -405,6 +409,9 @@ impl Schedule {
         self.metrics.count_sealed(execution, task, worker, &sealed.stats, now);
         if execution.has_started {
             execution.publish_run(task, sealed.stats.run_bytes.0, now);
+            if is_recomputation {
+                execution.make_room_for_recovery(now);
+            }
             self.finish_if_complete();
         }
     }

@@ -70,6 +70,9 @@ impl RetryTracker {
 
     /// Takes a task out of its queue, to be pinned to a worker at the given time.
     pub fn hold(&mut self, execution: &mut Execution, task: TaskId, until: Duration) {
+        if !execution.graph.has_inputs(task) {
+            return execution.graph.set_state(task, TaskState::Blocked);
+        }
         execution.graph.set_state(task, TaskState::Held);
         self.due.insert((until, task));
     }

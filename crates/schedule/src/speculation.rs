@@ -43,7 +43,7 @@ pub fn find_slow_attempts(
     let mut slow = SlowAttempts::default();
     for (task, worker, attempt) in execution.attempts() {
         let elapsed = now.saturating_sub(attempt.started);
-        if elapsed < STRAGGLER_MARGIN {
+        if elapsed < STRAGGLER_MARGIN || !graph.has_inputs(task) {
             continue;
         }
         // A queued attempt must also wait for the one before it.

@@ -1,43 +1,85 @@
 //! A first-fit allocator for the buffers that transfers are received into.
 
 use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_machine::SharedSlice;
 
-/// The unused parts of one region, by their offsets. Neighbouring parts are always joined.
-pub(crate) struct BufferPool {
-    free: BTreeMap<usize, SharedSlice>,
-    empty: SharedSlice,
+/// Holds the unused parts of one region, by their offsets. Neighbouring parts are always joined.
+#[derive(Clone)]
+pub(crate) struct BufferPool(Arc<Mutex<BTreeMap<usize, SharedSlice>>>);
+
+/// It goes back to its pool when it is dropped.
+pub struct Buffer {
+    /// None if it is empty.
+    slice: Option<SharedSlice>,
+    pool: BufferPool,
 }
 
 impl BufferPool {
-    pub fn new(mut region: SharedSlice) -> Self {
-        let empty = region.split_off(region.len());
-        Self { free: BTreeMap::from([(region.range().start, region)]), empty }
+    pub fn new(region: SharedSlice) -> Self {
+        Self(Arc::new(Mutex::new(BTreeMap::from([(region.range().start, region)]))))
     }
 
-    pub fn allocate(&mut self, bytes: usize) -> Option<SharedSlice> {
-        if bytes == 0 {
-            return Some(self.empty.split_off(0));
+    pub fn allocate(&self, bytes: usize) -> Option<Buffer> {
+        let mut buffer = Buffer { slice: None, pool: self.clone() };
+        if bytes > 0 {
+            let mut free = self.0.lock();
+            let (&offset, _) = free.iter().find(|(_, part)| part.len() >= bytes)?;
+            buffer.slice = free.remove(&offset);
         }
-        let (&offset, _) = self.free.iter().find(|(_, part)| part.len() >= bytes)?;
-        let mut buffer = self.free.remove(&offset)?;
-        self.release(buffer.split_off(bytes));
+        buffer.truncate(bytes);
         Some(buffer)
     }
 
-    pub fn release(&mut self, mut buffer: SharedSlice) {
-        if buffer.is_empty() {
+    fn release(&self, mut slice: SharedSlice) {
+        if slice.is_empty() {
             return;
         }
-        if let Some(next) = self.free.remove(&buffer.range().end) {
-            buffer.join(next);
+        let mut free = self.0.lock();
+        if let Some(next) = free.remove(&slice.range().end) {
+            slice.join(next);
         }
-        let start = buffer.range().start;
-        match self.free.range_mut(..start).next_back() {
-            Some((_, previous)) if previous.range().end == start => previous.join(buffer),
-            _ => drop(self.free.insert(start, buffer)),
+        let start = slice.range().start;
+        match free.range_mut(..start).next_back() {
+            Some((_, previous)) if previous.range().end == start => previous.join(slice),
+            _ => drop(free.insert(start, slice)),
         }
+    }
+}
+
+impl Buffer {
+    /// Where it is in the shared memory.
+    pub fn range(&self) -> Range<usize> {
+        self.slice.as_ref().map_or(0..0, SharedSlice::range)
+    }
+
+    pub(crate) fn truncate(&mut self, bytes: usize) {
+        if let Some(slice) = &mut self.slice {
+            self.pool.release(slice.split_off(bytes));
+        }
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.slice.as_deref().unwrap_or_default()
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        self.slice.as_deref_mut().unwrap_or_default()
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        self.truncate(0);
     }
 }
 
@@ -51,13 +93,12 @@ mod tests {
     fn buffers_released_in_any_order_are_joined_again() {
         let memory = SharedMemory::create(4096).unwrap();
         // SAFETY: nothing else uses this memory.
-        let mut pool = BufferPool::new(unsafe { memory.slice(0..4096) });
+        let pool = BufferPool::new(unsafe { memory.slice(0..4096) });
         let [first, second, third] = [1000, 2000, 1096].map(|bytes| pool.allocate(bytes).unwrap());
-        assert!(pool.allocate(1).is_none());
-        pool.release(first);
-        pool.release(third);
+        assert!(pool.allocate(1).is_none() && pool.allocate(0).is_some());
+        drop((first, third));
         assert!(pool.allocate(1097).is_none());
-        pool.release(second);
+        drop(second);
         assert_eq!(pool.allocate(4096).unwrap().range(), 0..4096);
     }
 }

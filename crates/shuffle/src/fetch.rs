@@ -8,20 +8,25 @@
 //! A task that reads all its buckets as one span has no use for their sizes, and asking for them would
 //! double its requests. So it offers each source a buffer of an estimated size. A source that holds more
 //! answers with its size instead, and is asked again.
+//!
+//! When a source is lost, the task keeps what it has read. The leader has the source's runs recomputed, and
+//! *redirects* the attempt to them. A run's content for a span is the same in every attempt, so the fetcher
+//! can change runs between spans, and within a span unless part of that source has been delivered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use tidewater_machine::{Cancel, SharedSlice};
-use tidewater_model::{ByteCount, Coverage, Ranges, Task, TaskError, TaskStats, WorkerId};
+use tidewater_machine::SharedSlice;
+use tidewater_model::{ByteCount, Coverage, Failure, SourceList, Task, TaskError, TaskStats, WorkerId};
 use tokio::sync::Semaphore;
-use tokio::task::{JoinError, JoinSet};
+use tokio::task::JoinSet;
 
-use crate::buffers::BufferPool;
+use crate::buffers::{Buffer, BufferPool};
 use crate::protocol::{Extent, Header, Piece};
-use crate::sources::{Sources, check_coverage, join_coverage};
-use crate::{MAX_REQUESTS_IN_FLIGHT, MapOutputStats, Shuffle};
+use crate::sources::{Input, Target};
+use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, MapOutputStats, Shuffle};
 
 const MAX_TRANSFER_BYTES: usize = 4 << 20;
 /// One transfer is in use while at least two more are in flight.
@@ -31,13 +36,17 @@ const MAX_UNDELIVERED: usize = 4 * MAX_REQUESTS_IN_FLIGHT;
 /// Runs differ in size, so a source is offered this much more than the mean run would need.
 const ESTIMATE_MARGIN: f64 = 1.5;
 const MIN_OFFER_BYTES: u64 = 16 << 10;
+/// A failed request fails the attempt only this long after it was made, which is time for the leader to
+/// declare its source dead. The attempt then waits to be redirected instead.
+const DEATH_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
+const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Consecutive bytes of what one worker holds of a span.
 pub struct Transfer {
     pub holder: WorkerId,
     /// The runs that the bytes come from, in order.
     pub pieces: Vec<Piece>,
-    pub data: SharedSlice,
+    pub data: Buffer,
     /// If not, the last piece is continued by the next transfer.
     pub is_last_of_source: bool,
 }
@@ -61,35 +70,38 @@ struct PartId {
 struct Response {
     id: PartId,
     extent: Extent,
-    header: Header,
-    data: SharedSlice,
+    requested_at: Instant,
+    header: Result<Header, TaskError>,
+    data: Buffer,
 }
 
-/// What is known of the sources' sizes before anything is fetched.
-enum Sizes {
-    Described(Arc<MapOutputStats>),
-    /// The coverage is then checked at the end, from what came with each source's data.
-    Estimated {
-        bytes_per_run: f64,
-        ranges: Ranges,
-        wanted: Coverage,
-        found: Vec<Coverage>,
-    },
+/// A source that could not be reached.
+struct Unreachable {
+    holder: WorkerId,
+    error: TaskError,
+    deadline: Instant,
 }
 
 pub struct Fetcher {
     shuffle: Shuffle,
-    cancel: Cancel,
-    sources: Sources,
-    sizes: Sizes,
+    attempt: AttemptHandle,
+    redirects_seen: usize,
+    target: Target,
+    inputs: Vec<Input>,
+    /// What the inputs must cover, and whether that has been checked since they last changed.
+    covers: Coverage,
+    is_coverage_checked: bool,
+    /// For a fetcher that does not ask for sizes first.
+    estimated_bytes_per_run: Option<f64>,
     spans: Vec<Range<u32>>,
     max_transfer_bytes: u64,
     pool: BufferPool,
+    failures: Vec<Unreachable>,
     /// The parts of span `listed_spans - 1` that have not been requested.
     unrequested: VecDeque<Part>,
     listed_spans: usize,
     permits: Arc<Semaphore>,
-    in_flight: JoinSet<Result<Response, TaskError>>,
+    in_flight: JoinSet<Response>,
     /// Every part that has been requested and not delivered, with its data once that has arrived.
     requested: BTreeMap<PartId, Option<Transfer>>,
     current_span: usize,
@@ -103,12 +115,18 @@ impl Shuffle {
     /// Starts fetching `spans` into `memory`. The task must then read them in that order.
     pub fn fetch_spans(
         &self,
-        stats: Arc<MapOutputStats>,
+        task: &Task,
+        stats: &MapOutputStats,
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
-        cancel: &Cancel,
+        attempt: &AttemptHandle,
     ) -> Fetcher {
-        Fetcher::start(self, stats.sources().clone(), Sizes::Described(stats), spans, memory, cancel)
+        let inputs = stats.sizes.inputs(&spans).collect();
+        let mut fetcher = Fetcher::new(self, task, inputs, spans, memory, attempt);
+        fetcher.redirects_seen = stats.redirects_seen;
+        fetcher.is_coverage_checked = true;
+        fetcher.request_more();
+        fetcher
     }
 
     /// Starts fetching `buckets` as one span, usually with one request to each source.
@@ -117,36 +135,39 @@ impl Shuffle {
         task: &Task,
         buckets: Range<u32>,
         memory: SharedSlice,
-        cancel: &Cancel,
+        attempt: &AttemptHandle,
     ) -> Fetcher {
         let runs: usize = task.sources.iter().map(|source| source.runs.len()).sum();
-        let sizes = Sizes::Estimated {
-            bytes_per_run: task.input_bytes.0 as f64 / runs.max(1) as f64,
-            ranges: task.ranges,
-            wanted: task.covers.clone(),
-            found: Vec::new(),
-        };
-        Fetcher::start(self, Sources::of(task), sizes, vec![buckets], memory, cancel)
+        let inputs = task.sources.iter().cloned().map(Input::new).collect();
+        let mut fetcher = Fetcher::new(self, task, inputs, vec![buckets], memory, attempt);
+        fetcher.estimated_bytes_per_run = Some(task.input_bytes.0 as f64 / runs.max(1) as f64);
+        fetcher.request_more();
+        fetcher
     }
 }
 
 impl Fetcher {
-    fn start(
+    fn new(
         shuffle: &Shuffle,
-        sources: Sources,
-        sizes: Sizes,
+        task: &Task,
+        inputs: Vec<Input>,
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
-        cancel: &Cancel,
+        attempt: &AttemptHandle,
     ) -> Self {
-        let mut fetcher = Self {
+        Self {
             shuffle: shuffle.clone(),
-            cancel: cancel.clone(),
-            sources,
-            sizes,
+            attempt: attempt.clone(),
+            redirects_seen: 0,
+            target: Target::of(task),
+            inputs,
+            covers: task.covers.clone(),
+            is_coverage_checked: false,
+            estimated_bytes_per_run: None,
             spans,
             max_transfer_bytes: (memory.len() / MIN_TRANSFERS_IN_MEMORY).clamp(1, MAX_TRANSFER_BYTES) as u64,
             pool: BufferPool::new(memory),
+            failures: Vec::new(),
             unrequested: VecDeque::new(),
             listed_spans: 0,
             permits: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
@@ -155,63 +176,133 @@ impl Fetcher {
             current_span: 0,
             continuation: None,
             delivered: None,
-        };
-        fetcher.request_more();
-        fetcher
+        }
     }
 
     /// Releases the last transfer's buffer, and waits for another transfer of the current span. When the
     /// span has no more it returns `None` once, and then goes on to the next span.
     pub fn next(&mut self, stats: &mut TaskStats) -> Result<Option<&Transfer>, TaskError> {
-        if let Some(transfer) = self.delivered.take() {
-            self.pool.release(transfer.data);
-        }
+        self.delivered = None;
         loop {
+            let redirects = self.follow_redirects()?;
             while let Some(response) = self.in_flight.try_join_next() {
-                self.record(response, stats)?;
+                self.record(response.ok(), stats)?;
             }
             self.request_more();
             if let Some((id, transfer)) = self.take_deliverable() {
                 let offset = id.offset + transfer.pieces.iter().map(|piece| piece.bytes).sum::<u64>();
                 self.continuation = (!transfer.is_last_of_source).then_some(PartId { offset, ..id });
+                self.inputs[id.source].is_read = transfer.is_last_of_source;
                 return Ok(Some(self.delivered.insert(transfer)));
             }
             if self.is_span_complete() {
+                self.check_coverage()?;
                 self.current_span += 1;
-                return self.covers().map(|_| None);
+                self.inputs.iter_mut().for_each(|input| input.is_read = false);
+                return Ok(None);
             }
-            let response = self.shuffle.block_on(self.in_flight.join_next(), &self.cancel)?;
-            self.record(response.expect("an incomplete span has a request in flight"), stats)?;
+            self.check_failures()?;
+            let waiting = next_response(&mut self.in_flight);
+            if let Some(Some(response)) = self.shuffle.unless_redirected(waiting, &self.attempt, redirects)? {
+                self.record(response, stats)?;
+            }
         }
     }
 
-    /// What the runs themselves say that they cover. It is an error if that is not what the task should read.
+    /// What the runs themselves say that they cover. It is an error if the task has not read all of them.
     pub fn covers(&self) -> Result<&Coverage, TaskError> {
-        match &self.sizes {
-            Sizes::Described(stats) => Ok(stats.covers()),
-            Sizes::Estimated { ranges, wanted, found, .. } => {
-                check_coverage(*ranges, &join_coverage(*ranges, found)?, wanted).map(|()| wanted)
+        let is_complete = self.current_span >= self.spans.len() && self.is_coverage_checked;
+        let unread = || Failure::internal("a task did not read all of its input").into();
+        is_complete.then_some(&self.covers).ok_or_else(unread)
+    }
+
+    fn check_coverage(&mut self) -> Result<(), TaskError> {
+        if !self.is_coverage_checked {
+            let found = self.target.join(self.inputs.iter().filter_map(|input| input.covers.as_deref()))?;
+            self.target.check(&found, &self.covers)?;
+            self.is_coverage_checked = true;
+        }
+        Ok(())
+    }
+
+    fn check_failures(&mut self) -> Result<(), TaskError> {
+        let now = Instant::now();
+        let is_final =
+            |failure: &&Unreachable| now >= failure.deadline && !self.shuffle.dialer.is_dead(failure.holder);
+        self.failures.iter().find(is_final).map_or(Ok(()), |failure| Err(failure.error.clone()))
+    }
+
+    /// Replaces the inputs that have moved, and starts again with all that has not been delivered. Returns
+    /// how many redirects it has looked at.
+    fn follow_redirects(&mut self) -> Result<usize, TaskError> {
+        loop {
+            let moves = self.attempt.redirects.since(self.redirects_seen);
+            let seen = self.redirects_seen + moves.len();
+            if moves.is_empty() {
+                return Ok(seen);
+            }
+            if let Some(unfinished) = self.continuation {
+                // Another attempt's run has the same rows, but not in the same bytes.
+                let is_lost = self.inputs[unfinished.source].redirected(&moves).is_some();
+                return if is_lost { Err(TaskError::Cancelled) } else { Ok(seen) };
+            }
+            self.redirects_seen = seen;
+            self.shuffle.runtime.block_on(self.in_flight.shutdown());
+            self.requested.clear();
+            self.unrequested.clear();
+            self.failures.clear();
+            self.listed_spans = self.current_span;
+            let is_last_span = self.current_span + 1 >= self.spans.len();
+            for input in std::mem::take(&mut self.inputs) {
+                match input.redirected(&moves).filter(|_| !(input.is_read && is_last_span)) {
+                    Some(replacements) => self.inputs.extend(replacements),
+                    None => self.inputs.push(input),
+                }
+            }
+            self.is_coverage_checked = false;
+            if self.estimated_bytes_per_run.is_none() {
+                self.describe_new_inputs()?;
             }
         }
     }
 
-    fn record(
-        &mut self,
-        response: Result<Result<Response, TaskError>, JoinError>,
-        stats: &mut TaskStats,
-    ) -> Result<(), TaskError> {
-        // A request ends early only when the runtime is shutting down.
-        let Response { id, extent, header, mut data } = response.unwrap_or(Err(TaskError::Cancelled))?;
+    /// It leaves them as they are if another redirect comes meanwhile.
+    fn describe_new_inputs(&mut self) -> Result<(), TaskError> {
+        let mut new: Vec<_> = self.inputs.iter_mut().filter(|input| input.span_bytes.is_none()).collect();
+        let sources = SourceList::new(new.iter().map(|input| input.source.clone()).collect(), 0);
+        let start = self.spans.iter().map(|span| span.start).min().unwrap_or(0);
+        let end = self.spans.iter().map(|span| span.end).max().unwrap_or(0);
+        let sizes =
+            self.shuffle.ask_sources(self.target, sources, start..end, &self.attempt, self.redirects_seen)?;
+        for (input, described) in new.iter_mut().zip(sizes.iter().flat_map(|sizes| sizes.inputs(&self.spans)))
+        {
+            **input = Input { is_read: input.is_read, ..described };
+        }
+        Ok(())
+    }
+
+    /// `None` means that the runtime is shutting down.
+    fn record(&mut self, response: Option<Response>, stats: &mut TaskStats) -> Result<(), TaskError> {
+        let Response { id, extent, requested_at, header, mut data } = response.ok_or(TaskError::Cancelled)?;
+        let holder = self.inputs[id.source].source.holder;
+        let header = match header {
+            Err(error @ TaskError::Peer { .. }) => {
+                self.failures.push(Unreachable {
+                    holder,
+                    error,
+                    deadline: requested_at + DEATH_NOTICE_TIMEOUT,
+                });
+                return self.check_failures();
+            }
+            header => header?,
+        };
         let body_bytes = header.body_bytes();
-        let holder = self.sources.get(id.source).holder;
         if holder != self.shuffle.dialer.me() {
             stats.count_transfer(ByteCount(body_bytes));
         }
-        if let Sizes::Estimated { found, .. } = &mut self.sizes {
-            found.extend(header.covers);
-        }
         if matches!(extent, Extent::AllIfAtMost(_)) {
-            self.pool.release(data.split_off(body_bytes as usize));
+            self.inputs[id.source].covers = Some(Arc::new(self.target.join(&header.covers)?));
+            data.truncate(body_bytes as usize);
             if body_bytes == 0 {
                 self.requested.remove(&id);
                 self.list_parts(id.source, header.selection_bytes);
@@ -254,21 +345,27 @@ impl Fetcher {
     }
 
     fn list_next_span(&mut self) {
-        let span = self.spans[self.listed_spans].clone();
+        let span = self.listed_spans;
         self.listed_spans += 1;
-        for source in 0..self.sources.len() {
-            match &self.sizes {
-                Sizes::Described(stats) => self.list_parts(source, stats.bytes_from(source, &span)),
-                Sizes::Estimated { bytes_per_run, .. } => {
-                    let estimate = bytes_per_run * self.sources.get(source).runs.len() as f64;
-                    let offer = ((estimate * ESTIMATE_MARGIN) as u64).max(MIN_OFFER_BYTES);
-                    // A source that will need several transfers is only asked for its size.
-                    let is_hopeless = estimate > self.max_transfer_bytes as f64;
-                    let offer = if is_hopeless { 0 } else { offer.min(self.max_transfer_bytes) };
-                    let extent = Extent::AllIfAtMost(offer);
-                    self.unrequested.push_back(Part { source, extent, buffer_bytes: offer as usize });
-                }
+        for source in 0..self.inputs.len() {
+            let input = &self.inputs[source];
+            if input.is_read && span == self.current_span {
+                continue;
             }
+            if let Some(sizes) = &input.span_bytes {
+                self.list_parts(source, sizes[span]);
+                continue;
+            }
+            let estimate = self.estimated_bytes_per_run.unwrap_or(0.0) * input.source.runs.len() as f64;
+            let offer = ((estimate * ESTIMATE_MARGIN) as u64).max(MIN_OFFER_BYTES);
+            // A source that will need several transfers is only asked for its size.
+            let is_hopeless = estimate > self.max_transfer_bytes as f64;
+            let offer = if is_hopeless { 0 } else { offer.min(self.max_transfer_bytes) };
+            self.unrequested.push_back(Part {
+                source,
+                extent: Extent::AllIfAtMost(offer),
+                buffer_bytes: offer as usize,
+            });
         }
     }
 
@@ -281,19 +378,29 @@ impl Fetcher {
         }));
     }
 
-    fn request(&mut self, Part { source, extent, .. }: Part, mut data: SharedSlice) {
+    fn request(&mut self, Part { source, extent, .. }: Part, mut data: Buffer) {
         let id = PartId { span: self.listed_spans - 1, source, offset: extent.start() };
-        let holder = self.sources.get(source).holder;
-        let selection = self.sources.selection(source, self.spans[id.span].clone());
+        let source = &self.inputs[source].source;
+        let holder = source.holder;
+        let selection = self.target.select(source, self.spans[id.span].clone());
         let shuffle = self.shuffle.clone();
         let permits = self.permits.clone();
         let request = async move {
             let _permit = permits.acquire().await;
-            let header = shuffle.transfer(holder, selection, extent.clone(), &mut data).await?;
-            Ok(Response { id, extent, header, data })
+            let requested_at = Instant::now();
+            let header = shuffle.transfer(holder, selection, extent.clone(), &mut data).await;
+            Response { id, extent, requested_at, header, data }
         };
         self.in_flight.spawn_on(request, &self.shuffle.runtime);
         self.requested.insert(id, None);
+    }
+}
+
+/// Gives up after a moment, so that the caller can check on failed requests even if no other is in flight.
+async fn next_response(in_flight: &mut JoinSet<Response>) -> Option<Option<Response>> {
+    tokio::select! {
+        Some(response) = in_flight.join_next() => Some(response.ok()),
+        () = tokio::time::sleep(FAILURE_CHECK_INTERVAL) => None,
     }
 }
 

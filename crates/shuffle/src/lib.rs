@@ -11,6 +11,7 @@
 mod buffers;
 mod fetch;
 mod protocol;
+mod redirect;
 mod serve;
 mod sources;
 mod stats;
@@ -31,6 +32,7 @@ use tokio::time::timeout;
 
 pub use fetch::{Fetcher, Transfer};
 pub use protocol::Piece;
+pub use redirect::Redirects;
 pub use stats::MapOutputStats;
 pub use store::{HeldRun, RunStore};
 
@@ -38,6 +40,13 @@ pub use store::{HeldRun, RunStore};
 const MAX_REQUESTS_IN_FLIGHT: usize = 16;
 /// How often a waiting task checks whether it has been cancelled.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The leader's word to one running attempt. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct AttemptHandle {
+    pub cancel: Cancel,
+    pub redirects: Redirects,
+}
 
 /// A worker's access to runs, its own and other workers'.
 #[derive(Clone)]
@@ -58,6 +67,23 @@ impl Shuffle {
     pub fn drop_job(&self, job: JobId) {
         self.cached_sizes.lock().take_if(|sizes| sizes.job() == job);
         self.runs.remove(job, |_| true);
+    }
+
+    /// As [`Shuffle::block_on`], but returns `None` once the attempt has more than `seen` redirects.
+    fn unless_redirected<T>(
+        &self,
+        work: impl Future<Output = T>,
+        attempt: &AttemptHandle,
+        seen: usize,
+    ) -> Result<Option<T>, TaskError> {
+        let either = async {
+            tokio::select! {
+                biased;
+                outcome = work => Some(outcome),
+                () = attempt.redirects.changed(seen) => None,
+            }
+        };
+        self.block_on(either, &attempt.cancel)
     }
 
     /// Blocks the calling thread until `work` ends or the task is cancelled. Every request has its own timeout.

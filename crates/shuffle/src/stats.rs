@@ -4,21 +4,22 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use tidewater_machine::Cancel;
-use tidewater_model::{Coverage, JobId, Ranges, Task, TaskError, WorkerId};
+use tidewater_model::{Coverage, JobId, SourceList, Task, TaskError, WorkerId};
 use tidewater_net::Service;
 use tokio::task::JoinSet;
 
 use crate::protocol::{Description, Lost, MAX_MESSAGE_BYTES, Request, Selection};
-use crate::sources::{Sources, check_coverage, join_coverage};
-use crate::{MAX_REQUESTS_IN_FLIGHT, Shuffle, with_disk_timeout};
+use crate::sources::{Input, Target, redirected};
+use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, Shuffle, with_disk_timeout};
 
 /// The most bucket sizes, over all sources, that are requested ahead of the task that needs them.
 const MAX_SIZES_AHEAD: usize = 32 << 10;
 
 /// What a task's sources hold of its buckets.
 pub struct MapOutputStats {
-    sizes: Arc<SourceSizes>,
+    pub(crate) sizes: Arc<SourceSizes>,
+    /// How many of the attempt's redirects its sources reflect.
+    pub(crate) redirects_seen: usize,
     pub buckets: Range<u32>,
     /// About what each bucket's rows take, over all sources, when they are packed and not compressed.
     pub packed_sizes: Vec<u64>,
@@ -27,11 +28,12 @@ pub struct MapOutputStats {
 
 /// What some sources said about some buckets. Runs never change, so it stays true.
 pub(crate) struct SourceSizes {
-    sources: Sources,
+    target: Target,
+    sources: SourceList,
     buckets: Range<u32>,
     covers: Coverage,
-    /// For each source, without its coverage.
-    descriptions: Vec<Description>,
+    /// For each source: its description, and the coverage that was taken out of that.
+    descriptions: Vec<(Description, Arc<Coverage>)>,
 }
 
 impl Shuffle {
@@ -44,63 +46,63 @@ impl Shuffle {
         task: &Task,
         buckets: Range<u32>,
         ahead: u32,
-        cancel: &Cancel,
+        attempt: &AttemptHandle,
     ) -> Result<MapOutputStats, TaskError> {
-        let sources = Sources::of(task);
-        let cached = self.cached_sizes.lock().clone().filter(|sizes| sizes.include(&sources, &buckets));
-        let sizes = match cached {
-            Some(sizes) => sizes,
-            None => {
-                let max_ahead = (MAX_SIZES_AHEAD / sources.len().max(1)) as u32;
-                let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
-                let sizes = Arc::new(self.ask_sources(sources, task.ranges, buckets.start..end, cancel)?);
+        let target = Target::of(task);
+        let max_ahead = (MAX_SIZES_AHEAD / task.sources.len().max(1)) as u32;
+        let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
+        loop {
+            let moves = attempt.redirects.since(0);
+            let sources = redirected(&task.sources, &moves);
+            let mut sizes =
+                self.cached_sizes.lock().clone().filter(|sizes| sizes.include(target, &sources, &buckets));
+            if sizes.is_none() {
+                sizes = self
+                    .ask_sources(target, sources, buckets.start..end, attempt, moves.len())?
+                    .map(Arc::new);
                 if end > buckets.end {
-                    *self.cached_sizes.lock() = Some(sizes.clone());
+                    self.cached_sizes.lock().clone_from(&sizes);
                 }
-                sizes
             }
-        };
-        check_coverage(task.ranges, &sizes.covers, &task.covers)?;
-        let mut packed_sizes = vec![0; buckets.len()];
-        let mut rows = 0.0;
-        for (source, description) in sizes.descriptions.iter().enumerate() {
-            let described = description.sizes.iter().map(|&size| size as f64).sum::<f64>().max(1.0);
-            for (total, &size) in packed_sizes.iter_mut().zip(sizes.of_source(source, &buckets)) {
-                *total += (size as f64 / described * description.packed_bytes as f64).ceil() as u64;
-                rows += size as f64 / described * description.rows as f64;
+            if let Some(sizes) = sizes {
+                target.check(&sizes.covers, &task.covers)?;
+                return Ok(MapOutputStats::new(sizes, moves.len(), buckets));
             }
         }
-        Ok(MapOutputStats { sizes, buckets, packed_sizes, estimated_rows: rows.ceil() as u64 })
     }
 
-    fn ask_sources(
+    /// Returns `None` if the attempt is redirected meanwhile, since a source may then never answer.
+    pub(crate) fn ask_sources(
         &self,
-        sources: Sources,
-        ranges: Ranges,
+        target: Target,
+        sources: SourceList,
         buckets: Range<u32>,
-        cancel: &Cancel,
-    ) -> Result<SourceSizes, TaskError> {
+        attempt: &AttemptHandle,
+        redirects_seen: usize,
+    ) -> Result<Option<SourceSizes>, TaskError> {
         let requests = futures::stream::iter(0..sources.len()).map({
             let shuffle = self.clone();
             let sources = sources.clone();
             let buckets = buckets.clone();
-            move |source| {
-                shuffle
-                    .clone()
-                    .describe(sources.get(source).holder, sources.selection(source, buckets.clone()))
+            move |position| {
+                let source = sources.get(position);
+                shuffle.clone().describe(source.holder, target.select(source, buckets.clone()))
             }
         });
-        // The set aborts the requests if the task is cancelled.
+        // The set aborts the requests when it is dropped.
         let mut asking = JoinSet::new();
         asking.spawn_on(requests.buffered(MAX_REQUESTS_IN_FLIGHT).try_collect::<Vec<_>>(), &self.runtime);
-        let answered = self.block_on(asking.join_next(), cancel)?.and_then(Result::ok);
-        let mut descriptions = answered.ok_or(TaskError::Cancelled)??;
-        let covers = join_coverage(ranges, descriptions.iter().flat_map(|description| &description.covers))?;
-        for description in &mut descriptions {
-            description.covers = Vec::new();
+        let Some(answered) = self.unless_redirected(asking.join_next(), attempt, redirects_seen)? else {
+            return Ok(None);
+        };
+        let mut descriptions = Vec::new();
+        for mut description in answered.and_then(Result::ok).ok_or(TaskError::Cancelled)?? {
+            let covers = target.join(&std::mem::take(&mut description.covers))?;
             description.sizes.resize(buckets.len(), 0);
+            descriptions.push((description, Arc::new(covers)));
         }
-        Ok(SourceSizes { sources, buckets, covers, descriptions })
+        let covers = target.join(descriptions.iter().map(|(_, covers)| &**covers))?;
+        Ok(Some(SourceSizes { target, sources, buckets, covers, descriptions }))
     }
 
     async fn describe(self, holder: WorkerId, selection: Selection) -> Result<Description, TaskError> {
@@ -119,29 +121,40 @@ impl Shuffle {
 
 impl SourceSizes {
     pub fn job(&self) -> JobId {
-        self.sources.job
+        self.target.job
     }
 
-    fn include(&self, sources: &Sources, buckets: &Range<u32>) -> bool {
-        self.sources == *sources && self.buckets.start <= buckets.start && buckets.end <= self.buckets.end
+    fn include(&self, target: Target, sources: &SourceList, buckets: &Range<u32>) -> bool {
+        (self.target.job, self.target.stage, &self.sources) == (target.job, target.stage, sources)
+            && self.buckets.start <= buckets.start
+            && buckets.end <= self.buckets.end
     }
 
     fn of_source(&self, source: usize, span: &Range<u32>) -> &[u64] {
-        &self.descriptions[source].sizes[(span.start - self.buckets.start) as usize..][..span.len()]
+        &self.descriptions[source].0.sizes[(span.start - self.buckets.start) as usize..][..span.len()]
+    }
+
+    /// Each source, with exactly what it will send of each span.
+    pub fn inputs(&self, spans: &[Range<u32>]) -> impl Iterator<Item = Input> {
+        self.sources.iter().enumerate().map(move |(position, source)| Input {
+            span_bytes: Some(spans.iter().map(|span| self.of_source(position, span).iter().sum()).collect()),
+            covers: Some(self.descriptions[position].1.clone()),
+            ..Input::new(source.clone())
+        })
     }
 }
 
 impl MapOutputStats {
-    pub(crate) fn covers(&self) -> &Coverage {
-        &self.sizes.covers
-    }
-
-    pub(crate) fn sources(&self) -> &Sources {
-        &self.sizes.sources
-    }
-
-    /// Exactly what a source will send of a span.
-    pub(crate) fn bytes_from(&self, source: usize, span: &Range<u32>) -> u64 {
-        self.sizes.of_source(source, span).iter().sum()
+    fn new(sizes: Arc<SourceSizes>, redirects_seen: usize, buckets: Range<u32>) -> Self {
+        let mut packed_sizes = vec![0; buckets.len()];
+        let mut rows = 0.0;
+        for (source, (description, _)) in sizes.descriptions.iter().enumerate() {
+            let described = description.sizes.iter().map(|&size| size as f64).sum::<f64>().max(1.0);
+            for (total, &size) in packed_sizes.iter_mut().zip(sizes.of_source(source, &buckets)) {
+                *total += (size as f64 / described * description.packed_bytes as f64).ceil() as u64;
+                rows += size as f64 / described * description.rows as f64;
+            }
+        }
+        Self { sizes, redirects_seen, buckets, packed_sizes, estimated_rows: rows.ceil() as u64 }
     }
 }

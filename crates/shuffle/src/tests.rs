@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_machine::SharedMemory;
+use tidewater_machine::{SharedMemory, SharedSlice};
 use tidewater_model::{
-    AttemptId, ByteCount, Coverage, FailureKind, Ranges, Source, SourceList, StageId, Task, TaskStats,
-    WorkerId,
+    AttemptId, ByteCount, Coverage, FailureKind, Ranges, RunMove, Source, SourceList, StageId, Task,
+    TaskStats, WorkerId,
 };
 use tidewater_net::{ClusterId, Identity, Listener, Service};
 use tidewater_run::{Buckets, RunBuilder, RunMemory, Seal, SpillSink, SpillSummary};
@@ -83,40 +83,47 @@ impl Cluster {
         attempt
     }
 
-    /// Fetches every bucket as a span of its own, on the first worker. With an estimate of a bucket's size,
-    /// it does so without asking for the sizes first.
-    fn fetch(&self, splits: u32, memory: usize, estimate: Option<u64>) -> Result<Contents, TaskError> {
-        let task = Task {
+    fn task(&self, splits: u32, input_bytes: u64) -> Task {
+        Task {
             job: JOB,
             attempt: AttemptId { term: 2, serial: 1 },
             stage: StageId(1),
             ranges: Ranges { start: 0, end: 1 },
             covers: Coverage::all(splits),
             sources: SourceList::new(self.sources.clone().into(), 1),
-            input_bytes: ByteCount(estimate.unwrap_or(0)),
+            input_bytes: ByteCount(input_bytes),
             copies: Vec::new(),
-        };
+        }
+    }
+
+    /// Fetches every bucket as a span of its own, on the first worker. With an estimate of a bucket's size,
+    /// it does so without asking for the sizes first.
+    fn fetch(&self, splits: u32, memory: usize, estimate: Option<u64>) -> Result<Contents, TaskError> {
+        let task = self.task(splits, estimate.unwrap_or(0));
         let shuffle = &self.workers[0];
-        let cancel = Cancel::default();
-        // SAFETY: nothing else uses this memory.
-        let buffers = || unsafe { SharedMemory::create(memory).unwrap().slice(0..memory) };
+        let attempt = AttemptHandle::default();
         let mut fetched = Contents::new();
         if estimate.is_some() {
             for bucket in 0..BUCKETS {
                 read_span(
-                    &mut shuffle.fetch_all(&task, bucket..bucket + 1, buffers(), &cancel),
+                    &mut shuffle.fetch_all(&task, bucket..bucket + 1, buffers(memory), &attempt),
                     bucket,
                     &mut fetched,
                 )?;
             }
         } else {
-            let stats = Arc::new(shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, &cancel)?);
+            let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, &attempt)?;
             let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
-            let mut fetcher = shuffle.fetch_spans(stats, spans, buffers(), &cancel);
+            let mut fetcher = shuffle.fetch_spans(&task, &stats, spans, buffers(memory), &attempt);
             (0..BUCKETS).try_for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched))?;
         }
         Ok(fetched)
     }
+}
+
+fn buffers(bytes: usize) -> SharedSlice {
+    // SAFETY: nothing else uses this memory.
+    unsafe { SharedMemory::create(bytes).unwrap().slice(0..bytes) }
 }
 
 fn read_span(fetcher: &mut Fetcher, bucket: u32, fetched: &mut Contents) -> Result<(), TaskError> {
@@ -195,4 +202,53 @@ fn a_request_that_repeats_runs_is_refused() {
     let runs = std::iter::repeat_n(run, 1000).collect();
     let selection = Selection { job: JOB, stage: StageId(0), runs, buckets: 0..BUCKETS };
     assert!(cluster.runtime.block_on(cluster.workers[0].runs.clone().describe(selection)).is_err());
+}
+
+#[test]
+fn a_redirected_reader_keeps_what_it_has_read_and_gets_the_rest_from_the_new_runs() {
+    let mut cluster = Cluster::start(4);
+    let kept = cluster.add_run(1, 0, 1000);
+    let old = [cluster.add_run(2, 1, 1000), cluster.add_run(2, 2, 1000)];
+    let task = cluster.task(3, 0);
+    let new = [cluster.add_run(3, 1, 900), cluster.add_run(4, 2, 1100)];
+    let shuffle = &cluster.workers[0];
+    let attempt = AttemptHandle::default();
+    let stats = shuffle.map_output_stats(&task, 0..BUCKETS, BUCKETS, &attempt).unwrap();
+    let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
+    let mut fetcher = shuffle.fetch_spans(&task, &stats, spans, buffers(6000), &attempt);
+    let mut fetched = Contents::new();
+    read_span(&mut fetcher, 0, &mut fetched).unwrap();
+
+    shuffle.dialer.set_dead(WorkerId(2), true);
+    let moves = (0..2).map(|at| RunMove { old: old[at], new: new[at], holder: WorkerId(3 + at as u64) });
+    attempt.redirects.add(moves.collect());
+    (1..BUCKETS).for_each(|bucket| read_span(&mut fetcher, bucket, &mut fetched).unwrap());
+
+    assert_eq!(fetcher.covers(), Ok(&Coverage::all(3)));
+    let is_expected = |&(run, bucket): &(AttemptId, u32)| run == kept || old.contains(&run) == (bucket == 0);
+    cluster.contents.retain(|key, _| is_expected(key));
+    assert!(fetched == cluster.contents);
+}
+
+#[test]
+fn a_reader_waits_for_a_dead_source_to_be_replaced_and_checks_the_replacement() {
+    for (split, is_right) in [(1, true), (0, false)] {
+        let mut cluster = Cluster::start(3);
+        let kept = cluster.add_run(1, 0, 1000);
+        let old = cluster.add_run(2, 1, 1000);
+        let task = cluster.task(2, 2000);
+        let new = cluster.add_run(3, split, 1000);
+        cluster.workers[0].dialer.set_dead(WorkerId(2), true);
+        let attempt = AttemptHandle::default();
+        let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(6000), &attempt);
+        assert_eq!(fetcher.next(&mut TaskStats::default()).unwrap().unwrap().pieces[0].run, kept);
+        let mut fetched = Contents::new();
+        let outcome = std::thread::scope(|scope| {
+            let reading = scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched));
+            attempt.redirects.add([RunMove { old, new, holder: WorkerId(3) }].into());
+            reading.join().unwrap()
+        });
+        assert_eq!(outcome.is_ok(), is_right, "{outcome:?}");
+        assert!(fetched.keys().eq([&(new, 0)]));
+    }
 }

@@ -12,8 +12,8 @@ use std::time::Duration;
 use rand::Rng;
 use tidewater_control::Event;
 use tidewater_model::{
-    ByteCount, Coverage, Failure, FileId, JobPlan, Location, Ranges, Sealed, Splits, Stage, StoredFile, Task,
-    TaskError, TaskStats, WorkerId,
+    ByteCount, Coverage, Failure, FileId, JobPlan, Location, Ranges, Sealed, Source, SourceList, Splits,
+    Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
 };
 
 use crate::executor::Sim;
@@ -24,6 +24,8 @@ use crate::{Bug, poison};
 
 /// How long a connection waits without progress.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// How long a reader that was refused waits to hear that its source is dead.
+const DEATH_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const SCRUB_EVERY_MS: u64 = 20_000;
 
@@ -155,6 +157,7 @@ impl Hand {
             }
         }
         world.process(self.pid).attempts.remove(&(*job, *attempt));
+        world.process(self.pid).redirects.remove(&(*job, *attempt));
         world.tell(at, Event::AttemptEnded { job: *job, attempt: *attempt, result });
     }
 
@@ -219,8 +222,8 @@ impl Hand {
     /// Like the engine, it reports the coverage of the runs that it read, and refuses an overlap.
     async fn gather(&self, task: &Task) -> Result<(Coverage, Content), TaskError> {
         let (mut covers, mut content) = (Vec::new(), Content::default());
-        for source in task.sources.iter() {
-            let at = self.dial(source.holder).await?;
+        let mut unread = task.sources.clone();
+        while let Some((at, source)) = self.next_source(task, &mut unread).await? {
             let world = self.sim.world();
             let runs = &world.machines[at].process.as_ref().expect("it has just answered").runs;
             for id in source.runs.iter() {
@@ -240,6 +243,40 @@ impl Hand {
         let covers =
             Coverage::disjoint_union(&covers).map_err(|overlap| Failure::internal(overlap.to_string()))?;
         Ok((covers, content))
+    }
+
+    /// Takes the first of `unread`, once its holder answers. Like the engine, it follows redirects, and
+    /// waits for one if the holder has been declared dead.
+    async fn next_source(
+        &self,
+        task: &Task,
+        unread: &mut SourceList,
+    ) -> Result<Option<(usize, Source)>, TaskError> {
+        let mut requested_at = self.sim.now();
+        loop {
+            let redirects = self.sim.world().process(self.pid).redirects.remove(&(task.job, task.attempt));
+            for moves in redirects.into_iter().flatten() {
+                *unread = unread.redirected(&moves);
+                requested_at = self.sim.now();
+            }
+            let Some(source) = unread.iter().next().cloned() else { return Ok(None) };
+            let timeout = match self.reach(source.holder) {
+                Reach::Open(at) => {
+                    *unread = SourceList::new(unread.iter().skip(1).cloned().collect(), 0);
+                    return Ok(Some((at, source)));
+                }
+                Reach::Silent if self.sim.world().has_bug(Bug::WaitWithNoDeadline) => {
+                    std::future::pending().await
+                }
+                Reach::Silent => PATIENCE,
+                Reach::Refused => DEATH_NOTICE_TIMEOUT,
+            };
+            let is_dead = self.sim.world().process(self.pid).dead.contains(&source.holder);
+            if !is_dead && self.sim.now() >= requested_at + timeout {
+                return Err(TaskError::Peer { peer: source.holder, detail: "no answer".into() });
+            }
+            self.pause(POLL).await?;
+        }
     }
 
     async fn save(&self, task: &Task, content: Content) -> Result<StoredFile, TaskError> {

@@ -3,13 +3,14 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
 use tidewater_consensus::{Config, Consensus, Saved, Write};
 use tidewater_control::{Action, Control, CrashCause, Event, Ticket, Vitals};
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, WorkerId};
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, RunMove, WorkerId};
 
 use crate::engine::{Errand, Run};
 use crate::world::{Call, Happening, World};
@@ -76,6 +77,8 @@ pub struct Process {
     pub runs: BTreeMap<(JobId, AttemptId), Run>,
     pub dead: BTreeSet<WorkerId>,
     pub relocated: BTreeMap<FileId, Vec<WorkerId>>,
+    /// The moves that each attempt has been told of and has not yet applied.
+    pub redirects: BTreeMap<(JobId, AttemptId), Vec<Arc<[RunMove]>>>,
 }
 
 impl World {
@@ -164,6 +167,7 @@ impl World {
             runs: BTreeMap::new(),
             dead: BTreeSet::new(),
             relocated: BTreeMap::new(),
+            redirects: BTreeMap::new(),
         });
         self.errands.push((pid, Errand::Scrub));
         self.tell_vitals(at);
@@ -303,6 +307,9 @@ impl World {
             }
             Action::Cancel { job, attempt } => {
                 _ = process.attempts.get(&(job, attempt)).map(|it| it.set(true))
+            }
+            Action::Redirect { job, attempt, moves } => {
+                process.redirects.entry((job, attempt)).or_default().push(moves)
             }
             Action::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
             Action::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
-use tidewater_model::{AttemptId, ByteCount, JobId, JobPlan, Sealed, Task, TaskError, TaskKey};
+use tidewater_model::{AttemptId, ByteCount, JobId, JobPlan, RunMove, Sealed, Task, TaskError, TaskKey};
 
 use crate::channel::Channel;
 use crate::context::Context;
@@ -173,6 +173,15 @@ impl Attempts {
             news.push(News::Ended { job, attempt, result: Err(TaskError::Cancelled) });
         }
         self.call_off_running(cx, |key| key == (job, attempt));
+    }
+
+    pub fn redirect(&mut self, cx: &mut Context, job: JobId, attempt: AttemptId, moves: Arc<[RunMove]>) {
+        match self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt)) {
+            Some(waiting) => {
+                Arc::make_mut(&mut waiting.task).sources = waiting.task.sources.redirected(&moves)
+            }
+            None => cx.act(Action::Redirect { job, attempt, moves }),
+        }
     }
 
     pub fn drop_run(&mut self, cx: &mut Context, job: JobId, attempt: AttemptId) {

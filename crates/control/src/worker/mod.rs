@@ -86,6 +86,7 @@ impl Worker {
                     self.attempts.release(job, attempt, is_alone)
                 }
                 Order::Cancel(job, attempt) => self.attempts.call_off(cx, &mut self.channel, job, attempt),
+                Order::Redirect(job, attempt, moves) => self.attempts.redirect(cx, job, attempt, moves),
                 Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 Order::RollCall(number) => self.channel.push(News::Present(number)),
                 Order::Current { question, version } => self.keeper.answered(question, version),

@@ -277,6 +277,15 @@ impl World {
                 let stage = plan.stage(task.stage);
                 self.plan(at, task_time(&plan), Due::Attempt(task, stage, plan.is_last(stage)));
             }
+            Action::Redirect { job, attempt, moves } => {
+                for due in machine.due.values_mut() {
+                    if let Due::Attempt(task, ..) = due
+                        && (task.job, task.attempt) == (job, attempt)
+                    {
+                        task.sources = task.sources.redirected(&moves);
+                    }
+                }
+            }
             Action::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),
             Action::DropJob(job) => machine.runs.retain(|run| run.0 != job),
             Action::Fetch(file) => self.fetch(at, &file),

@@ -17,7 +17,7 @@ use tidewater_model::{
 };
 use tidewater_net::{Connection, Dialer};
 use tidewater_run::RunMemory;
-use tidewater_shuffle::{HeldRun, RunStore, Shuffle};
+use tidewater_shuffle::{AttemptHandle, HeldRun, RunStore, Shuffle};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
 
@@ -127,19 +127,19 @@ impl Slot {
         plan: &Arc<JobPlan>,
         plans: ByteCount,
         task: &Task,
-        cancel: &Cancel,
+        handle: &AttemptHandle,
     ) -> Result<Sealed, TaskError> {
         let memory = self.worker.memory.beside_plans(plans);
         let limit = memory.executor_limit();
-        let mut outcome = self.launch(plan, task, memory.task, limit, cancel);
+        let mut outcome = self.launch(plan, task, memory.task, limit, handle);
         if let Err(Death::OutOfMemory) = outcome {
             // The planner's estimates were too low, or an earlier task left something in the executor.
             let Task { job, attempt, .. } = task;
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
-            outcome = self.launch(plan, task, ByteCount(memory.task.0 / 2), limit, cancel);
+            outcome = self.launch(plan, task, ByteCount(memory.task.0 / 2), limit, handle);
         }
         let output = outcome.map_err(|death| explain(death, limit))??;
-        self.seal(plan, task, output, cancel)
+        self.seal(plan, task, output, &handle.cancel)
     }
 
     fn launch(
@@ -148,8 +148,9 @@ impl Slot {
         task: &Task,
         budget: ByteCount,
         limit: ByteCount,
-        cancel: &Cancel,
+        handle: &AttemptHandle,
     ) -> Result<Result<Output, TaskError>, Death> {
+        let cancel = &handle.cancel;
         if cancel.is_cancelled() {
             return Err(Death::Cancelled);
         }
@@ -162,7 +163,7 @@ impl Slot {
                 Executor::start(&setup, worker.monitor.clone()).map_err(Death::NotStarted)?
             }
         };
-        let mut session = Session::new(worker, task, cancel, executor.shared_memory().clone());
+        let mut session = Session::new(worker, task, handle, executor.shared_memory().clone());
         match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
             Ok(finished) => {
                 let output = session.finish(finished);

@@ -6,14 +6,13 @@
 use std::io::Write;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_format::Open;
-use tidewater_machine::{Cancel, DirectFile, SharedMemory, SharedSlice};
+use tidewater_machine::{DirectFile, SharedMemory, SharedSlice};
 use tidewater_model::{Coverage, Failure, InputFile, Location, StoredFile, Task, TaskError, TaskStats};
 use tidewater_run::{Buckets, Run, RunBuilder, Seal, SpillSink};
-use tidewater_shuffle::{Fetcher, MapOutputStats};
+use tidewater_shuffle::{AttemptHandle, Fetcher, MapOutputStats};
 use tidewater_store::FileWriter;
 
 use super::Executors;
@@ -31,10 +30,10 @@ pub struct Output {
 pub struct Session<'a> {
     worker: &'a Executors,
     task: &'a Task,
-    cancel: &'a Cancel,
+    attempt: &'a AttemptHandle,
     shared: SharedMemory,
     layout: Layout,
-    input: Option<Arc<MapOutputStats>>,
+    input: Option<MapOutputStats>,
     fetcher: Option<Fetcher>,
     /// Counts the transfers.
     traffic: TaskStats,
@@ -58,11 +57,16 @@ fn encode<T: Serialize>(answer: Result<T, TaskError>) -> Vec<u8> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(worker: &'a Executors, task: &'a Task, cancel: &'a Cancel, shared: SharedMemory) -> Self {
+    pub fn new(
+        worker: &'a Executors,
+        task: &'a Task,
+        attempt: &'a AttemptHandle,
+        shared: SharedMemory,
+    ) -> Self {
         Self {
             worker,
             task,
-            cancel,
+            attempt,
             shared,
             layout: Layout::new(&worker.memory),
             input: None,
@@ -116,8 +120,8 @@ impl<'a> Session<'a> {
 
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64), TaskError> {
         require(self.task.stage.0 > 0 && buckets.len() <= protocol::max_call_bytes(&self.worker.memory))?;
-        let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.cancel)?;
-        let input = self.input.insert(Arc::new(input));
+        let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.attempt)?;
+        let input = self.input.insert(input);
         Ok((input.packed_sizes.clone(), input.estimated_rows))
     }
 
@@ -137,9 +141,9 @@ impl<'a> Session<'a> {
                         && span.end <= input.buckets.end
                 };
                 require(spans.iter().all(is_described))?;
-                shuffle.fetch_spans(input.clone(), spans, buffers, self.cancel)
+                shuffle.fetch_spans(self.task, input, spans, buffers, self.attempt)
             }
-            (None, [buckets]) => shuffle.fetch_all(self.task, buckets.clone(), buffers, self.cancel),
+            (None, [buckets]) => shuffle.fetch_all(self.task, buckets.clone(), buffers, self.attempt),
             (None, _) => return Err(invalid_call()),
         });
         Ok(())
@@ -178,13 +182,13 @@ impl<'a> Session<'a> {
         let mut buffer = self.staged(DirectFile::room_for(&bytes))?;
         let store = self.worker.store.clone();
         let reading = self.worker.runtime.spawn_blocking(move || store.open(&file)?.read(bytes, &mut buffer));
-        self.worker.shuffle.block_on(reading, self.cancel)?.unwrap_or(Err(TaskError::Cancelled))
+        self.worker.shuffle.block_on(reading, &self.attempt.cancel)?.unwrap_or(Err(TaskError::Cancelled))
     }
 
     fn create_result_file(&mut self, memory: usize) -> Result<(), TaskError> {
         require(self.open_file.is_none())?;
         self.open_file =
-            Some(self.worker.store.create(self.task.job, &self.task.copies, memory, self.cancel)?);
+            Some(self.worker.store.create(self.task.job, &self.task.copies, memory, &self.attempt.cancel)?);
         Ok(())
     }
 

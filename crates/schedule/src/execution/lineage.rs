@@ -35,6 +35,9 @@ impl Execution {
             return self.add_to_open_batch(task, run_bytes, now);
         };
         self.graph[task.stage + 1].batches[batch as usize].missing -= 1;
+        if self.graph[task.stage + 1].batches[batch as usize].missing == 0 {
+            self.resume_batch(task.stage + 1, batch, now);
+        }
         self.release_batch(task.stage + 1, batch, now);
     }
 
@@ -173,6 +176,9 @@ impl Execution {
 
     /// The caller must wake the task's group.
     fn enqueue(&mut self, task: TaskId) {
+        if !self.graph.has_inputs(task) {
+            return self.graph.set_state(task, TaskState::Blocked);
+        }
         let stage = &mut self.graph[task.stage];
         stage.set_state(task.index, TaskState::Ready);
         let is_recomputation = stage.ever_accepted.contains(task.index);
@@ -195,8 +201,8 @@ impl Execution {
         self.wake_group(task.stage, self.graph.group_of(task), now);
     }
 
-    /// Cancels every attempt that involves a worker, recomputes the runs that it held, and returns those
-    /// runs. It reads every task's record, which is cheaper than keeping an index.
+    /// Cancels a worker's attempts and those that write replicas to it, recomputes the runs that it held, and
+    /// returns those runs. It reads every task's record, which is cheaper than keeping an index.
     pub fn invalidate_worker(&mut self, worker: WorkerIdx, now: Duration) -> Vec<(TaskId, AttemptId)> {
         let id = self.workers[worker].id;
         let involved =
@@ -215,32 +221,23 @@ impl Execution {
             }
         }
         involved.into_iter().for_each(|(task, _)| self.requeue_if_stopped(task, now));
+        self.make_room_for_recovery(now);
         runs
     }
 
-    /// Forgets a task's accepted output, stops its readers, and recomputes it if it is needed.
+    /// Forgets a task's accepted output, suspends its readers, and recomputes it if it is needed.
     pub fn invalidate(&mut self, task: TaskId, now: Duration) {
-        let Some((holder, _)) = self.graph.accepted(task) else { return };
+        let Some((holder, run)) = self.graph.accepted(task) else { return };
         self.workers[holder].runs -= u32::from(!self.graph.is_last(task.stage));
         self.graph.set_state(task, TaskState::Unneeded);
         if let Some(number) = self.graph[task.stage].reader_of(task.index) {
             let stage = task.stage + 1;
-            let batch = &mut self.graph[stage].batches[number as usize];
-            batch.missing += 1;
+            self.graph[stage].batches[number as usize].missing += 1;
             self.batch_inputs.remove(stage, number);
-            if batch.missing == 1 && batch.wanted > 0 {
-                self.graph[stage].tasks_of(number).for_each(|index| self.block(TaskId { stage, index }, now));
-            }
+            self.suspend_batch(stage, number, task.index, run, now);
         }
         if self.graph.is_needed(task) {
             self.recompute(task, now);
-        }
-    }
-
-    fn block(&mut self, task: TaskId, now: Duration) {
-        if self.graph.state(task).has_its_inputs() {
-            self.cancel_all(task, now);
-            self.graph.set_state(task, TaskState::Blocked);
         }
     }
 

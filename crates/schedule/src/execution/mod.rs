@@ -9,15 +9,17 @@
 mod attempt_ids;
 mod batch_inputs;
 mod lineage;
+mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_model::{AttemptId, WorkerId};
+use tidewater_model::{AttemptId, Coverage, WorkerId};
 
 use self::attempt_ids::AttemptIds;
 use self::batch_inputs::{BatchInputs, BatchInputsCache};
+use self::waiting::WaitingReaders;
 use crate::SchedulerAction;
 use crate::graph::{TaskGraph, TaskId, TaskState};
 use crate::speculation::{MIN_ABSENCE_TIMEOUT, STRAGGLER_FACTOR};
@@ -48,6 +50,7 @@ pub struct Execution {
     attempts_started: u64,
     attempt_ids: AttemptIds,
     batch_inputs: BatchInputsCache,
+    waiting: WaitingReaders,
     actions: VecDeque<SchedulerAction>,
 }
 
@@ -61,6 +64,7 @@ impl Execution {
             attempts_started: 0,
             attempt_ids: AttemptIds::new(term),
             batch_inputs: BatchInputsCache::default(),
+            waiting: WaitingReaders::default(),
             actions: VecDeque::new(),
         }
     }
@@ -105,6 +109,11 @@ impl Execution {
             self.batch_inputs.insert(task.stage, task.index / width, inputs.clone());
         }
         inputs
+    }
+
+    pub fn covers(&self, task: TaskId) -> Coverage {
+        let cached = self.batch_inputs.get(task.stage, task.index / self.graph[task.stage].width);
+        cached.map_or_else(|| self.graph.covers(task), |inputs| inputs.covers.clone())
     }
 
     pub fn start_attempt(

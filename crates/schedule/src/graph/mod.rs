@@ -78,6 +78,11 @@ impl TaskGraph {
         inputs.iter().map(move |&index| TaskId { stage: task.stage - 1, index })
     }
 
+    /// Whether none of the runs that a task reads is lost. A task can be running without them.
+    pub fn has_inputs(&self, task: TaskId) -> bool {
+        self[task.stage].batch_of(task.index).is_none_or(|batch| batch.missing == 0)
+    }
+
     /// Whether a task's run has yet to be read.
     pub fn is_needed(&self, task: TaskId) -> bool {
         let reader = self[task.stage].reader_of(task.index);

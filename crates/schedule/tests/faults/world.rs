@@ -283,6 +283,14 @@ impl World {
                         self.after(1, Event::Report(worker, attempt, Err(TaskError::Cancelled)));
                     }
                 }
+                SchedulerAction::Redirect(worker, attempt, moves) => {
+                    let worker = worker.0 as usize;
+                    let tasks = &mut self.machines[worker].tasks;
+                    if let Some(position) = tasks.iter().position(|task| task.attempt == attempt) {
+                        tasks[position].sources = tasks[position].sources.redirected(&moves);
+                        self.start(worker, position);
+                    }
+                }
                 SchedulerAction::Drop(worker, run) => {
                     // The order can be lost with its leader, and the next one then finds the run.
                     if self.random.random_bool(0.5) {

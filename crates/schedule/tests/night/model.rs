@@ -179,6 +179,15 @@ impl Cluster {
                     self.machines[worker.0 as usize].jobs.retain(|job| job.task.attempt != attempt);
                     self.fill(worker.0 as usize);
                 }
+                SchedulerAction::Redirect(worker, attempt, moves) => {
+                    let worker = worker.0 as usize;
+                    let mut jobs = std::mem::take(&mut self.machines[worker].jobs);
+                    for job in jobs.iter_mut().filter(|job| job.task.attempt == attempt) {
+                        let task = Task { sources: job.task.sources.redirected(&moves), ..job.task.clone() };
+                        *job = Job { left: job.left, ..self.price(worker, task) };
+                    }
+                    self.machines[worker].jobs = jobs;
+                }
                 SchedulerAction::Drop(..) => {}
             }
         }

@@ -282,6 +282,9 @@ impl Jobs {
                         self.isolation.release(id, attempt);
                         links.order(worker, Order::Cancel(id, attempt));
                     }
+                    SchedulerAction::Redirect(worker, attempt, moves) => {
+                        links.order(worker, Order::Redirect(id, attempt, moves))
+                    }
                     SchedulerAction::Drop(worker, attempt) => links.order(worker, Order::Drop(id, attempt)),
                 }
             }
