@@ -232,6 +232,22 @@ impl Schedule {
         }
     }
 
+    /// The workers that could start one of its tasks now, if they had a free slot.
+    pub fn wanted_workers(&self) -> Vec<WorkerId> {
+        let Execution { graph, workers, .. } = &self.execution;
+        let stages = &graph.stages()[..if self.outcome.is_none() { self.open_stages() } else { 0 }];
+        let group = stages.iter().flat_map(|stage| &stage.groups).find(|group| group.ready > 0);
+        let members = group.into_iter().flat_map(|group| group.workers()).map(|worker| &workers[worker]);
+        members.filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
+    }
+
+    /// Frees a slot for another job, on whichever of `workers` would lose the least work.
+    pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) {
+        if self.outcome.is_none() {
+            self.execution.preempt_youngest(workers, now);
+        }
+    }
+
     /// Drain these after every other call.
     pub fn poll_action(&mut self) -> Option<SchedulerAction> {
         self.execution.poll_action()

@@ -37,6 +37,21 @@ fn a_small_job_waits_for_a_task_of_a_large_one_and_not_for_its_end() {
 }
 
 #[test]
+fn a_small_job_preempts_a_long_task_and_the_large_job_still_ends() {
+    let mut world = World::new(6);
+    world.cancels_at_once = true;
+    let large = world.submit(plan(30, 5000, None));
+    world.pass(SECOND);
+    for _ in 0..20 {
+        let small = world.submit(plan(1, 1, None));
+        let report = world.finish(small);
+        assert!(report.seconds < 1.0, "{}", report.seconds);
+        world.pass(200 * MS);
+    }
+    assert_eq!(world.finish(large).state, JobState::Succeeded);
+}
+
+#[test]
 fn a_new_leader_keeps_the_sealed_work_and_does_not_wait_for_the_dead() {
     let mut world = World::new(5);
     let job = world.submit(plan(100, 100, Some("totals")));

@@ -60,6 +60,8 @@ pub struct World {
     pub mishap_every: Option<u64>,
     /// How much longer each fetch takes than on an idle disk.
     pub fetch_delay: Duration,
+    /// Whether a cancelled attempt stops at once. Otherwise it runs to its end.
+    pub cancels_at_once: bool,
     pub bytes_sent: usize,
     /// How long each byte holds up its sender's link, and the longest that any message has waited for one.
     pub byte_time: Duration,
@@ -284,6 +286,13 @@ impl World {
                     {
                         task.sources = task.sources.redirected(&moves);
                     }
+                }
+            }
+            Action::Cancel { job, attempt } if self.cancels_at_once => {
+                let is_it = |due: &Due| matches!(due, Due::Attempt(task, ..) if (task.job, task.attempt) == (job, attempt));
+                if machine.due.extract_if(.., |_, due| is_it(due)).count() > 0 {
+                    let ended = Event::AttemptEnded { job, attempt, result: Err(TaskError::Cancelled) };
+                    self.plan(at, MS, Due::Event(ended.into()));
                 }
             }
             Action::DropRun { job, attempt } => _ = machine.runs.remove(&(job, attempt)),

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_model::{AttemptId, RunMove};
+use tidewater_model::{AttemptId, RunMove, WorkerId};
 
 use super::Execution;
 use crate::SchedulerAction;
@@ -162,5 +162,24 @@ impl Execution {
     fn preempt(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) {
         self.cancel(task, worker, now);
         self.requeue_if_stopped(task, now);
+    }
+
+    /// Frees a slot on whichever of `workers` would lose the least work.
+    pub fn preempt_youngest(&mut self, workers: &[WorkerId], now: Duration) {
+        let workers = workers.iter().filter_map(|&worker| self.workers.find(worker));
+        let attempts = workers
+            .flat_map(|worker| self.workers[worker].attempts.iter().map(move |&(_, task)| (task, worker)));
+        let running = attempts.filter(|&(task, worker)| !self.attempt(task, worker).is_queued);
+        let Some((task, worker)) = running.max_by_key(|&(task, worker)| self.attempt(task, worker).started)
+        else {
+            return;
+        };
+        // Or one of these would take the slot.
+        for (_, queued) in self.workers[worker].attempts.clone() {
+            if self.attempt(queued, worker).is_queued {
+                self.preempt(queued, worker, now);
+            }
+        }
+        self.preempt(task, worker, now);
     }
 }

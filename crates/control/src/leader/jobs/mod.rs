@@ -2,7 +2,7 @@
 //!
 //! Each running job has a [`Schedule`], which knows its tasks and nothing of other jobs. A free slot
 //! goes to the job with the fewest attempts under way, so a small job waits for one task of a rollup
-//! to end, and never for the rollup.
+//! to end, and never for the rollup. If even that takes long, the rollup's youngest attempt is preempted.
 
 mod admission;
 mod crashes;
@@ -32,6 +32,11 @@ use crate::protocol::Version;
 
 /// An entry is an fsync on every worker, so a job's losses are put in the log no more often than this.
 const BETWEEN_RECAPS: Duration = Duration::from_secs(2);
+
+/// How long a job with tasks to run may have no slot at all before one is taken from another job.
+const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
+/// A job with fewer attempts is never preempted, so a stream of small jobs cannot keep it from ending.
+const MIN_ATTEMPTS_TO_PREEMPT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Jobs {
@@ -205,6 +210,7 @@ impl Jobs {
         self.count_isolation_time(elapsed);
         self.log_crashes(cx);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.awake));
+        self.preempt_for_starved_jobs(cx);
         self.recap(cx);
         let overdue =
             cx.catalog.jobs.all_open().filter_map(|open| Some((open.job.id, self.overdue(cx, open)?)));
@@ -212,6 +218,27 @@ impl Jobs {
             self.end(cx, links, id, Err(failure));
         }
         self.queue_has_changed = true;
+    }
+
+    fn preempt_for_starved_jobs(&mut self, cx: &Context) {
+        let mut wanted_slots = Vec::new();
+        for (id, job) in &mut self.running {
+            let wants_a_slot =
+                job.attempts == 0 && !self.ending.contains(id) && !self.isolation.excludes(*id);
+            let workers = if wants_a_slot { job.schedule.wanted_workers() } else { Vec::new() };
+            if workers.is_empty() {
+                job.starved_since = None;
+            } else if cx.awake >= *job.starved_since.get_or_insert(cx.awake) + PREEMPTION_DELAY {
+                job.starved_since = None;
+                wanted_slots.push(workers);
+            }
+        }
+        let largest = self.running.values_mut().max_by_key(|job| job.attempts);
+        let Some(largest) = largest else { return };
+        let spare = (largest.attempts + 1).saturating_sub(MIN_ATTEMPTS_TO_PREEMPT);
+        for workers in wanted_slots.iter().take(spare) {
+            largest.schedule.yield_slot(workers, cx.awake);
+        }
     }
 
     /// Does all that the latest events have made possible.
@@ -269,6 +296,7 @@ impl Jobs {
                 timed_from: cx.age(id),
                 begun_before: ByteCount(0),
                 isolated_for: Duration::ZERO,
+                starved_since: None,
             }
         })
     }

@@ -31,6 +31,8 @@ pub(super) struct Running {
     pub begun_before: ByteCount,
     /// How long other jobs have waited for its isolated attempts.
     pub isolated_for: Duration,
+    /// Since when it has had tasks to run, and no attempt.
+    pub starved_since: Option<Duration>,
 }
 
 impl Running {
