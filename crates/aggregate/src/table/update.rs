@@ -72,9 +72,10 @@ impl Table {
         let extremes: Vec<_> = extremes.chunk_by(|a, b| (a.op, b.op) == (Op::Min, Op::Max)).collect();
         let (sparse_sums, sums): (Vec<_>, Vec<_>) = sums.into_iter().partition(Words::looks_sparse);
         let mut wraps = Vec::new();
+        let mut starts = [0; STEP_ROWS];
         for (step, groups) in groups.chunks(STEP_ROWS).enumerate() {
             let records = Records { first: step * STEP_ROWS, groups };
-            let mut rows = Rows { words: self.rows.words_mut(), width: self.blank.len(), records };
+            let mut rows = Rows::new(self.rows.words_mut(), self.blank.len(), records, &mut starts);
             for lanes in sums.chunks(4) {
                 match lanes {
                     [a, b, c, d] => rows.add([a, b, c, d], &mut wraps),
@@ -148,32 +149,52 @@ struct Rows<'a> {
     words: &'a mut [i64],
     width: usize,
     records: Records<'a>,
+    /// Where each record's row starts. All of that row lies within `words`.
+    starts: &'a [u32],
 }
 
-impl Rows<'_> {
-    /// Finding a record's row costs more than combining one lane, so it is done once for several.
+impl<'a> Rows<'a> {
+    /// Finds and checks the rows with vector instructions, so that no loop over lanes needs to.
+    fn new(words: &'a mut [i64], width: usize, records: Records<'a>, starts: &'a mut [u32]) -> Self {
+        let starts = &mut starts[..records.groups.len()];
+        let mut last = 0;
+        for (start, &group) in starts.iter_mut().zip(records.groups) {
+            *start = group * width as u32;
+            last = last.max(*start);
+        }
+        assert!(last as usize + width <= words.len());
+        Self { words, width, records, starts }
+    }
+
+    /// `combine` takes a position among `lanes` and one among the records, then the group's word and the record's.
     #[inline(never)]
     fn each<const N: usize>(
         &mut self,
         lanes: [&Words; N],
-        mut combine: impl FnMut(usize, u32, &mut i64, i64),
+        mut combine: impl FnMut(usize, usize, &mut i64, i64),
     ) {
-        let (Records { first, groups }, width, words) = (self.records, self.width, &mut *self.words);
-        let lanes = lanes.map(|lane| (lane.at, &lane.words[first..][..groups.len()]));
-        assert!(lanes.iter().all(|&(at, words)| at < width && words.len() == groups.len()));
-        for (record, &group) in groups.iter().enumerate() {
-            let row = &mut words[group as usize * width..][..width];
-            for (lane, &(at, words)) in lanes.iter().enumerate() {
-                // SAFETY: both bounds were asserted above. The compiler would check them for every word,
-                // which doubles the cost of this loop.
-                let (held, word) = unsafe { (row.get_unchecked_mut(at), *words.get_unchecked(record)) };
-                combine(lane, group, held, word);
+        let starts = self.starts;
+        let table = self.words.as_mut_ptr();
+        assert!(lanes.iter().all(|lane| lane.at < self.width));
+        let held = lanes.map(|lane| table.wrapping_add(lane.at));
+        let words = lanes.map(|lane| lane.words[self.records.first..][..starts.len()].as_ptr());
+        for (record, &start) in starts.iter().enumerate() {
+            for lane in 0..N {
+                // SAFETY: `Rows::new` checked that the row is within the table, which is borrowed mutably. The
+                // lane is within the row, and its words were cut to the length of `starts`. The compiler would
+                // check these for every word, which doubles the cost of this loop.
+                let (held, word) =
+                    unsafe { (&mut *held[lane].add(start as usize), *words[lane].add(record)) };
+                combine(lane, record, held, word);
             }
         }
     }
 
     fn add<const N: usize>(&mut self, lanes: [&Words; N], wraps: &mut Vec<(u32, usize, i64)>) {
-        self.each(lanes, |lane, group, held, word| add_word(lanes[lane], group, held, word, wraps));
+        let groups = self.records.groups;
+        self.each(lanes, |lane, record, held, word| {
+            add_word(lanes[lane], || groups[record], held, word, wraps)
+        });
     }
 
     /// As [`Rows::add`], but a vector comparison first finds the words that are not zero.
@@ -182,7 +203,7 @@ impl Rows<'_> {
         let Records { first, groups } = self.records;
         let (chunks, rest) = lane.words[first..][..groups.len()].as_chunks::<64>();
         let mut add = |group: u32, word: i64| {
-            add_word(lane, group, &mut self.words[group as usize * self.width + lane.at], word, wraps)
+            add_word(lane, || group, &mut self.words[group as usize * self.width + lane.at], word, wraps)
         };
         for (words, groups) in chunks.iter().zip(groups.as_chunks::<64>().0) {
             let mut flags = nonzero_flags(words);
@@ -212,7 +233,13 @@ fn nonzero_flags(words: &[i64; 64]) -> u64 {
 
 /// Notes each sum that wraps: its group, the next lane of state, and what that is owed.
 #[inline(always)]
-fn add_word(lane: &Words, group: u32, held: &mut i64, word: i64, wraps: &mut Vec<(u32, usize, i64)>) {
+fn add_word(
+    lane: &Words,
+    group: impl FnOnce() -> u32,
+    held: &mut i64,
+    word: i64,
+    wraps: &mut Vec<(u32, usize, i64)>,
+) {
     #[cold]
     #[inline(never)]
     fn note(wraps: &mut Vec<(u32, usize, i64)>, group: u32, lane: &Words, word: i64) {
@@ -222,6 +249,6 @@ fn add_word(lane: &Words, group: u32, held: &mut i64, word: i64, wraps: &mut Vec
     let wrapped;
     (*held, wrapped) = held.overflowing_add(word);
     if wrapped {
-        note(wraps, group, lane, word);
+        note(wraps, group(), lane, word);
     }
 }
