@@ -22,6 +22,12 @@ sort and the stamp are gone, and a group is one word smaller.
 **The guess was a saving of 24 ns, and it is about half of that.** A sheaf's lanes do not fit the first-level cache, so
 comparing a row with its representative costs 2.5 ns for each set.
 
+It is worse after a reduce-side merge, whose sheaves have 8,000 rows: finding duplicates takes 17 ns a row there, and 11 with
+sheaves of 4,000.
+
+The loops that update groups are bound by their instruction count. Finding and checking the rows of a step once, in a vector
+pass, took them from about 15.5 to about 14 ns a row, in profiles on a loaded machine.
+
 Two other ways were only reasoned about. Adding up each class before it meets the table saves no updates, since every row
 must still be added to something. Combining rows that agree in all keys first would leave 47% of them, but costs one more
 round of matching and updating, which is about what it saves.

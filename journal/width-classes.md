@@ -41,12 +41,35 @@ whenever the first is.
 missing, but the leader could not afford to send them to 800 workers. For the same reason, clusters of over 340 workers get
 smaller dictionaries: about 3,500 words for each of three keys at 800.
 
+## What it costs
+
+Compressing and expanding now take about 14 ns a row more than they did, by the sum of their functions in a profile.
+[Fewer lookups](duplicate-rows.md) and cheaper short blocks save about as much, so **together the three changes save 2.8 bytes
+a row and no measurable processor time.** On a machine that ran nothing else, with 96 million rows and 4 workers of 64 MiB,
+alternately:
+
+| | Before (`9ebad6d`) | After |
+|---|---|---|
+| Direct exchange: user time of tasks, ns a row | 177, 188, 178 | 174, 185, 167 |
+| Its seconds | 5.60, 5.96, 5.70 | 5.34, 5.71, 5.26 |
+| Its bytes a row, in both exchanges | 19.65 + 2.32 | 17.59 + 1.55 |
+| Reduce-side merge, under the profiler: user time of tasks, ns a row | 228, 219, 211 | 218, 232, 225 |
+| Its seconds | 7.97, 7.88, 7.56 | 7.81, 8.47, 8.26 |
+| Its bytes a row, in both exchanges | 19.94 + 2.40 | 17.83 + 1.53 |
+
+These workers shared a machine, so bytes were cheap for them. Dictionaries of 2,048 words for each key, in place of 8,192, gave
+18.22 bytes in the last case. The gain on separate machines has not been measured here.
+
+A reduce-side merge costs about 45 ns a row more than a direct exchange, as it did before. Parsing layouts and sizing spills
+were only about 3 ns of that. The rest is spread over copying and checksumming 26 bytes a row twice more, scattering to thousands of
+sub-buckets, and sheaves that are twice as large.
+
 ## What lost
 
 | Option | Result |
 |---|---|
 | One loop that looks a word up, classifies it and writes its bits | Built. 10 ns a value, as its long dependency chain kept the dictionary's loads from overlapping. As four short loops, two of them vectorized, it takes about 7 |
-| One scalar bit writer for fixed widths too | Built. 5.9 ns a row, against about 1 for four interleaved streams. Their last words are now cut short, so they need no padding |
+| One scalar bit writer for fixed widths too | Built. 5.9 ns a row with its gather, against about 1 without one for four interleaved streams. Their last words are now cut short, so they need no padding |
 | Reading a lane in row order, and then gathering it in sorted order | Built. About 20 ns a row, against 14 for storing each value at its sorted position as it is read |
 | Starting each class where the one before ends | By arithmetic, 0.03 bits a lane |
 | Mixed-radix packing of ranges that are not powers of two | By arithmetic, 0.7 bits for the charge, which is about what the division would cost |
