@@ -60,6 +60,9 @@ alternately:
 These workers shared a machine, so bytes were cheap for them. Dictionaries of 2,048 words for each key, in place of 8,192, gave
 18.22 bytes in the last case. The gain on separate machines has not been measured here.
 
+Against `7b3dd77`, both running at once on a loaded machine with 192 million rows and 8 workers each, a row took 303, 307 and
+287 ns of user and system time against 311, 320 and 294. That is 0.97, so **the target of 0.75 is missed.**
+
 A reduce-side merge costs about 45 ns a row more than a direct exchange, as it did before. Parsing layouts and sizing spills
 were only about 3 ns of that. The rest is spread over copying and checksumming 26 bytes a row twice more, scattering to thousands of
 sub-buckets, and sheaves that are twice as large.
