@@ -67,6 +67,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [The task graph](task-graph.md) | One shape for every stage, and nothing in the log | `004f5c2` |
 | [Splitting the scheduler](scheduler-parts.md) | One shared core, and policies that each own their state | |
 | [How the leader and its workers talk](sessions.md) | One numbered channel each way | `8d7be58` |
+| [Slow machines](slow-machines.md) | Compare work per busy second, do without the outlier, and probe it until it recovers | |
 | [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
 | [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
 | [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, restart in place, and retry the suspect alone | |

@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $labels.worker }} at {{ $labels.address }} is not up. Restart it, or remove it."
 
+      - alert: TidewaterWorkersSlow
+        expr: tidewater_workers{state="slow"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} workers are slow, and get no tasks. `cluster status` names them and the slow resource."
+
       - alert: TidewaterDiskNearlyFull
         expr: tidewater_worker_disk_free_bytes / tidewater_worker_disk_size_bytes < 0.1
         for: 15m

@@ -183,7 +183,10 @@ impl Client {
         };
         // To a leader that was only just elected, workers that are well still look to be joining.
         let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
-        let workers: Vec<_> = usable.map(|worker| worker.member).collect();
+        let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
+        // Slow workers get no tasks while there are others, so the plan has no part for them.
+        let usable = if fast.is_empty() { slow } else { fast };
+        let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_consensus::{Roster, Write};
 use tidewater_model::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, RunMove, Sealed, StoredFile, Task, TaskError, WorkerId,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, Load, Measure, RunMove, Sealed, StoredFile, Task,
+    TaskError, WorkerId,
 };
 
 use crate::crash::CrashCause;
@@ -50,6 +51,12 @@ pub enum Event {
     /// Owed once for each [`Action::Fetch`], after [`Event::FileStored`] if it worked.
     FetchEnded(FileId),
     Vitals(Vitals),
+    /// The measurements of the window that has just ended.
+    Load(Load),
+    /// Owed once for each [`Action::Probe`], in the unit of its measure's rate. It is zero if the probe failed.
+    Probed {
+        rate: u64,
+    },
     /// The previous process left this as its latest [`Action::SaveCrashNote`]. Give it before any message.
     CrashNoteFound {
         note: Bytes,
@@ -104,6 +111,8 @@ pub enum Action {
     DropJob(JobId),
     /// Copy a file to this disk from its `holders`, in place of any corrupt copy. One at a time.
     Fetch(StoredFile),
+    /// Load a resource for a moment and measure its rate. One at a time.
+    Probe(Probe),
     /// Delete these stored files, and give [`Event::FileGone`] for each.
     DeleteFiles(Vec<FileId>),
     /// Where the input files of this worker's jobs now are, for all that have moved since their job was
@@ -129,4 +138,11 @@ pub enum Action {
     Retired {
         drained: bool,
     },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    pub measure: Measure,
+    /// The other end, for a probe of the link.
+    pub peer: WorkerId,
 }

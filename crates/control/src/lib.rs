@@ -34,7 +34,7 @@ use tidewater_model::WorkerId;
 use crate::catalog::Change;
 use crate::context::Context;
 pub use crate::crash::CrashCause;
-pub use crate::event::{Action, Event, Ticket};
+pub use crate::event::{Action, Event, Probe, Ticket};
 use crate::leader::Leader;
 use crate::message::{Body, Envelope, Kind};
 pub use crate::message::{Message, Vitals};
@@ -90,6 +90,8 @@ impl Control {
             Event::FetchEnded(file) => self.worker.keeper.fetch_ended(cx, file),
             Event::CrashNoteFound { note, cause } => self.worker.recover_crash_note(&note, cause),
             Event::Vitals(vitals) => self.worker.vitals = vitals,
+            Event::Load(load) => self.worker.record_load(load),
+            Event::Probed { rate } => self.worker.health.record_probe(rate, cx.now),
             Event::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
         // A deposed leader must be gone before the next event, which it would otherwise act on.

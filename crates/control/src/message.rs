@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    AttemptId, ByteCount, FileId, JobId, RunMove, Sealed, Speeds, Task, TaskError, WorkerId,
+    AttemptId, ByteCount, FileId, JobId, Load, RunMove, Sealed, Slowness, Speeds, Task, TaskError, WorkerId,
 };
 
 use crate::channel::Batch;
@@ -95,7 +95,17 @@ pub(crate) struct Report {
     pub votes: bool,
     pub stopping: Option<Stopping>,
     pub vitals: Vitals,
+    /// None if it would be empty, as it is in most reports of a busy worker.
+    pub health: Option<Box<HealthReport>>,
     pub batch: Batch<News>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HealthReport {
+    pub load: Option<Load>,
+    pub probed_rate: Option<u64>,
+    /// The latest [`Order::Slow`], from whichever leader.
+    pub slowness: Option<Slowness>,
 }
 
 /// When a worker that has been asked to stop wants to be let go.
@@ -138,6 +148,8 @@ pub(crate) enum Order {
         question: u64,
         version: Version,
     },
+    /// The worker has been found slow, or with None, is no longer so.
+    Slow(Option<Slowness>),
 }
 
 impl Order {

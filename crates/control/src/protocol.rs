@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
     ByteCount, Failure, JobId, JobLabel, JobPlan, JobReport, JobState, Manifest, Member, MemoryPlan,
-    QuorumRisk, Speeds, WorkerId,
+    QuorumRisk, Slowness, Speeds, WorkerId,
 };
 
 pub use crate::fingerprint::{Fingerprint, InputState};
@@ -179,6 +179,8 @@ pub struct WorkerStatus {
     pub attempts: u32,
     /// It has fallen silent, and jobs have begun to do without it.
     pub suspected: bool,
+    /// It has been found slow, and gets no tasks.
+    pub slowness: Option<Slowness>,
     /// How long ago this leader declared it dead.
     pub down_for: Option<Duration>,
 }

@@ -22,7 +22,7 @@ mod worker;
 
 pub use child::{Allocator, main};
 pub use tidewater_shuffle::AttemptHandle;
-pub use worker::{Executors, ExecutorsConfig, MemoryUsage, Slot};
+pub use worker::{Activity, Executors, ExecutorsConfig, MemoryUsage, Slot};
 
 /// When this is the program's only argument, the program must call [`main`].
 pub const ARGUMENT: &str = "executor";

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_format::Allowed;
-use tidewater_machine::ALIGN;
+use tidewater_machine::{ALIGN, DISK_METER_BYTES};
 use tidewater_model::{ByteCount, FileId, InputFile, MemoryPlan, Task, TaskError, TaskStats, WorkerId};
 use tidewater_run::{Buckets, SpillSummary};
 use tidewater_shuffle::Piece;
@@ -79,7 +79,7 @@ pub struct Delivery {
     pub is_last_of_source: bool,
 }
 
-/// The two parts of the shared memory.
+/// The two parts of the shared memory that follow the executor's disk meter.
 pub struct Layout {
     /// For the data of one call. It belongs to the worker from when a call is sent until it is answered,
     /// and to the executor otherwise.
@@ -90,9 +90,12 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(memory: &MemoryPlan) -> Self {
-        let staging = memory.staging().as_usize().next_multiple_of(ALIGN);
+        let staging_end = DISK_METER_BYTES + memory.staging().as_usize().next_multiple_of(ALIGN);
         // Only the part that a task asks for is ever touched.
-        Self { staging: 0..staging, transfers: staging..staging + memory.task.as_usize() }
+        Self {
+            staging: DISK_METER_BYTES..staging_end,
+            transfers: staging_end..staging_end + memory.task.as_usize(),
+        }
     }
 }
 

@@ -7,6 +7,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use crate::disk_meter::metered;
+
 /// Direct I/O needs offsets, lengths and buffer addresses that are multiples of this.
 pub const ALIGN: usize = 4096;
 
@@ -42,7 +44,11 @@ pub fn measure_disk(folder: &Path) -> io::Result<Disk> {
 ///
 /// The kernel does no read-ahead and no write-behind for it: use large requests, on another thread.
 #[derive(Debug)]
-pub struct DirectFile(File);
+pub struct DirectFile {
+    file: File,
+    /// It was opened for the page cache, so its speed says nothing about the disk.
+    is_cached: bool,
+}
 
 impl DirectFile {
     pub fn open(path: &Path) -> io::Result<Self> {
@@ -54,7 +60,7 @@ impl DirectFile {
         let file = File::open(path)?;
         // SAFETY: advice on a descriptor that is open. A refusal is harmless.
         unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
-        Ok(Self(file))
+        Ok(Self { file, is_cached: true })
     }
 
     /// Makes an empty file, for writing and reading.
@@ -65,7 +71,7 @@ impl DirectFile {
     /// Takes over a file that has no name. With `is_cached`, it uses the page cache after all.
     pub fn reopen(file: File, is_cached: bool) -> io::Result<Self> {
         if is_cached {
-            Ok(Self(file))
+            Ok(Self { file, is_cached: true })
         } else {
             Self::create(Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd())))
         }
@@ -76,12 +82,12 @@ impl DirectFile {
             Err(error) if error.raw_os_error() == Some(libc::EINVAL) => options.open(path),
             opened => opened,
         }
-        .map(Self)
+        .map(|file| Self { file, is_cached: false })
     }
 
     /// For metadata, `sync_all` and `set_len`.
     pub fn file(&self) -> &File {
-        &self.0
+        &self.file
     }
 
     /// The room that [`DirectFile::read`] needs for these bytes.
@@ -101,7 +107,7 @@ impl DirectFile {
         let (range, mut pages) = ([align_down(bytes.start), Self::room_for(bytes) as u64], [0u64; 5]);
         // SAFETY: the two arrays have the layouts of `cachestat_range` and `cachestat`.
         let failed =
-            unsafe { libc::syscall(CACHESTAT, self.0.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) };
+            unsafe { libc::syscall(CACHESTAT, self.file.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) };
         // SAFETY: it only reads a constant.
         let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64;
         failed == 0 && pages[0] * page_bytes >= range[1]
@@ -113,13 +119,18 @@ impl DirectFile {
         let wanted = Self::place_of(&bytes);
         let first = align_down(bytes.start);
         let buffer = &mut buffer[..Self::room_for(&bytes)];
-        read_at_least(wanted.end, buffer, |part, offset| self.0.read_at(part, first + offset as u64))?;
+        let read_at = |part: &mut [u8], offset| self.file.read_at(part, first + offset as u64);
+        self.metered(buffer.len(), || read_at_least(wanted.end, buffer, read_at))?;
         Ok(wanted)
+    }
+
+    fn metered<T>(&self, bytes: usize, operation: impl FnOnce() -> T) -> T {
+        if self.is_cached { operation() } else { metered(bytes, operation) }
     }
 
     /// Writes whole, aligned pages at an aligned offset.
     pub fn write(&self, offset: u64, pages: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(pages, offset)
+        self.metered(pages.len(), || self.file.write_all_at(pages, offset))
     }
 }
 

@@ -8,6 +8,7 @@
 mod allowance;
 mod cancel;
 pub mod crash;
+mod disk_meter;
 mod file;
 mod pages;
 pub mod process;
@@ -17,6 +18,7 @@ mod spare;
 
 pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
+pub use disk_meter::{DISK_METER_BYTES, DiskUse};
 pub use file::{ALIGN, DirectFile, Disk, align_down, align_up, measure_disk};
 pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
 pub use ring::{Read, check_io_uring, read_together};

@@ -94,6 +94,22 @@ pub fn cpu_time(pid: u32) -> io::Result<Duration> {
     Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
+/// The time for which a process's main thread has run or has waited for a core.
+pub fn runnable_time(pid: u32) -> io::Result<Duration> {
+    scheduler_times(&format!("/proc/{pid}/schedstat")).map(|(running, waiting)| running + waiting)
+}
+
+/// The time for which the calling thread has waited for a core. It is zero if the kernel does not count it.
+pub fn run_queue_time() -> Duration {
+    scheduler_times("/proc/thread-self/schedstat").map_or(Duration::ZERO, |(_, waiting)| waiting)
+}
+
+fn scheduler_times(path: &str) -> io::Result<(Duration, Duration)> {
+    let statistics = std::fs::read_to_string(path)?;
+    let mut times = statistics.split_whitespace().map(|field| field.parse().map(Duration::from_nanos).ok());
+    times.next().flatten().zip(times.next().flatten()).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
 /// Limits this process's private, writable mappings: its heap, its threads' stacks and its
 /// [`crate::Pages`]. An allocation that would pass the limit fails, so the kernel enforces it on C code
 /// and on a fragmented heap alike. Pages count from when they are mapped, touched or not.

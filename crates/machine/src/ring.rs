@@ -13,6 +13,7 @@ use std::sync::Once;
 
 use io_uring::{IoUring, cqueue, opcode, types};
 
+use crate::disk_meter::metered;
 use crate::{DirectFile, align_down};
 
 const DEPTH: usize = 64;
@@ -88,7 +89,9 @@ fn submit(ring: &mut IoUring, reads: &mut [Read], filled: &mut [usize]) -> io::R
         };
         pushed.expect("no more reads than the ring is deep");
     }
-    complete(ring, reads.len(), |ended| filled[ended.user_data() as usize] = ended.result().max(0) as usize)
+    let bytes = reads.iter().map(|read| DirectFile::room_for(&read.bytes)).sum();
+    let on_end = |ended: cqueue::Entry| filled[ended.user_data() as usize] = ended.result().max(0) as usize;
+    metered(bytes, || complete(ring, reads.len(), on_end))
 }
 
 /// Submits the `pending` operations that are queued, and waits for them. It returns an error only when

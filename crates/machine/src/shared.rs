@@ -62,6 +62,10 @@ impl SharedMemory {
         self.0.len
     }
 
+    pub(crate) fn as_ptr(&self) -> *const u8 {
+        self.0.start.as_ptr()
+    }
+
     /// Gives the bytes in `range` to one owner.
     ///
     /// # Safety

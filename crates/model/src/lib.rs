@@ -14,6 +14,7 @@ mod function;
 mod hottest;
 mod ids;
 mod input;
+mod load;
 mod member;
 mod memory;
 mod plan;
@@ -33,13 +34,14 @@ pub use function::{Aggregate, Function};
 pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
 pub use input::{Folders, Format, Input, InputFile, LARGEST_FILE, Location, Slice, Split, Splits};
+pub use load::{Load, Measure, Resource, Slowness, Usage};
 pub use member::{LEADER_RESTS_FROM, Member};
 pub use memory::MemoryPlan;
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use quorum::QuorumRisk;
 pub use report::{
     ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, PrunedReport, Receipt,
-    RedoneReport, ShuffleReport, StageReport, WorkerReport,
+    RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, WorkerReport,
 };
 pub use run_set::RunSet;
 pub use speeds::Speeds;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Failure};
+use crate::{ByteCount, Failure, Resource};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -36,6 +36,8 @@ pub struct JobReport {
     pub shuffle: ShuffleReport,
     pub stages: Vec<StageReport>,
     pub workers: Vec<WorkerReport>,
+    /// The workers that were slow at some time while it ran.
+    pub slow_workers: Vec<SlowWorkerReport>,
     /// The groups with the most rows, hottest first.
     pub hot_keys: Vec<HotKey>,
     /// Present once the job has succeeded.
@@ -157,6 +159,16 @@ pub struct WorkerReport {
     pub peak_rss_bytes: ByteCount,
     pub spilled_bytes: ByteCount,
     pub received_bytes: ByteCount,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SlowWorkerReport {
+    pub id: String,
+    pub resource: Resource,
+    /// The resource's rate as a share of that of the other workers.
+    pub relative_rate: f64,
+    /// When the job began to do without it, in seconds from the job's acceptance.
+    pub at_s: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

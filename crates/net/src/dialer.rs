@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,6 +40,8 @@ struct Shared {
     pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
     /// Out, then in.
     paces: [Option<Arc<Pace>>; 2],
+    /// The bytes that data connections have moved, in the same order.
+    totals: [Arc<AtomicU64>; 2],
     credentials: Option<Credentials>,
 }
 
@@ -55,12 +58,22 @@ impl Dialer {
             directory,
             pool: Mutex::default(),
             paces: [(); 2].map(|()| rate.map(Pace::new)),
+            totals: Default::default(),
             credentials,
         }))
     }
 
     pub fn credentials(&self) -> Option<&Credentials> {
         self.0.credentials.as_ref()
+    }
+
+    /// The total over all data connections so far, as is [`Dialer::received_bytes`].
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.totals[0].load(Ordering::Relaxed)
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.0.totals[1].load(Ordering::Relaxed)
     }
 
     pub fn me(&self) -> WorkerId {
@@ -178,7 +191,10 @@ impl Dialer {
     }
 
     pub(crate) fn wrap(&self, stream: Stream, service: Service, peer: WorkerId) -> Connection {
-        let meters = self.0.paces.clone().map(|pace| Meter::new(pace.filter(|_| service.is_data())));
+        let meters = [0, 1].map(|direction| match service.is_data() {
+            true => Meter::new(self.0.paces[direction].clone(), Some(self.0.totals[direction].clone())),
+            false => Meter::new(None, None),
+        });
         Connection::new(stream, service, peer, self.watch_for(service), meters)
     }
 

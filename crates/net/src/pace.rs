@@ -4,6 +4,7 @@
 //! connections there are, they share the rate evenly and together never get ahead of it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,11 +48,13 @@ impl Pace {
 pub(crate) struct Meter {
     pace: Option<Arc<Pace>>,
     credit: usize,
+    /// The bytes of all the data connections in this direction, if this is one of them.
+    total: Option<Arc<AtomicU64>>,
 }
 
 impl Meter {
-    pub fn new(pace: Option<Arc<Pace>>) -> Self {
-        Self { pace, credit: 0 }
+    pub fn new(pace: Option<Arc<Pace>>, total: Option<Arc<AtomicU64>>) -> Self {
+        Self { pace, credit: 0, total }
     }
 
     /// Waits until some of the wanted bytes may move, and says how many, and how long it waited.
@@ -66,5 +69,8 @@ impl Meter {
 
     pub fn spend(&mut self, bytes: usize) {
         self.credit = self.credit.saturating_sub(bytes);
+        if let Some(total) = &self.total {
+            total.fetch_add(bytes as u64, Ordering::Relaxed);
+        }
     }
 }

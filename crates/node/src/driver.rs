@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::callers::Call;
 use crate::crash_note::CrashNoteWriter;
 use crate::hands::{Chore, Hands};
+use crate::load::Prober;
 use crate::outbox::Outbox;
 
 /// Events are handled in batches, which lets the control plane batch its messages. This many at
@@ -44,6 +45,7 @@ pub(crate) struct Driver {
     roster: Option<Arc<Roster>>,
     outbox: Outbox,
     hands: Hands,
+    prober: Prober,
     crash_notes: CrashNoteWriter,
     replies: HashMap<Ticket, oneshot::Sender<Reply>>,
     tickets: u64,
@@ -56,6 +58,7 @@ impl Driver {
         dialer: Dialer,
         store: Arc<Store>,
         hands: Hands,
+        prober: Prober,
         crash_notes: CrashNoteWriter,
     ) -> Self {
         let (outbox, replies) = (Outbox::new(dialer.credentials().cloned()), HashMap::new());
@@ -67,6 +70,7 @@ impl Driver {
             roster: None,
             outbox,
             hands,
+            prober,
             crash_notes,
             replies,
             tickets: 0,
@@ -143,6 +147,7 @@ impl Driver {
             Action::DropJob(job) => self.hands.chore(Chore::DropJob(job)),
             Action::DeleteFiles(files) => self.hands.chore(Chore::DeleteFiles(files)),
             Action::Fetch(file) => self.hands.fetch(file),
+            Action::Probe(probe) => self.prober.probe(probe),
             Action::Joined { id, cluster } => {
                 let me = Identity { cluster: ClusterId(cluster), worker: id };
                 tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");

@@ -9,6 +9,8 @@
 //! | `chores`     | removing runs and files, measuring free disk              | the disk         |
 //! | `data`       | serving runs and files, with a small pool for disk calls  | nothing          |
 //! | `slot`       | supervises one executor process, and answers its calls    | disk and network |
+//! | `load`       | measuring how busy and how fast each resource is          | nothing          |
+//! | `probe`      | testing a resource that has been found slow               | disk and network |
 //! | `crash-note` | the list of running tasks, for the next process           | the disk         |
 //! | `stderr`     | log lines                                                 | their reader     |
 //!
@@ -23,6 +25,7 @@ mod crash_note;
 mod driver;
 mod folder;
 mod hands;
+mod load;
 mod log_file;
 mod outbox;
 mod probes;
@@ -55,6 +58,7 @@ use crate::driver::{Driver, Ending};
 use crate::folder::DataFolder;
 pub use crate::folder::{Layout, departure_mark, mark_departure};
 use crate::hands::{Events, Hands, tell};
+use crate::load::Prober;
 pub use crate::log_file::LogContents;
 pub use crate::salvage::{copy_log, salvage_log};
 pub use crate::stderr::QueuedStderr;
@@ -183,6 +187,8 @@ async fn live(
         events.clone(),
         speeds,
     )?;
+    load::start_monitor(memory.slots, executors.clone(), dialer.clone(), events.clone())?;
+    let prober = Prober::start(folder.runs().join("probe"), executors.clone(), events.clone())?;
     let (callers, calls) =
         Callers::new(me.memory, executors, store.clone(), data.clone(), hands.task_turns());
     if let Some(address) = config.health {
@@ -192,8 +198,14 @@ async fn live(
     }
     let scrubbed = store.clone();
     data.spawn(async move { scrubbed.scrub().await });
-    let driver =
-        Driver::new(Control::new(seat, saved, Duration::ZERO), dialer.clone(), store, hands, crash_notes);
+    let driver = Driver::new(
+        Control::new(seat, saved, Duration::ZERO),
+        dialer.clone(),
+        store,
+        hands,
+        prober,
+        crash_notes,
+    );
 
     // Starting up runs several megabytes of code that a worker never needs again.
     process::release_program_text();

@@ -343,7 +343,12 @@ impl Schedule {
 
     /// Makes a change that may affect whether a worker is usable. If it no longer is, the tasks that wait
     /// for it go to the other members of its groups.
-    fn update_worker(&mut self, index: WorkerIdx, now: Duration, change: impl FnOnce(&mut Worker)) {
+    pub(crate) fn update_worker(
+        &mut self,
+        index: WorkerIdx,
+        now: Duration,
+        change: impl FnOnce(&mut Worker),
+    ) {
         let execution = &mut self.execution;
         execution.clear_remote_group(index);
         let worker = &mut execution.workers[index];

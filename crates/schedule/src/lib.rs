@@ -24,6 +24,7 @@
 //! | `dispatch` | Which task a worker gets next, with work stealing |
 //! | `balance`, `connections` | Which workers help other groups, within a budget of connections |
 //! | `speculation` | Speculative attempts and timeouts |
+//! | `slow` | Doing without slow workers, and whether to fetch or recompute their runs |
 //! | `retry`, `exclusion`, `crashes` | The failure history of tasks, of workers, and of tasks that crash workers |
 //! | `result` | The result's files and their replicas |
 //! | `metrics` | The counts for the receipt, the report and the progress bar |
@@ -44,6 +45,7 @@ mod metrics;
 mod placement;
 mod result;
 mod retry;
+mod slow;
 mod speculation;
 mod workers;
 
@@ -69,6 +71,7 @@ use crate::layout::Layout;
 use crate::metrics::JobMetrics;
 use crate::result::ResultFiles;
 use crate::retry::RetryTracker;
+use crate::slow::SlowWorkers;
 use crate::workers::WorkerIdx;
 
 /// Something for the caller to do.
@@ -102,6 +105,7 @@ pub struct Schedule {
     balancer: LoadBalancer,
     retries: RetryTracker,
     exclusions: ExclusionTracker,
+    slow: SlowWorkers,
     crashes: CrashTracker,
     result: ResultFiles,
     metrics: JobMetrics,
@@ -134,6 +138,7 @@ impl Schedule {
             balancer: LoadBalancer::default(),
             retries: RetryTracker::default(),
             exclusions: ExclusionTracker::default(),
+            slow: SlowWorkers::default(),
             crashes: CrashTracker::default(),
             result: ResultFiles::new(&job.plan.destination),
             metrics: JobMetrics::new(&job.plan.input),

@@ -60,6 +60,8 @@ pub struct Worker {
     pub status: WorkerStatus,
     /// Until then it is not used although it is alive, because it kept failing.
     pub excluded_until: Option<Duration>,
+    /// A slow worker gets no tasks and no replicas, but its runs still count.
+    pub is_slow: bool,
     pub suspicion: Suspicion,
     consecutive_failures: usize,
     backoff_until: Duration,
@@ -81,6 +83,10 @@ pub struct Worker {
 
 impl Worker {
     pub fn is_usable(&self) -> bool {
+        self.is_usable_unless_slow() && !self.is_slow
+    }
+
+    pub fn is_usable_unless_slow(&self) -> bool {
         self.status == WorkerStatus::Up && !self.is_unavailable()
     }
 
@@ -154,6 +160,7 @@ impl Workers {
             slots: 1,
             status: WorkerStatus::Down,
             excluded_until: None,
+            is_slow: false,
             suspicion: Suspicion::Never,
             consecutive_failures: 0,
             backoff_until: Duration::ZERO,

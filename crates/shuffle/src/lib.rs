@@ -10,6 +10,8 @@
 
 mod buffers;
 mod fetch;
+mod link_meter;
+mod probe;
 mod protocol;
 mod redirect;
 mod serve;
@@ -31,6 +33,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 pub use fetch::{Fetcher, Transfer};
+pub use link_meter::{LinkMeter, LinkWindow};
 pub use protocol::Piece;
 pub use redirect::Redirects;
 pub use stats::MapOutputStats;
@@ -54,13 +57,18 @@ pub struct Shuffle {
     pub runs: Arc<RunStore>,
     dialer: Dialer,
     runtime: Handle,
+    link_meter: Arc<LinkMeter>,
     /// The latest sizes that were requested for more buckets than one task needed.
     cached_sizes: Arc<Mutex<Option<Arc<stats::SourceSizes>>>>,
 }
 
 impl Shuffle {
     pub fn new(runs: Arc<RunStore>, dialer: Dialer, runtime: Handle) -> Self {
-        Self { runs, dialer, runtime, cached_sizes: Arc::default() }
+        Self { runs, dialer, runtime, link_meter: Arc::default(), cached_sizes: Arc::default() }
+    }
+
+    pub fn link_meter(&self) -> &LinkMeter {
+        &self.link_meter
     }
 
     /// Forgets a job, and removes its runs. It blocks.

@@ -11,6 +11,7 @@ use tidewater_net::{Connection, NetError, PATIENCE};
 use tokio::time::timeout;
 
 use crate::RunStore;
+use crate::probe::answer_probe;
 use crate::protocol::{Extent, Lost, MAX_MESSAGE_BYTES, Request, Selection};
 use crate::store::Unread;
 
@@ -30,11 +31,13 @@ impl RunStore {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
         while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_room).await {
-            let (Request::Describe(Selection { job, .. }) | Request::Transfer(Selection { job, .. }, _)) =
-                request;
+            let job = match &request {
+                Request::Describe(selection) | Request::Transfer(selection, _) => Some(selection.job),
+                Request::Probe => None,
+            };
             // Boxed, so that an idle connection does not carry the state of a transfer.
             if let Err(error) = Box::pin(self.answer(&mut connection, request)).await {
-                return tracing::debug!(%job, %error, "gave up on a reader of runs");
+                return tracing::debug!(job = job.map(tracing::field::display), %error, "gave up on a reader of runs");
             }
         }
     }
@@ -56,6 +59,7 @@ impl RunStore {
                 connection.gather_packets(false);
                 sent
             }
+            Request::Probe => Ok(answer_probe(connection).await?),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt};
 use tidewater_model::{Coverage, JobId, SourceList, Task, TaskError, WorkerId};
@@ -109,6 +110,7 @@ impl Shuffle {
         let answer = if holder == self.dialer.me() {
             with_disk_timeout(self.runs.describe(selection)).await?
         } else {
+            let _in_flight = self.link_meter.begin(holder, self.dialer.received_bytes(), Instant::now());
             let mut connection =
                 self.dialer.call(holder, Service::Shuffle, &Request::Describe(selection)).await?;
             let answer = connection.receive_message(MAX_MESSAGE_BYTES).await?;

@@ -1,5 +1,7 @@
 //! Requesting one transfer, from another worker or from this one.
 
+use std::time::Instant;
+
 use tidewater_model::{TaskError, WorkerId};
 use tidewater_net::{PATIENCE, Service};
 
@@ -49,6 +51,7 @@ impl Shuffle {
         buffer: &mut [u8],
     ) -> Result<Result<Header, Lost>, TaskError> {
         let request = Request::Transfer(selection, extent.clone());
+        let in_flight = self.link_meter.begin(holder, self.dialer.received_bytes(), Instant::now());
         let mut connection = self.dialer.call(holder, Service::Shuffle, &request).await?;
         let header = match connection.receive_message::<Result<Header, Lost>>(MAX_MESSAGE_BYTES).await? {
             Ok(header) => header,
@@ -62,6 +65,7 @@ impl Shuffle {
         }
         let outcome: Result<(), Lost> = connection.receive_message(MAX_MESSAGE_BYTES).await?;
         self.dialer.release(connection);
+        in_flight.complete(header.body_bytes(), self.dialer.received_bytes(), Instant::now());
         Ok(outcome.map(|()| header))
     }
 }

@@ -10,17 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_control::Event;
+use tidewater_control::{Event, Probe};
 use tidewater_model::{
-    ByteCount, Coverage, Failure, FileId, JobPlan, Location, Ranges, Sealed, Source, SourceList, Splits,
-    Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
+    ByteCount, Coverage, Failure, FileId, JobPlan, Location, Ranges, Resource, Sealed, Source, SourceList,
+    Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
 };
 
 use crate::executor::Sim;
 use crate::machine::Pid;
 use crate::workload::{self, Content};
 use crate::world::World;
-use crate::{Bug, poison};
+use crate::{Bug, poison, slow};
 
 /// How long a connection waits without progress.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -40,6 +40,9 @@ pub enum Errand {
     Delete(Vec<FileId>),
     /// Scrubs the copies, for as long as the process lives.
     Scrub,
+    /// Measures the load, for as long as the process lives.
+    MeasureLoad,
+    Probe(Probe),
 }
 
 pub struct Run {
@@ -97,6 +100,8 @@ pub async fn run_errand(sim: Sim, pid: Pid, errand: Errand) {
             }
         }
         Errand::Scrub => hand.scrub().await,
+        Errand::MeasureLoad => slow::measure_load(&hand.sim, pid).await,
+        Errand::Probe(probe) => slow::probe(&hand.sim, pid, probe).await,
     }
 }
 
@@ -175,6 +180,7 @@ impl Hand {
             _ => self.gather(task).await?,
         };
         self.work(plan).await?;
+        self.wait_for_slow_resources(plan, task).await?;
         self.use_disk().await;
         if self.sim.world().machines[self.pid.at].full > 0 {
             return Err(TaskError::Local("the disk is full".into()));
@@ -348,6 +354,26 @@ impl Hand {
         };
         for _ in 0..=time.as_secs() {
             self.pause(time / (time.as_secs() as u32 + 1)).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the time that slow resources cost a task: this machine's, and those of the peers that it uses.
+    async fn wait_for_slow_resources(&self, plan: &JobPlan, task: &Task) -> Result<(), TaskError> {
+        let peers = task.sources.iter().map(|source| source.holder).chain(task.copies.iter().copied());
+        let peers: Vec<WorkerId> = peers.collect();
+        let is_slowed = |world: &World| {
+            let own = world.machines[self.pid.at].slow_resource;
+            let is_slow =
+                |peer| world.homes.get(peer).is_some_and(|&at| world.machines[at].slow_resource.is_some());
+            own.is_some_and(|resource| resource != Resource::Link || !peers.is_empty())
+                || peers.iter().any(is_slow)
+        };
+        for _ in 1..slow::SLOWDOWN {
+            if !self.sim.with(is_slowed) {
+                break;
+            }
+            self.pause(workload::task_time(plan)).await?;
         }
         Ok(())
     }

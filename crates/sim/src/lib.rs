@@ -7,6 +7,7 @@
 //! - `engine` runs attempts on runs with true contents, and keeps files;
 //! - `clients` submit, retry, cancel, upload, read and drop;
 //! - `faults` crash, pause, cut off, wipe and corrupt, and `poison` makes tasks crash their workers;
+//! - `slow` slows down processors, disks and links, and measures each worker's load;
 //! - `ledger` holds what clients were told against the promises, and `story` plays one run from the
 //!   founding to a last inspection of every disk.
 //!
@@ -24,6 +25,7 @@ mod machine;
 mod network;
 mod poison;
 mod scenario;
+mod slow;
 mod story;
 mod workload;
 mod world;
@@ -33,6 +35,7 @@ use std::time::Duration;
 
 pub use poison::Poison;
 pub use scenario::{Bug, Scenario, Weather};
+pub use slow::SlowResources;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::Rng;
 use tidewater_consensus::{Config, Consensus, Saved, Write};
 use tidewater_control::{Action, Control, CrashCause, Event, Ticket, Vitals};
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, RunMove, WorkerId};
+use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, Resource, RunMove, WorkerId};
 
 use crate::engine::{Errand, Run};
 use crate::world::{Call, Happening, World};
@@ -38,6 +38,8 @@ pub struct Machine {
     pub hung: u32,
     pub full: u32,
     pub slow: u32,
+    /// The resource that works at a tenth of its rate at present.
+    pub slow_resource: Option<Resource>,
     /// How its last process ended, if the next one can tell that it crashed.
     pub crash_cause: Option<CrashCause>,
     /// What a power cut would put back, if it came before the given time.
@@ -102,6 +104,7 @@ impl World {
             hung: 0,
             full: 0,
             slow: 0,
+            slow_resource: None,
             crash_cause: None,
             unsynced: Vec::new(),
         });
@@ -170,6 +173,9 @@ impl World {
             redirects: BTreeMap::new(),
         });
         self.errands.push((pid, Errand::Scrub));
+        if self.scenario.slow_resources.is_some() {
+            self.errands.push((pid, Errand::MeasureLoad));
+        }
         self.tell_vitals(at);
     }
 
@@ -314,6 +320,7 @@ impl World {
             Action::DropRun { job, attempt } => _ = process.runs.remove(&(job, attempt)),
             Action::DropJob(job) => process.runs.retain(|(of, _), _| *of != job || keeps_runs),
             Action::Fetch(file) => self.errands.push((pid, Errand::Fetch(file))),
+            Action::Probe(probe) => self.errands.push((pid, Errand::Probe(probe))),
             Action::DeleteFiles(files) => self.errands.push((pid, Errand::Delete(files))),
             Action::SaveCrashNote(note) => self.machines[pid.at].disk.crash_note = note,
             Action::Relocated(holders) => process.relocated = holders,

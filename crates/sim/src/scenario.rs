@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::Poison;
+use crate::{Poison, SlowResources};
 
 /// How bad things get. Every promise is owed in all of them, but only a storm may fail a job whose
 /// input can be read.
@@ -61,6 +61,8 @@ pub struct Scenario {
     pub poison: Option<Poison>,
     /// Whether every exchange is a reduce-side merge.
     pub merges_on_reducers: bool,
+    /// Whose resources slow down, on top of the weather. With none, workers do not measure their load.
+    pub slow_resources: Option<SlowResources>,
     pub bug: Option<Bug>,
     /// Whether to print what happens.
     pub trace: bool,
@@ -98,6 +100,7 @@ impl Scenario {
             is_gentle: false,
             poison: None,
             merges_on_reducers: false,
+            slow_resources: None,
             bug: None,
             trace: false,
         }

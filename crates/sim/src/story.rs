@@ -10,7 +10,7 @@ use crate::clients::{Client, TABLES};
 use crate::executor::Sim;
 use crate::workload::COPIES;
 use crate::world::World;
-use crate::{Promise, faults};
+use crate::{Promise, faults, slow};
 
 const FOUNDING_BOUND: Duration = Duration::from_secs(5);
 /// From the start of the last fault until all have been undone and every job has ended.
@@ -35,6 +35,9 @@ pub async fn play(sim: Sim) {
     let mut client = Client::new(sim.clone());
     client.upload(TABLES[0]).await;
     sim.spawn(async move |sim| faults::make_trouble(sim, until).await);
+    if let Some(extent) = scenario.slow_resources {
+        sim.spawn(async move |sim| slow::slow_down(sim, extent, until).await);
+    }
     let clients = sim.world().random.random_range(1..=4);
     sim.world().busy_clients = clients;
     for _ in 0..clients {

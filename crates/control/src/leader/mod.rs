@@ -17,6 +17,7 @@ mod repair;
 mod reports;
 mod requests;
 mod roll_call;
+mod slow;
 mod waiting;
 
 use std::collections::BTreeMap;
@@ -96,10 +97,12 @@ impl Leader {
 
     pub fn handle_report(&mut self, cx: &mut Context, worker: WorkerId, report: Report) {
         let (session, is_stopping) = (report.session, report.stopping.is_some());
+        let health = report.health.as_deref().copied().unwrap_or_default();
         match self.links.hear(cx, worker, report) {
             Heard::Nothing => {}
             Heard::Restarted(link) => self.lose(cx, worker, &link),
             Heard::News { is_first, news } => {
+                self.hear_health(cx, worker, is_first, health);
                 if is_first {
                     self.expected.remove(&worker);
                     self.jobs.worker_up(cx, worker);
@@ -178,6 +181,7 @@ impl Leader {
         }
         self.see_off(cx);
         self.jobs.follow_suspects(cx, &mut self.links);
+        self.review_slow_workers(cx);
         self.jobs.tick(cx, &self.links, elapsed);
         if cx.awake >= self.next_chores {
             self.next_chores = cx.awake + BETWEEN_CHORES;
@@ -191,6 +195,7 @@ impl Leader {
     /// Hands out tasks, ends the jobs that are done, and sends what is to be sent.
     pub fn flush(&mut self, cx: &mut Context) {
         if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
+            self.jobs.follow_slow_workers(cx, &self.links);
             // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
             self.jobs.tick(cx, &self.links, Duration::ZERO);
             self.jobs.advance(cx, &mut self.links);

@@ -166,6 +166,7 @@ pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
             speeds: vitals.speeds,
             attempts: link.map_or(0, |link| link.attempts.len() as u32),
             suspected: links.is_suspect(member.id),
+            slowness: links.slow.get(member.id),
             down_for: links.down_since(member.id).map(|since| cx.awake.saturating_sub(since)),
         }
     });

@@ -220,8 +220,14 @@ impl Leader {
         // Each upload starts at its own place, so that small tables do not all land on the same workers.
         let serials = (0..u64::from(files.min(MOST_COPYSETS)))
             .map(|file| (id.0 >> 32).wrapping_add(first_file).wrapping_add(file));
-        let copysets: Vec<_> =
-            serials.map(|serial| placement.choose(&[], copies.into(), serial, usable)).collect();
+        // A slow worker takes a replica only if no other can.
+        let choose = |serial| {
+            let is_fast = |worker| usable(worker) && self.links.slow.get(worker).is_none();
+            let mut holders = placement.choose(&[], copies.into(), serial, is_fast);
+            holders.extend(placement.choose(&holders, copies.into(), serial, usable));
+            holders
+        };
+        let copysets: Vec<_> = serials.map(choose).collect();
         let needed = usize::from(copies).min(placement.domains()).min(2);
         if copysets.iter().any(|copyset| copyset.len() < needed) {
             return Err(refusal(format!(

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod crashes;
+mod health;
 mod keeper;
 mod stop;
 
@@ -9,10 +10,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_consensus::Roster;
-use tidewater_model::{AttemptId, JobId, Sealed, TaskError, WorkerId};
+use tidewater_model::{AttemptId, JobId, Load, Sealed, TaskError, WorkerId};
 
 use self::attempts::Attempts;
 use self::crashes::CrashReporter;
+use self::health::Health;
 use self::keeper::Keeper;
 use self::stop::Stop;
 use crate::catalog::Change;
@@ -26,6 +28,7 @@ use crate::message::{Body, News, Order, Orders, Report, SessionId, Vitals};
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// One that has work of a job is missed sooner, and two lost reports must not make it a suspect.
 const HEARTBEAT_IN_JOB: Duration = Duration::from_millis(300);
+const URGENT_PAUSE_PERCENT: u8 = 50;
 
 pub(crate) struct Worker {
     boot: u64,
@@ -39,6 +42,7 @@ pub(crate) struct Worker {
     attempts: Attempts,
     crashes: CrashReporter,
     pub keeper: Keeper,
+    pub health: Health,
     pub vitals: Vitals,
 }
 
@@ -55,6 +59,7 @@ impl Worker {
             attempts: Attempts::new(slots),
             crashes: CrashReporter::new(boot),
             keeper: Keeper::default(),
+            health: Health::default(),
             vitals: Vitals::default(),
         }
     }
@@ -89,6 +94,7 @@ impl Worker {
                 Order::Redirect(job, attempt, moves) => self.attempts.redirect(cx, job, attempt, moves),
                 Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 Order::RollCall(number) => self.channel.push(News::Present(number)),
+                Order::Slow(slowness) => self.health.slowness = slowness,
                 Order::Current { question, version } => self.keeper.answered(question, version),
             }
         }
@@ -102,6 +108,14 @@ impl Worker {
         result: Result<Sealed, TaskError>,
     ) {
         self.attempts.ended(cx, &mut self.channel, job, attempt, result);
+    }
+
+    /// A worker that keeps being paused may not be awake for its next heartbeat, so it reports at once.
+    pub fn record_load(&mut self, load: Load) {
+        self.health.record_load(load);
+        if load.pauses.busy_percent >= URGENT_PAUSE_PERCENT {
+            self.next_report = Duration::ZERO;
+        }
     }
 
     pub fn recover_crash_note(&mut self, note: &[u8], cause: Option<CrashCause>) {
@@ -166,6 +180,7 @@ impl Worker {
             return;
         }
         self.keeper.tick(cx, &mut self.channel, &self.down);
+        self.health.tick(cx, |worker| self.down.contains(&worker));
         if self.channel.tick(elapsed) {
             self.next_report = Duration::ZERO;
         }
@@ -190,6 +205,7 @@ impl Worker {
                 votes: self.votes,
                 stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
                 vitals: self.vitals,
+                health: self.health.take_report(),
                 batch,
             };
             cx.send(leader, Body::Report(report));

@@ -311,7 +311,7 @@ impl World {
             }
             Action::Retired { drained } => (machine.retired, machine.control) = (Some(drained), None),
             Action::Stop => self.crash(at),
-            Action::Cancel { .. } | Action::Roster(_) | Action::SaveCrashNote(_) => {}
+            Action::Cancel { .. } | Action::Probe(_) | Action::Roster(_) | Action::SaveCrashNote(_) => {}
         }
     }
 

@@ -44,6 +44,7 @@ fn serve() -> io::Result<()> {
     }));
 
     let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
+    tidewater_machine::DiskUse::publish_in(shared.clone());
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let Setup { memory, allowed, scratch } = protocol::receive(&mut socket, usize::MAX)?;
     process::configure_allocator(1, memory.retained_heap().as_usize());

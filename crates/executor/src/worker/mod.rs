@@ -1,5 +1,6 @@
 //! The worker's side: starting executors, running attempts in them, and keeping the runs that they seal.
 
+mod activity;
 mod memory;
 mod process;
 mod session;
@@ -21,6 +22,8 @@ use tidewater_shuffle::{AttemptHandle, HeldRun, RunStore, Shuffle};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
 
+pub use self::activity::Activity;
+use self::activity::ActivityMonitor;
 use self::memory::MemoryMonitor;
 pub use self::memory::MemoryUsage;
 use self::process::{Death, Executor};
@@ -52,6 +55,7 @@ pub struct Executors {
     shuffle: Shuffle,
     runtime: Handle,
     monitor: Arc<MemoryMonitor>,
+    activity: Arc<ActivityMonitor>,
     /// Held while a run is added or a job is dropped. A job's attempts are cancelled before it is dropped,
     /// so none of them can add a run afterwards.
     sealing: Mutex<()>,
@@ -75,6 +79,7 @@ impl Executors {
             runtime,
             folder,
             monitor: Arc::default(),
+            activity: Arc::default(),
             sealing: Mutex::default(),
         }))
     }
@@ -93,6 +98,15 @@ impl Executors {
     pub fn drop_job(&self, job: JobId) {
         drop(self.sealing.lock());
         self.shuffle.drop_job(job);
+    }
+
+    pub fn shuffle(&self) -> &Shuffle {
+        &self.shuffle
+    }
+
+    /// What the worker and its executors have done since the last call.
+    pub fn take_activity(&self) -> Activity {
+        self.activity.take()
     }
 
     /// The memory of the worker and its executors together.
@@ -160,7 +174,8 @@ impl Slot {
             None => {
                 let scratch = worker.folder.join(format!("slot-{}", self.number));
                 let setup = Setup { memory: worker.memory, allowed: worker.allowed.clone(), scratch };
-                Executor::start(&setup, worker.monitor.clone()).map_err(Death::NotStarted)?
+                Executor::start(&setup, worker.monitor.clone(), &worker.activity)
+                    .map_err(Death::NotStarted)?
             }
         };
         let mut session = Session::new(worker, task, handle, executor.shared_memory().clone());

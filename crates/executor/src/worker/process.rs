@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use tidewater_machine::{Cancel, SharedMemory, process};
 use tidewater_model::{ByteCount, JobPlan, MemoryPlan, StageId, Task, TaskError, TaskStats};
 
+use super::activity::{ActivityMonitor, Registration};
 use super::memory::MemoryMonitor;
 use crate::protocol::{self, Call, Launch, Layout, Setup};
 
@@ -53,12 +54,17 @@ pub struct Executor {
     memory: MemoryPlan,
     scratch: PathBuf,
     monitor: Arc<MemoryMonitor>,
+    _registration: Registration,
     /// The plan that the executor holds, and the stage of its latest attempt.
     latest: Option<(Weak<JobPlan>, StageId)>,
 }
 
 impl Executor {
-    pub fn start(setup: &Setup, monitor: Arc<MemoryMonitor>) -> io::Result<Self> {
+    pub fn start(
+        setup: &Setup,
+        monitor: Arc<MemoryMonitor>,
+        activity: &Arc<ActivityMonitor>,
+    ) -> io::Result<Self> {
         std::fs::create_dir_all(&setup.scratch)?;
         let shared = SharedMemory::create(Layout::new(&setup.memory).transfers.end)?;
         let (socket, its_socket) = UnixStream::pair()?;
@@ -80,8 +86,17 @@ impl Executor {
             .spawn()?;
         monitor.add(child.id());
         let scratch = setup.scratch.clone();
-        let executor =
-            Self { child, socket, stderr, shared, memory: setup.memory, scratch, monitor, latest: None };
+        let executor = Self {
+            _registration: activity.register(child.id(), shared.clone()),
+            child,
+            socket,
+            stderr,
+            shared,
+            memory: setup.memory,
+            scratch,
+            monitor,
+            latest: None,
+        };
         protocol::send(&mut &executor.socket, setup)?;
         Ok(executor)
     }

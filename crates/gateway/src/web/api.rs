@@ -92,6 +92,7 @@ fn worker(worker: &WorkerStatus, view: &View) -> Value {
         "address": member.address,
         "label": member.label,
         "health": Health::of(worker),
+        "slow": worker.slowness.map(|it| json!({"resource": it.measure.resource(), "relative_rate": it.relative_rate()})),
         "down_for_s": worker.down_for.map(|time| time.as_secs()),
         "answers": view.answering.as_ref().map(|answering| answering.contains(&member.id)),
         "attempts": worker.attempts,

@@ -139,9 +139,14 @@ fn register_view(registry: &mut Registry, view: &View) {
     let open = [JobState::Queued, JobState::Running].map(|it| (vec![("state", word(it))], jobs(it)));
     gauge(registry, "jobs", "Open jobs by state", open);
 
-    gauges(registry, &OF_WORKERS, view.workers(), |it| {
-        vec![("worker", it.member.id.to_string()), ("address", it.member.address.clone())]
+    gauges(registry, &OF_WORKERS, view.workers(), worker_labels);
+    let slow = view.workers().iter().filter_map(|it| {
+        let slowness = it.slowness?;
+        let mut labels = worker_labels(it);
+        labels.push(("resource", slowness.measure.resource().to_string()));
+        Some((labels, slowness.relative_rate()))
     });
+    gauge(registry, "worker_slow_ratio", "A slow resource's rate over that of the other workers", slow);
     let table = |job: &Job| ("table", job.summary.table.clone().unwrap_or_default());
     // Prometheus keeps the label `job` for itself.
     let open = view.open.iter().map(|job| &**job);
@@ -152,6 +157,10 @@ fn register_view(registry: &mut Registry, view: &View) {
         succeeded.filter_map(|job| Some((job.summary.table.as_ref()?, &**job))).collect();
     let last_saves = view.tables.iter().filter_map(|table| saves.get(&table.name).copied());
     gauges(registry, &OF_LAST_SAVES, last_saves, |job| vec![table(job)]);
+}
+
+fn worker_labels(worker: &WorkerStatus) -> Labels {
+    vec![("worker", worker.member.id.to_string()), ("address", worker.member.address.clone())]
 }
 
 fn gauges<'a, T: 'a>(

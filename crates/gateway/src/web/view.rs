@@ -39,18 +39,21 @@ pub enum Health {
     Down,
     Silent,
     Draining,
+    Slow,
     Joining,
     Up,
 }
 
 impl Health {
-    pub const ALL: [Self; 5] = [Self::Down, Self::Silent, Self::Draining, Self::Joining, Self::Up];
+    pub const ALL: [Self; 6] =
+        [Self::Down, Self::Silent, Self::Draining, Self::Slow, Self::Joining, Self::Up];
 
     pub fn of(worker: &WorkerStatus) -> Self {
         match worker.state {
             WorkerState::Down => Self::Down,
             _ if worker.suspected => Self::Silent,
             _ if worker.draining => Self::Draining,
+            _ if worker.slowness.is_some() => Self::Slow,
             WorkerState::Joining => Self::Joining,
             WorkerState::Up => Self::Up,
         }

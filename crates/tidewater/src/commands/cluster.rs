@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use serde::Serialize;
-use tidewater_client::{Cluster, WorkerState};
-use tidewater_model::{ByteCount, QuorumRisk, Speeds, WorkerId};
+use tidewater_client::{Cluster, WorkerState, WorkerStatus};
+use tidewater_model::{ByteCount, QuorumRisk, Resource, Speeds, WorkerId};
 use tidewater_net::ClusterId;
 
 use super::{Place, connect, warn_of_quorum_risk};
@@ -13,6 +13,7 @@ use crate::args::security::Locks;
 use crate::args::{ClusterCommand, Size, Target};
 use crate::error::Result;
 use crate::local::{LocalCluster, Slot};
+use crate::terminal::report::percent;
 use crate::terminal::{count, duration, note, print, print_json, table};
 
 const SHARED_MACHINE: &str =
@@ -93,12 +94,21 @@ struct Worker {
 #[derive(Serialize)]
 struct Facts {
     draining: bool,
+    /// None unless it has been found slow.
+    slow: Option<Slow>,
     label: String,
     cores: u32,
     memory_bytes: ByteCount,
     peak_rss_bytes: ByteCount,
     free_disk_bytes: ByteCount,
     speeds: Speeds,
+}
+
+#[derive(Serialize)]
+struct Slow {
+    resource: Resource,
+    /// The resource's rate as a share of that of the other workers.
+    relative_rate: f64,
 }
 
 /// What this machine knows of a local worker.
@@ -138,6 +148,9 @@ impl Status {
             address: worker.member.address.clone(),
             facts: Some(Facts {
                 draining: worker.draining,
+                slow: worker
+                    .slowness
+                    .map(|it| Slow { resource: it.measure.resource(), relative_rate: it.relative_rate() }),
                 label: worker.member.label.clone(),
                 cores: worker.member.cores,
                 memory_bytes: worker.member.memory,
@@ -148,7 +161,9 @@ impl Status {
             process: None,
         });
         let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
-        let warnings = cluster.and_then(Cluster::quorum_risk).iter().map(QuorumRisk::to_string).collect();
+        let mut warnings: Vec<_> =
+            cluster.and_then(Cluster::quorum_risk).iter().map(QuorumRisk::to_string).collect();
+        warnings.extend(cluster.iter().flat_map(|cluster| &cluster.workers).filter_map(slowness_warning));
         let mut status = Self {
             cluster_id: id.map(|id| id.to_string()),
             term,
@@ -184,6 +199,7 @@ impl Status {
                 WorkerState::Down => "down",
                 _ if worker.facts.as_ref().is_some_and(|facts| facts.draining) => "draining",
                 _ if worker.leader => "leader",
+                _ if worker.facts.as_ref().is_some_and(|facts| facts.slow.is_some()) => "slow",
                 WorkerState::Up => "up",
                 WorkerState::Joining => "joining",
             };
@@ -208,4 +224,14 @@ impl Status {
         self.warnings.iter().for_each(|warning| note(format!("warning: {warning}.")));
         Ok(())
     }
+}
+
+fn slowness_warning(worker: &WorkerStatus) -> Option<String> {
+    let slowness = worker.slowness?;
+    Some(format!(
+        "{} has a slow {}, with {} of the other workers' rate, and gets no tasks until it recovers",
+        worker.member.id,
+        slowness.measure.resource(),
+        percent(slowness.relative_rate())
+    ))
 }

@@ -24,12 +24,13 @@ pub struct Progress {
     screen: Option<Screen>,
     last_line: Instant,
     lost_workers: usize,
+    slow_workers: usize,
 }
 
 impl Progress {
     pub fn new(deadline: Option<Deadline>) -> Self {
         let screen = (!ProgressDrawTarget::stderr().is_hidden()).then(Screen::default);
-        Self { deadline, screen, last_line: Instant::now(), lost_workers: 0 }
+        Self { deadline, screen, last_line: Instant::now(), lost_workers: 0, slow_workers: 0 }
     }
 
     pub fn show(&mut self, report: &JobReport) {
@@ -38,6 +39,13 @@ impl Progress {
             self.say(&format!("Lost {}: that work is being redone.", lost[self.lost_workers..].join(", ")));
         }
         self.lost_workers = lost.len();
+        for worker in report.slow_workers.iter().skip(self.slow_workers) {
+            self.say(&format!(
+                "{} has a slow {}: the other workers take over its tasks.",
+                worker.id, worker.resource
+            ));
+        }
+        self.slow_workers = report.slow_workers.len();
         let outlook = outlook(report, self.deadline.map(Deadline::seconds_away));
         let gap = Duration::from_secs(report.seconds as u64 / 10).clamp(LINE_GAPS[0], LINE_GAPS[1]);
         match &mut self.screen {

@@ -1,7 +1,9 @@
 //! A job's report, for people.
 
 use indicatif::HumanCount;
-use tidewater_model::{ByteCount, JobReport, JobState, PrunedReport, Receipt, WorkerReport};
+use tidewater_model::{
+    ByteCount, JobReport, JobState, PrunedReport, Receipt, SlowWorkerReport, WorkerReport,
+};
 
 use super::grid::Grid;
 use super::{count, duration, screen_width, wrap};
@@ -144,8 +146,15 @@ fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
         if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
     let (tasks, backups) = (count(redone.tasks, "task"), count(redone.backup_attempts, "backup attempt"));
     facts.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
+    facts.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
     facts.extend(report.coverage.as_ref().map(|receipt| ("coverage", coverage(receipt))));
     facts
+}
+
+fn slow_worker(worker: &SlowWorkerReport) -> String {
+    let SlowWorkerReport { id, resource, relative_rate, at_s } = worker;
+    let rate = percent(*relative_rate);
+    format!("{id} had a slow {resource} after {}, with {rate} of the other workers' rate", duration(*at_s))
 }
 
 /// The worker with the most of one figure, against the median. None if no worker has any.

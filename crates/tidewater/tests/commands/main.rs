@@ -10,6 +10,7 @@ mod jobs;
 mod request_ids;
 mod run;
 mod seccomp;
+mod slow;
 mod tables;
 mod worker;
 

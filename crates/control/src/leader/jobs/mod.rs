@@ -7,6 +7,7 @@
 mod admission;
 mod crashes;
 mod running;
+mod slow;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -284,7 +285,7 @@ impl Jobs {
                 }
             }
             open.crashes.iter().for_each(|it| schedule.task_crashed(it.task, it.worker, cx.awake));
-            Running {
+            let mut job = Running {
                 schedule,
                 accepted: open.accepted,
                 disk: open.job.disk,
@@ -297,7 +298,10 @@ impl Jobs {
                 begun_before: ByteCount(0),
                 isolated_for: Duration::ZERO,
                 starved_since: None,
-            }
+                slow_workers: Vec::new(),
+            };
+            job.follow_slow_workers(cx, links, cx.age(id).as_secs_f64());
+            job
         })
     }
 

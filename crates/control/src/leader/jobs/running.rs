@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_model::{ByteCount, Failure, JobId, JobReport, RedoneReport};
+use tidewater_model::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport};
 use tidewater_schedule::{Finished, Schedule};
 
 use super::saves;
@@ -33,6 +33,7 @@ pub(super) struct Running {
     pub isolated_for: Duration,
     /// Since when it has had tasks to run, and no attempt.
     pub starved_since: Option<Duration>,
+    pub slow_workers: Vec<SlowWorkerReport>,
 }
 
 impl Running {
@@ -56,6 +57,7 @@ impl Running {
     pub fn report(&self) -> JobReport {
         let timed_from_s = self.timed_from.as_secs_f64();
         let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
+        report.slow_workers.clone_from(&self.slow_workers);
         if report.coverage.is_some() {
             let beyond = ByteCount(self.begun().0.saturating_sub(report.input.bytes.0));
             report.redone.input_bytes = report.redone.input_bytes.max(beyond);

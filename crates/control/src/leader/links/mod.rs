@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, WorkerId};
 
 use self::liveness::{DEAD_AFTER, DEAD_AFTER_GATHERING};
+use super::slow::SlowWorkers;
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::message::{Body, News, Order, Orders, Report, SessionId, Stopping, Vitals};
@@ -35,6 +36,7 @@ pub(super) struct Links {
     returning: BTreeMap<WorkerId, u64>,
     /// Reports have been left unread since the last tick.
     pub is_behind: bool,
+    pub slow: SlowWorkers,
     suspects: BTreeSet<WorkerId>,
     suspicion_rests_until: Duration,
     /// Those with something to send.
@@ -311,6 +313,7 @@ impl Links {
         self.ready -= usize::from(link.is_ready());
         self.weight -= link.weight;
         self.suspects.remove(&worker);
+        self.slow.end_session(worker);
         Some(link)
     }
 }

@@ -18,7 +18,7 @@ export function jobPage(cluster, job, report, choices) {
     hasRun && stages(job, report),
     h('div.columns',
       h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql))),
-      hasRun && h('div.column', losses(report), hotKeys(report), receipt(report))),
+      hasRun && h('div.column', losses(report), slowWorkers(report), hotKeys(report), receipt(report))),
   ];
 }
 
@@ -89,6 +89,12 @@ function losses({ redone, input, timed_from_s }) {
     h('ul', [...moments].slice(0, MOST_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
       moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))),
     timed_from_s > 1 && h('p', h('small', 'Work that was lost together with a leader is not counted here.')));
+}
+
+function slowWorkers({ slow_workers: slow }) {
+  const row = ({ id, resource, relative_rate: rate, at_s: time }) =>
+    h('li', h('small', `after ${duration(Math.round(time))}`), h('code', `${id}: ${resource} at ${percent(rate)} of the others’ rate`));
+  return slow.length > 0 && card('losses', 'Slow workers', null, h('ul', slow.map(row)));
 }
 
 function hotKeys({ hot_keys: keys }) {

@@ -100,6 +100,8 @@ function workers({ workers, open }) {
   return [
     ...group(worker => worker.health === 'down', 'down', redone + margin),
     ...group(worker => worker.health === 'silent', 'silent', 'Jobs have begun to do without them.'),
+    ...['processor', 'disk', 'link'].flatMap(resource => group(worker => worker.slow?.resource === resource,
+      `held back by a slow ${resource}`, 'Slow workers get no tasks until they recover.')),
     ...group(isShortOfDisk, 'short of disk', 'Less than a tenth is free.'),
   ];
 }

@@ -3,7 +3,7 @@
 import { along, card, facts, h, meter, tabs } from './dom.js';
 import { bytes, count, duration, number, percent } from './words.js';
 
-const HEALTHS = ['up', 'joining', 'draining', 'silent', 'down'];
+const HEALTHS = ['up', 'joining', 'draining', 'slow', 'silent', 'down'];
 /** Up to this many, a square is large enough for its worker's name. */
 const MOST_NAMED = 40;
 
@@ -56,7 +56,8 @@ function received(report) {
 
 function mostTelling(workers, scale, cluster) {
   if (scale) return workers.filter(isMeasured).sort((a, b) => scale.share(b) - scale.share(a))[0];
-  return workers.find(worker => worker.health === 'down') ?? workers.find(worker => worker.id === cluster.leader);
+  return workers.find(worker => worker.health === 'down') ?? workers.find(worker => worker.health === 'slow')
+    ?? workers.find(worker => worker.id === cluster.leader);
 }
 
 function tally(workers, { isStale }) {
@@ -76,6 +77,7 @@ function spread(workers, scale) {
 
 function details(worker, cluster) {
   const state = worker.health === 'down' && worker.down_for_s != null ? `down for ${duration(worker.down_for_s)}`
+    : worker.health === 'slow' ? `slow ${worker.slow.resource}, ${percent(worker.slow.relative_rate)} of the others’ rate`
     : worker.id === cluster.leader && !cluster.isStale ? `leader, term ${cluster.term}` : worker.health;
   return h('div.details',
     h('p', h('b', worker.id), h('span.badge', { class: worker.health }, state), h('code', worker.address), h('small', worker.label)),

@@ -1,0 +1,121 @@
+//! Doing without workers that the caller has found slow.
+//!
+//! A slow worker gets no tasks and no replicas, and its attempts start again elsewhere. Unlike a lost worker
+//! it still has its runs, so they are recomputed only if that is expected to be faster than fetching what is
+//! still needed of them. The comparison is repeated, because a later loss can make more of them needed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_model::{Slowness, WorkerId};
+
+use crate::execution::Execution;
+use crate::graph::{TaskId, TaskState};
+use crate::job::Job;
+use crate::workers::{WorkerIdx, WorkerStatus};
+use crate::{Schedule, speculation};
+
+/// With fewer other workers than this, slow ones are used like any other.
+const MIN_HEALTHY_WORKERS: usize = 2;
+/// A comparison reads every task's record.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+/// Map tasks are recomputed by the workers that have replicas of their input, which are about this many.
+const MAX_RECOMPUTING_WORKERS: usize = 8;
+
+/// The workers that the job does without, each with when to compare its costs next.
+#[derive(Debug, Default)]
+pub struct SlowWorkers(BTreeMap<WorkerIdx, Duration>);
+
+impl Schedule {
+    /// Gives all the workers that are slow now. Call it before the schedule starts, and with every tick.
+    pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowness)], now: Duration) {
+        if self.outcome.is_some() || (slow.is_empty() && self.slow.0.is_empty()) {
+            return;
+        }
+        let workers = &self.execution.workers;
+        let mut slow: BTreeMap<WorkerIdx, Slowness> =
+            slow.iter().filter_map(|&(id, slowness)| Some((workers.find(id)?, slowness))).collect();
+        slow.retain(|&worker, _| workers[worker].status != WorkerStatus::Down);
+        let is_healthy =
+            |worker: &WorkerIdx| workers[*worker].is_usable_unless_slow() && !slow.contains_key(worker);
+        if workers.all().filter(is_healthy).count() < MIN_HEALTHY_WORKERS {
+            slow.clear();
+        }
+        let recovered: Vec<_> = self.slow.0.extract_if(.., |worker, _| !slow.contains_key(worker)).collect();
+        for (worker, _) in recovered {
+            self.update_worker(worker, now, |worker| worker.is_slow = false);
+        }
+        for (worker, slowness) in slow {
+            if !self.execution.workers[worker].is_slow {
+                self.slow.0.insert(worker, now);
+                self.update_worker(worker, now, |worker| worker.is_slow = true);
+                restart_attempts_elsewhere(&mut self.execution, worker, now);
+            }
+            if let Some(bytes_per_second) = slowness.serving_bytes_per_second {
+                self.recompute_runs_if_faster(worker, bytes_per_second, now);
+            }
+        }
+    }
+
+    fn recompute_runs_if_faster(&mut self, worker: WorkerIdx, bytes_per_second: u64, now: Duration) {
+        let execution = &mut self.execution;
+        if !execution.has_started || execution.workers[worker].runs == 0 || now < self.slow.0[&worker] {
+            return;
+        }
+        self.slow.0.insert(worker, now + COMPARISON_INTERVAL);
+        let costs = Costs::of(&self.job, execution, worker);
+        if costs.unread_bytes > costs.recomputing.as_secs_f64() * bytes_per_second as f64 {
+            for (_, run) in execution.invalidate_worker(worker, now) {
+                execution.drop_run(worker, run);
+            }
+        }
+    }
+}
+
+/// Restarts the attempts that run on a worker, or that send it a replica.
+fn restart_attempts_elsewhere(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
+    let id = execution.workers[worker].id;
+    let involved =
+        execution.attempts().filter(|(_, runner, it)| *runner == worker || it.replicas.contains(&id));
+    let involved: Vec<_> = involved.map(|(task, runner, _)| (task, runner)).collect();
+    for (task, runner) in involved {
+        execution.cancel(task, runner, now);
+        execution.requeue_if_stopped(task, now);
+    }
+}
+
+/// Estimates for the two ways to get what is still needed of one worker's runs.
+#[derive(Default)]
+struct Costs {
+    unread_bytes: f64,
+    recomputing: Duration,
+}
+
+impl Costs {
+    fn of(job: &Job, execution: &Execution, worker: WorkerIdx) -> Self {
+        let graph = &execution.graph;
+        let recomputers = execution.workers.usable().count().clamp(1, MAX_RECOMPUTING_WORKERS) as u32;
+        let mut costs = Self::default();
+        // Recomputing a run needs the worker's runs of the earlier stages again, so those count as well.
+        let mut time_so_far = Duration::ZERO;
+        for stage in graph.stages_with_runs() {
+            let records = (0..).zip(&graph[stage].records);
+            let held = records.filter(|(_, it)| it.holder == worker && it.state == TaskState::Done);
+            let held: Vec<u32> = held.map(|(index, _)| index).collect();
+            let Some(&index) = held.first() else { continue };
+            let task_time = speculation::expected_time(job, graph, TaskId { stage, index });
+            time_so_far += task_time.saturating_mul((held.len() as u32).div_ceil(recomputers));
+            let readers = &graph[stage + 1];
+            let unread_share = |&index: &u32| match graph[stage].reader_of(index) {
+                Some(batch) => f64::from(readers.batches[batch as usize].wanted) / f64::from(readers.width),
+                None => 1.0,
+            };
+            let unread_runs: f64 = held.iter().map(unread_share).sum();
+            if unread_runs > 0.0 {
+                costs.unread_bytes += unread_runs * graph[stage].metrics.mean_run_bytes().max(1) as f64;
+                costs.recomputing = time_so_far;
+            }
+        }
+        costs
+    }
+}
