@@ -26,3 +26,19 @@ lost, so each of these failed a job at its 24th occurrence.
 | Short outages of the input added up, although the task succeeded between them | Success clears them | `separate_outages_of_the_input_do_not_add_up` |
 
 One outage of every replica of an input file still fails the job after about 20 s, as the promises say.
+
+## Healthy workers were dropped from clean jobs
+
+On 400 workers, clean runs dropped one or two workers that had not been declared dead. That run was not repeated, and 80 workers
+on four cores dropped none. So these paths were found by reading, and then reproduced with scripted events.
+
+| What excluded a worker, with all its runs | Fix | Test |
+|---|---|---|
+| Three of its attempts in two minutes timed out or lost to a much faster speculative attempt. On a shared core, an attempt that runs alone at the end of a stage is that much faster | Only an unbroken series counts, and it costs the worker new tasks but not its runs | `losing_to_speculative_attempts_does_not_cost_a_worker_its_runs` |
+| Any three failed requests to or from it in two minutes, among many thousands that succeeded | A link's failure is forgotten when the same reader next succeeds through it | `scattered_failures_of_a_link_that_works_in_between_exclude_nobody` |
+
+The first fix went too far. In simulator seed 7850, with thousands of broken links, a job no longer ended within its bound, because
+stuck readers had been how many broken links were found. So in a job that has had a link timeout, stalls count as before.
+
+One path remains. A failed request is taken for a network timeout, which excludes at once, if its attempt had run 10 s longer than
+the stage's mean. The error does not say how long the request itself had waited.

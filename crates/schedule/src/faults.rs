@@ -101,6 +101,7 @@ impl Schedule {
             self.update_worker(worker, now, |worker| {
                 worker.status = WorkerStatus::Down;
                 worker.excluded_until = None;
+                worker.suspended_until = None;
             });
             self.abandon_worker(worker, now);
             self.retries.worker_lost(worker);
@@ -167,7 +168,7 @@ impl Schedule {
                 self.execution.cancel(task, worker, now);
                 let error = TaskError::Local(format!("it had not ended after {} s", elapsed.as_secs()));
                 self.retry(task, TaskFailure { worker, cause: FailureCause::TimedOut }, &error, now);
-                self.count_worker_failure(worker, now);
+                self.count_stall(worker, now);
             }
         }
         speculation::speculate(&mut self.execution, &slow.stragglers, now);
@@ -291,7 +292,22 @@ impl Schedule {
         }
     }
 
-    pub(crate) fn count_worker_failure(&mut self, worker: WorkerIdx, now: Duration) {
+    /// The last usable worker is never suspended.
+    pub(crate) fn count_stall(&mut self, worker: WorkerIdx, now: Duration) {
+        if self.exclusions.has_had_link_timeout() {
+            return self.count_worker_failure(worker, now);
+        }
+        let workers = &self.execution.workers;
+        if self.exclusions.record_stall(worker)
+            && workers[worker].is_usable()
+            && workers.any_usable_besides(worker)
+        {
+            let until = now + self.exclusions.begin_exclusion(worker);
+            self.update_worker(worker, now, |worker| worker.suspended_until = Some(until));
+        }
+    }
+
+    fn count_worker_failure(&mut self, worker: WorkerIdx, now: Duration) {
         self.count_failure(WorkerFailure { worker, peer: None }, false, now);
     }
 
@@ -310,15 +326,16 @@ impl Schedule {
         }
     }
 
-    /// Uses excluded workers again when their time is up, or when no other worker is left.
+    /// Uses excluded and suspended workers again when their time is up, or when no other worker is left.
     fn end_exclusions(&mut self, now: Duration) {
         let is_none_usable = self.execution.workers.usable().next().is_none();
+        let is_over = |until| is_none_usable || now >= until;
         for worker in self.execution.workers.all() {
-            if self.execution.workers[worker]
-                .excluded_until
-                .is_some_and(|until| is_none_usable || now >= until)
-            {
+            if self.execution.workers[worker].excluded_until.is_some_and(is_over) {
                 self.update_worker(worker, now, |worker| worker.excluded_until = None);
+            }
+            if self.execution.workers[worker].suspended_until.is_some_and(is_over) {
+                self.update_worker(worker, now, |worker| worker.suspended_until = None);
             }
         }
     }

@@ -405,12 +405,18 @@ impl Schedule {
         execution.graph[task.stage].metrics.record_task_time(took);
         let stuck = speculation::stuck_runners(execution, task, took, now);
         execution.workers[worker].reset_backoff();
+        let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));
+        let reached = |peer: WorkerIdx| {
+            inputs.as_ref().is_some_and(|inputs| inputs.holders.contains(peer.into()))
+                || attempt.replicas.contains(&execution.workers[peer].id)
+        };
+        self.exclusions.record_success(worker, attempt.started, reached);
         self.accept(task, worker, sealed, now);
         if self.execution.graph.state(task) == TaskState::Running {
             let error = TaskError::Local("its result has too few copies".into());
             self.handle_error(task, worker, error, false, now);
         }
-        stuck.into_iter().for_each(|other| self.count_worker_failure(other, now));
+        stuck.into_iter().for_each(|other| self.count_stall(other, now));
     }
 
     /// Makes sealed output count, unless it is part of the result and has already lost too many replicas.

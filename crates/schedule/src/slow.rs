@@ -65,9 +65,8 @@ impl Schedule {
         self.slow.0.insert(worker, now + COMPARISON_INTERVAL);
         let costs = Costs::of(&self.job, execution, worker);
         if costs.unread_bytes > costs.recomputing.as_secs_f64() * bytes_per_second as f64 {
-            for (_, run) in execution.invalidate_worker(worker, now) {
-                execution.drop_run(worker, run);
-            }
+            // The runs are not dropped, so that their readers keep their progress until they are redirected.
+            execution.invalidate_worker(worker, now);
         }
     }
 }

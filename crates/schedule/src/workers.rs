@@ -60,6 +60,8 @@ pub struct Worker {
     pub status: WorkerStatus,
     /// Until then it is not used although it is alive, because it kept failing.
     pub excluded_until: Option<Duration>,
+    /// Until then it gets no tasks, because its attempts kept stalling. Its runs still count.
+    pub suspended_until: Option<Duration>,
     /// A slow worker gets no tasks and no replicas, but its runs still count.
     pub is_slow: bool,
     pub suspicion: Suspicion,
@@ -87,7 +89,7 @@ impl Worker {
     }
 
     pub fn is_usable_unless_slow(&self) -> bool {
-        self.status == WorkerStatus::Up && !self.is_unavailable()
+        self.status == WorkerStatus::Up && !self.is_unavailable() && self.suspended_until.is_none()
     }
 
     /// Whether the job does without its runs.
@@ -160,6 +162,7 @@ impl Workers {
             slots: 1,
             status: WorkerStatus::Down,
             excluded_until: None,
+            suspended_until: None,
             is_slow: false,
             suspicion: Suspicion::Never,
             consecutive_failures: 0,

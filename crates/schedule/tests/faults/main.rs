@@ -5,6 +5,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod losses;
+mod slow;
 mod world;
 
 use std::ops::Range;
