@@ -76,6 +76,10 @@ pub enum Fault {
     Stop,
     /// The processes that run its tasks are killed, again and again. Each kill is recorded, and excuses nothing.
     KillExecutors,
+    /// The worker and its executors are paused for nine tenths of the time.
+    SlowProcessor,
+    /// Its link is limited in both directions.
+    SlowLink,
 }
 
 /// What only somebody on the workers' machines can see.

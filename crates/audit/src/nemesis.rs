@@ -27,6 +27,9 @@ const STOP_BOUND: Duration = Duration::from_secs(26);
 const STUTTER: Duration = Duration::from_millis(400);
 /// Kills a worker's executors about twice a second.
 const EXECUTOR_KILL_CHANCE: f64 = 0.1;
+/// A slow processor is paused for this long, and then runs until the next round of [`Nemesis::keep_up`].
+const PROCESSOR_PAUSE: Duration = Duration::from_millis(450);
+const SLOW_LINK_MBIT_PER_SECOND: u32 = 20;
 
 #[derive(Clone, Debug)]
 pub struct Episode {
@@ -53,6 +56,7 @@ impl Fault {
                 | Join
                 | Stop
                 | KillExecutors
+                | SlowProcessor
         )
     }
 
@@ -90,7 +94,8 @@ impl Episode {
         }
         let count = if random.random() { 1 } else { random.random_range(1..=minority) };
         let mut choices = <Fault as clap::ValueEnum>::value_variants().to_vec();
-        choices.retain(|&fault| fault != Fault::KillExecutors);
+        // The faults that were added later are not drawn, so that every seed keeps its meaning.
+        choices.retain(|&fault| fault <= Fault::Stop);
         while faults.len() < count {
             let fault = *choices.choose(random).expect("not empty");
             let clashes = |other: &Fault| {
@@ -163,7 +168,9 @@ impl<'a> Nemesis<'a> {
         for (fault, machine) in self.struck.clone() {
             let address = self.rig.address(machine).to_string();
             match fault {
-                Kill | PowerLoss | EmptyDisk | OldDisk | CorruptLog | Remove | Drain | SlowDisk => {}
+                Kill | PowerLoss | EmptyDisk | OldDisk | CorruptLog | Remove | Drain => {}
+                SlowDisk | SlowProcessor => {}
+                SlowLink => self.rig.need_sandbox()?.limit_link(machine, SLOW_LINK_MBIT_PER_SECOND)?,
                 Stop | KillExecutors => continue,
                 Pause => self.rig.signal(machine, Signal::STOP)?,
                 Partition | Blackout | Mute | Deaf | BrokenLink => self.cut(fault, machine)?,
@@ -281,6 +288,9 @@ impl<'a> Nemesis<'a> {
             sleep(STUTTER);
             self.rig.disk(machine)?.thaw()?;
         }
+        for machine in self.machines_with(&[Fault::SlowProcessor]) {
+            self.rig.pause_with_executors(machine, PROCESSOR_PAUSE)?;
+        }
         sleep(Duration::from_millis(50));
         Ok(())
     }
@@ -291,6 +301,7 @@ impl<'a> Nemesis<'a> {
         for &(fault, machine) in &self.struck {
             match fault {
                 Pause => self.rig.signal(machine, Signal::CONT)?,
+                SlowLink => self.rig.need_sandbox()?.restore_link(machine)?,
                 PowerLoss => self.rig.disk(machine)?.lose_power()?,
                 EmptyDisk => self.rig.wipe(machine)?,
                 OldDisk => self.rig.restore(machine)?,

@@ -13,7 +13,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, thread};
 
-use tidewater_sim::{Bug, Poison, Promise, Scenario, Summary, Weather, run};
+use tidewater_sim::{Bug, Poison, Promise, Scenario, SlowResources, Summary, Weather, run};
 
 /// Does `each` for every seed, on all cores. A cluster of a thousand takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
@@ -134,6 +134,38 @@ fn a_machine_that_keeps_crashing_fails_no_job() {
 fn reduce_side_merges_keep_every_promise() {
     for_seeds(20_000..21_500, |scenario| {
         check(Scenario { merges_on_reducers: true, workers: scenario.workers.min(60), ..scenario }).unwrap();
+    });
+}
+
+/// In calm weather the simulator also checks that the right workers are named, and taken back.
+#[test]
+fn slow_links_disks_and_processors_keep_every_promise() {
+    let counts = Mutex::new(BTreeMap::<_, u64>::new());
+    for_seeds(30_000..30_600, |scenario| {
+        let scenario = Scenario {
+            workers: scenario.workers.min(30),
+            merges_on_reducers: scenario.seed.is_multiple_of(3),
+            slow_resources: Some(SlowResources::OneMachineAtATime),
+            ..scenario
+        };
+        for weather in [scenario.weather, Weather::Calm] {
+            let summary = check(Scenario { weather, ..scenario }).unwrap();
+            let mut counts = counts.lock().unwrap();
+            summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+        }
+    });
+    let counts = counts.into_inner().unwrap();
+    for what in ["slow processors named", "slow disks named", "slow links named", "slow leaders replaced"] {
+        assert!(counts.contains_key(what), "there were no {what}");
+    }
+}
+
+#[test]
+fn a_cluster_that_is_slow_everywhere_excludes_nobody() {
+    for_seeds(31_000..31_200, |scenario| {
+        let workers = scenario.workers.min(30);
+        let slow_resources = Some(SlowResources::Everywhere);
+        check(Scenario { workers, weather: Weather::Calm, slow_resources, ..scenario }).unwrap();
     });
 }
 

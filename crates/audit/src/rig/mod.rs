@@ -190,6 +190,23 @@ impl Rig {
         pids.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count()
     }
 
+    /// Returns when the pause is over.
+    pub fn pause_with_executors(&self, machine: usize, pause: std::time::Duration) -> io::Result<()> {
+        let Some(process) = &self.machines[machine].process else { return Ok(()) };
+        self.signal(machine, Signal::STOP)?;
+        // A stopped worker reaps no child, so none of these ids can pass to another process meanwhile.
+        let executors: Vec<Pid> = family::descendants(process.id())
+            .into_iter()
+            .filter_map(|pid| Pid::from_raw(pid as i32))
+            .collect();
+        // An executor that has just ended needs no signal.
+        let signal_executors = |signal| executors.iter().for_each(|&pid| _ = kill_process(pid, signal));
+        signal_executors(Signal::STOP);
+        std::thread::sleep(pause);
+        signal_executors(Signal::CONT);
+        self.signal(machine, Signal::CONT)
+    }
+
     /// Kills them all at the same moment, with their executors, and records their peak memory.
     pub fn kill(&mut self, machines: &[usize]) -> io::Result<()> {
         machines.iter().try_for_each(|&machine| self.signal(machine, Signal::STOP))?;

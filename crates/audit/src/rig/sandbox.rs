@@ -111,6 +111,18 @@ impl Sandbox {
         self.in_hub(&format!("echo '{}' | ip -force -batch - || true", String::from_iter(rules)))
     }
 
+    /// Limits a host's link in both directions. Packets that would wait for over 100 ms are dropped.
+    pub fn limit_link(&self, host: usize, mbit_per_second: u32) -> io::Result<()> {
+        let shaper = format!("root tbf rate {mbit_per_second}mbit burst 128kb latency 100ms");
+        self.in_hub(&format!("tc qdisc add dev to{host} {shaper}"))?;
+        shell(&self.on_network_of(host), &format!("tc qdisc add dev eth0 {shaper}"))
+    }
+
+    pub fn restore_link(&self, host: usize) -> io::Result<()> {
+        self.in_hub(&format!("tc qdisc delete dev to{host} root"))?;
+        shell(&self.on_network_of(host), "tc qdisc delete dev eth0 root")
+    }
+
     pub fn mend(&self) -> io::Result<()> {
         self.in_hub("while ip rule delete priority 1; do :; done")
     }

@@ -106,6 +106,16 @@ fn disks_hang() {
 }
 
 #[test]
+fn processors_slow_down() {
+    check(5, &[Episode::of_followers(&[SlowProcessor]), Episode::of_leader(&[SlowProcessor])]);
+}
+
+#[test]
+fn links_and_disks_slow_down() {
+    check(5, &[Episode::of_followers(&[SlowLink, SlowDisk]), Episode::of_leader(&[SlowLink])]);
+}
+
+#[test]
 fn bits_flip_in_runs_and_tables() {
     // The second time comes just after the scrub has passed, and so has the longest wait.
     let flip = Episode::of_followers(&[FlipBits]);
