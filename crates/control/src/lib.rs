@@ -18,6 +18,7 @@ mod context;
 mod crash;
 mod event;
 mod fingerprint;
+mod history;
 mod leader;
 mod message;
 pub mod protocol;

@@ -16,6 +16,7 @@ use tidewater_model::{
 
 use crate::channel::Batch;
 use crate::crash::CrashReport;
+use crate::history::{Begun, Timeline};
 use crate::protocol::Version;
 
 #[derive(Clone, Debug)]
@@ -128,8 +129,8 @@ pub(crate) enum Order {
     Run {
         task: Arc<Task>,
         accepted: Version,
-        /// How much input all the job's attempts so far were given. Workers keep it for the next leader.
-        begun: ByteCount,
+        /// Workers keep this for the next leader.
+        begun: Begun,
         /// The attempt must wait for [`Order::StartIsolated`].
         is_isolated: bool,
     },
@@ -168,8 +169,12 @@ pub(crate) enum News {
         accepted: Version,
         sealed: Arc<Sealed>,
     },
-    /// The latest such figure in an [`Order::Run`] of this job. It follows the job's [`News::Holds`].
-    Begun(JobId, ByteCount),
+    /// It follows the job's [`News::Holds`]. `begun` is from the job's latest [`Order::Run`].
+    History {
+        job: JobId,
+        begun: Begun,
+        timeline: Timeline,
+    },
     /// Everything has been told. The attempts listed were called off but still fill slots.
     Ready {
         stopping: Vec<(JobId, AttemptId)>,

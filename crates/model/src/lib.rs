@@ -41,7 +41,7 @@ pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use quorum::QuorumRisk;
 pub use report::{
     ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, PrunedReport, Receipt,
-    RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, WorkerReport,
+    RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, TaskReport, WorkerReport,
 };
 pub use run_set::RunSet;
 pub use speeds::Speeds;

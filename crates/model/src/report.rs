@@ -44,8 +44,11 @@ pub struct JobReport {
     pub coverage: Option<Receipt>,
     /// Its text, or the first [`JobReport::MOST_SQL_BYTES`] of it.
     pub sql: String,
-    /// When it left the queue, or when its present leader took it over, in seconds from its acceptance.
+    /// When it left the queue, in seconds from its acceptance. A new leader goes by the earliest task that any
+    /// worker remembers.
     pub timed_from_s: f64,
+    /// When its present leader took it over from another, in seconds from its acceptance.
+    pub taken_over_at_s: Option<f64>,
     /// It ended so many jobs ago that only its state, its output and the kind of its error are known.
     pub forgotten: bool,
 }
@@ -151,6 +154,17 @@ pub struct StageReport {
     pub run_bytes: ByteCount,
     pub spilled_bytes: ByteCount,
     pub received_bytes: ByteCount,
+    /// Of the attempts that succeeded under the latest leader, as are the slowest.
+    pub mean_task_s: f64,
+    pub slowest_tasks: Vec<TaskReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TaskReport {
+    /// Its split, or its ranges.
+    pub input: String,
+    pub worker: String,
+    pub seconds: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -283,6 +283,15 @@ impl Schedule {
         self.metrics.input_begun()
     }
 
+    /// Including the speculative ones.
+    pub fn attempts_begun(&self) -> u64 {
+        self.execution.attempts_started()
+    }
+
+    pub fn speculative_attempts_begun(&self) -> u64 {
+        self.metrics.speculative_attempts()
+    }
+
     pub fn redone(&self) -> RedoneReport {
         self.metrics.redone(&self.execution.workers, self.outcome.is_some())
     }
@@ -402,7 +411,7 @@ impl Schedule {
             return self.fail(Failure::internal(message));
         }
         let took = now.saturating_sub(attempt.started);
-        execution.graph[task.stage].metrics.record_task_time(took);
+        execution.graph[task.stage].metrics.record_task_time(task.index, worker, took, now);
         let stuck = speculation::stuck_runners(execution, task, took, now);
         execution.workers[worker].reset_backoff();
         let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));
@@ -433,7 +442,7 @@ impl Schedule {
         execution.mark_done(task, worker, sealed.attempt.serial, age);
         self.retries.task_succeeded(task);
         self.crashes.task_succeeded(task, execution.graph.key_of(task));
-        self.metrics.count_sealed(execution, task, worker, &sealed.stats, now);
+        self.metrics.count_sealed(execution, task, worker, &sealed.stats);
         if execution.has_started {
             execution.publish_run(task, sealed.stats.run_bytes.0, now);
             if is_recomputation {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_model::{
     self as model, ByteCount, ExchangeReceipt, Failure, Hottest, Input, InputReport, JobReport, OutputReport,
-    PrunedReport, Receipt, RedoneReport, ShuffleReport, StageReport, TaskStats, WorkerReport,
+    PrunedReport, Receipt, RedoneReport, ShuffleReport, StageReport, TaskReport, TaskStats, WorkerReport,
 };
 
 use crate::connections::ConnectionSet;
@@ -21,6 +21,7 @@ const DEFAULT_REDUCTION: f64 = 0.1;
 /// The first stage after the map is also the first to use the network.
 const DEFAULT_COST_RATIO: f64 = 1.2;
 const DEFAULT_COST_RATIO_AFTER_MAP: f64 = 2.5;
+const MAX_SLOWEST_TASKS: usize = 3;
 
 #[derive(Debug, Default)]
 pub struct StageMetrics {
@@ -34,6 +35,8 @@ pub struct StageMetrics {
     /// The attempts that this leader saw from start to end, and how long they took together.
     timed: u32,
     total_time: Duration,
+    /// The longest of those attempts, longest first, with their tasks and workers.
+    slowest: Vec<(Duration, u32, WorkerIdx)>,
     started: Option<Duration>,
     ended: Duration,
 }
@@ -55,7 +58,11 @@ pub struct JobMetrics {
 }
 
 impl StageMetrics {
-    pub fn record_task_time(&mut self, took: Duration) {
+    pub fn record_task_time(&mut self, task: u32, worker: WorkerIdx, took: Duration, now: Duration) {
+        let rank = self.slowest.partition_point(|&(other, ..)| other >= took);
+        self.slowest.insert(rank, (took, task, worker));
+        self.slowest.truncate(MAX_SLOWEST_TASKS);
+        self.ended = now;
         self.timed += 1;
         self.total_time += took;
     }
@@ -107,6 +114,10 @@ impl JobMetrics {
         self.input_begun
     }
 
+    pub fn speculative_attempts(&self) -> u64 {
+        self.redone.backup_attempts
+    }
+
     /// Call this before the attempt changes its task's state.
     pub fn count_start(&mut self, job: &Job, graph: &mut TaskGraph, task: TaskId, now: Duration) {
         let is_speculative = graph.state(task) == TaskState::Running;
@@ -129,11 +140,9 @@ impl JobMetrics {
         task: TaskId,
         worker: WorkerIdx,
         stats: &TaskStats,
-        now: Duration,
     ) {
         self.count_traffic(execution, task.stage, worker, stats);
         let stage = &mut execution.graph[task.stage];
-        stage.metrics.ended = now;
         if stage.count_acceptance(task.index, stats.run_bytes.0) {
             self.input_rows = self.input_rows.saturating_add(stats.input_rows);
             self.pruned.row_groups = self.pruned.row_groups.saturating_add(stats.pruned_row_groups);
@@ -249,7 +258,12 @@ impl JobMetrics {
                 copies: result.iter().map(|file| file.holders.len() as u32).min().unwrap_or(0),
             },
             shuffle: self.shuffle_report(job, execution),
-            stages: execution.graph.stages().iter().map(|stage| stage_report(job, stage)).collect(),
+            stages: execution
+                .graph
+                .stages()
+                .iter()
+                .map(|stage| stage_report(job, &execution.workers, stage))
+                .collect(),
             workers: workers.collect(),
             hot_keys: match receipt {
                 Some(_) => self.hottest.report(self.kept_rows, true),
@@ -284,12 +298,17 @@ impl JobMetrics {
     }
 }
 
-fn stage_report(job: &Job, stage: &Stage) -> StageReport {
+fn stage_report(job: &Job, workers: &Workers, stage: &Stage) -> StageReport {
     let metrics = &stage.metrics;
     let seconds = |time: Duration| time.saturating_sub(job.created).as_secs_f64();
     let batches_to_come =
         stage.batched.iter().map(|batched| (stage.pieces - batched).div_ceil(stage.batch_pieces.max(1)));
     let to_come = if stage.is_merge() { batches_to_come.sum::<u32>().saturating_mul(stage.width) } else { 0 };
+    let task_report = |&(took, task, worker): &(Duration, u32, WorkerIdx)| TaskReport {
+        input: if stage.is_map() { format!("split {task}") } else { stage.ranges_of(task).to_string() },
+        worker: workers[worker].id.to_string(),
+        seconds: took.as_secs_f64(),
+    };
     StageReport {
         name: job.plan.stage_name(stage.kind),
         tasks: stage.tasks().end.saturating_add(to_come),
@@ -303,5 +322,7 @@ fn stage_report(job: &Job, stage: &Stage) -> StageReport {
         run_bytes: ByteCount(metrics.run_bytes),
         spilled_bytes: metrics.spilled,
         received_bytes: metrics.received,
+        mean_task_s: metrics.mean_task_time().unwrap_or_default().as_secs_f64(),
+        slowest_tasks: metrics.slowest.iter().map(task_report).collect(),
     }
 }

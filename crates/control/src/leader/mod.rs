@@ -216,7 +216,7 @@ impl Leader {
                     self.jobs.adopt(cx, &self.links, worker, job, Arc::unwrap_or_clone(sealed));
                 }
             }
-            News::Begun(job, bytes) => self.jobs.note_begun(job, bytes),
+            News::History { job, begun, timeline } => self.jobs.note_history(job, begun, timeline),
             News::Ready { stopping } => {
                 self.links.set_ready(worker, stopping);
                 self.jobs.offer(worker);

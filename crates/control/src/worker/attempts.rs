@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::sync::Arc;
 
-use tidewater_model::{AttemptId, ByteCount, JobId, JobPlan, RunMove, Sealed, Task, TaskError, TaskKey};
+use tidewater_model::{AttemptId, JobId, JobPlan, RunMove, Sealed, Task, TaskError, TaskKey};
 
 use crate::channel::Channel;
 use crate::context::Context;
 use crate::crash::Suspect;
 use crate::event::Action;
+use crate::history::{Begun, Timeline};
 use crate::message::News;
 use crate::protocol::Version;
 
@@ -51,7 +52,8 @@ enum Standing {
 struct Job {
     accepted: Version,
     plan: Arc<JobPlan>,
-    begun: ByteCount,
+    begun: Begun,
+    timeline: Timeline,
     /// Kept until the job ends, because it is all that a new leader can rebuild the job from.
     sealed: BTreeMap<AttemptId, Arc<Sealed>>,
 }
@@ -72,11 +74,11 @@ impl Attempts {
     pub fn begin_session(&mut self, cx: &mut Context, news: &mut Channel<News>) {
         self.waiting.clear();
         self.call_off_running(cx, |_| true);
-        for (&job, Job { accepted, sealed, begun, .. }) in &self.jobs {
+        for (&job, Job { accepted, sealed, begun, timeline, .. }) in &self.jobs {
             for sealed in sealed.values().cloned() {
                 news.push(News::Holds { job, accepted: *accepted, sealed });
             }
-            news.push(News::Begun(job, *begun));
+            news.push(News::History { job, begun: *begun, timeline: timeline.clone() });
         }
         news.push(News::Ready { stopping: self.running.keys().copied().collect() });
     }
@@ -85,7 +87,7 @@ impl Attempts {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: ByteCount, is_isolated: bool) {
+    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: Begun, is_isolated: bool) {
         self.jobs.entry(task.job).and_modify(|job| job.begun = begun);
         self.waiting.push_back(WaitingAttempt { task, accepted, is_held: is_isolated, is_isolated });
     }
@@ -128,6 +130,9 @@ impl Attempts {
                         began_alone: is_only_open_job(cx, task.job),
                     };
                     self.running.insert((task.job, task.attempt), attempt);
+                    self.jobs
+                        .entry(task.job)
+                        .and_modify(|job| job.timeline.note_activity(task.stage, cx.age(task.job)));
                     let plans = cx.catalog.jobs.plan_bytes();
                     starting.push(Action::Start { plan, plans, task: Arc::unwrap_or_clone(task) });
                 }
@@ -153,6 +158,7 @@ impl Attempts {
         let Some(RunningAttempt { standing, .. }) = self.running.remove(&(job, attempt)) else { return };
         let result = match (self.jobs.get_mut(&job), standing) {
             (Some(open), Standing::Wanted) => result.map(Arc::new).inspect(|sealed| {
+                open.timeline.note_activity(sealed.stage, cx.age(job));
                 open.sealed.insert(attempt, sealed.clone());
             }),
             (Some(_), Standing::CalledOff) => {
@@ -235,8 +241,16 @@ impl Attempts {
         }
         let plan = open.plan();
         self.relocations_are_stale |= open.job.reads.is_some();
-        self.jobs
-            .insert(id, Job { accepted, plan: plan.clone(), begun: ByteCount(0), sealed: BTreeMap::new() });
+        self.jobs.insert(
+            id,
+            Job {
+                accepted,
+                plan: plan.clone(),
+                begun: Begun::default(),
+                timeline: Timeline::default(),
+                sealed: BTreeMap::new(),
+            },
+        );
         Ok(plan)
     }
 

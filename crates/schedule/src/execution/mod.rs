@@ -73,6 +73,10 @@ impl Execution {
         self.actions.pop_front()
     }
 
+    pub fn attempts_started(&self) -> u64 {
+        self.attempts_started
+    }
+
     /// In the order of their tasks.
     pub fn attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, &Attempt)> {
         self.attempts.iter().map(|(&(task, worker), attempt)| (task, worker, attempt))

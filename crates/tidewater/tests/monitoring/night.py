@@ -4,7 +4,7 @@ import os
 import signal
 
 from browser import Browser
-from harness import tidewater
+from harness import ask, tidewater
 from rig import GATEWAY_PID, TOKEN, URL, kill_workers, start_rollup, trips
 
 
@@ -66,6 +66,8 @@ def follows_it_to_a_new_leader(page, job):
     page.see(".losses li", leader)
     page.see(".losses", "lost together with a leader is not counted")
     page.see(".timeline .unseen", "earlier leader")
+    report = ask("job", "show", job)
+    assert report["timed_from_s"] + report["stages"][0]["started_s"] < report["taken_over_at_s"], report
     page.see(".headline", "late by")
 
     tidewater("job", "cancel", job)

@@ -28,6 +28,7 @@ use super::links::{Link, Links};
 use super::reports::{self, WorkerLists};
 use crate::catalog::{Command, OpenJob};
 use crate::context::Context;
+use crate::history::{Begun, Timeline};
 use crate::message::Order;
 use crate::protocol::Version;
 
@@ -135,10 +136,12 @@ impl Jobs {
         }
     }
 
-    /// Once this leader has handed out input, a worker's figure may be one of its own.
-    pub fn note_begun(&mut self, id: JobId, bytes: ByteCount) {
-        if let Some(job) = self.running.get_mut(&id).filter(|job| job.schedule.input_begun().0 == 0) {
-            job.begun_before = job.begun_before.max(bytes);
+    pub fn note_history(&mut self, id: JobId, begun: Begun, timeline: Timeline) {
+        let Some(job) = self.running.get_mut(&id) else { return };
+        job.earlier_timeline.merge_until(timeline, job.timed_from);
+        // Once this leader has handed out a task, a worker's counts may include its own.
+        if job.schedule.attempts_begun() == 0 && begun.attempts > job.begun_before.attempts {
+            job.begun_before = begun;
         }
     }
 
@@ -295,7 +298,8 @@ impl Jobs {
                 inherited: open.redone.clone(),
                 next_recap: cx.awake,
                 timed_from: cx.age(id),
-                begun_before: ByteCount(0),
+                begun_before: Begun::default(),
+ earlier_timeline: Timeline::default(),
                 isolated_for: Duration::ZERO,
                 starved_since: None,
                 slow_workers: Vec::new(),

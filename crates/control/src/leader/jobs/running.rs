@@ -8,6 +8,7 @@ use tidewater_schedule::{Finished, Schedule};
 use super::saves;
 use crate::catalog::listing;
 use crate::context::Context;
+use crate::history::{Begun, Timeline};
 use crate::leader::instalments;
 use crate::leader::links::Links;
 use crate::leader::roll_call::RollCall;
@@ -27,8 +28,9 @@ pub(super) struct Running {
     pub next_recap: Duration,
     /// The job's age when its schedule was made.
     pub timed_from: Duration,
-    /// The input that earlier leaders had handed out, by the word of the workers.
-    pub begun_before: ByteCount,
+    /// What earlier leaders had handed out, and when it ran, as the workers remember it.
+    pub begun_before: Begun,
+    pub earlier_timeline: Timeline,
     /// How long other jobs have waited for its isolated attempts.
     pub isolated_for: Duration,
     /// Since when it has had tasks to run, and no attempt.
@@ -52,21 +54,22 @@ impl Running {
         }
     }
 
-    /// Nobody knows which splits were mapped by a leader that is lost, or by workers lost with it. But once
-    /// a job has succeeded, all that was handed out beyond its input was read again.
     pub fn report(&self) -> JobReport {
         let timed_from_s = self.timed_from.as_secs_f64();
         let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
         report.slow_workers.clone_from(&self.slow_workers);
-        if report.coverage.is_some() {
-            let beyond = ByteCount(self.begun().0.saturating_sub(report.input.bytes.0));
-            report.redone.input_bytes = report.redone.input_bytes.max(beyond);
-        }
+        self.begun().complete(&mut report);
+        self.earlier_timeline.complete(&mut report);
         report
     }
 
-    pub fn begun(&self) -> ByteCount {
-        self.begun_before + self.schedule.input_begun()
+    pub fn begun(&self) -> Begun {
+        let speculative_attempts = self.schedule.speculative_attempts_begun();
+        self.begun_before.plus(Begun {
+            input_bytes: self.schedule.input_begun(),
+            attempts: self.schedule.attempts_begun() - speculative_attempts,
+            speculative_attempts,
+        })
     }
 
     /// Until the end is proposed, a fault can still send a job back to work.

@@ -18,7 +18,7 @@ export function jobPage(cluster, job, report, choices) {
     hasRun && stages(job, report),
     h('div.columns',
       h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql))),
-      hasRun && h('div.column', losses(report), slowWorkers(report), hotKeys(report), receipt(report))),
+      hasRun && h('div.column', losses(report), slowWorkers(report), slowestTasks(report), hotKeys(report), receipt(report))),
   ];
 }
 
@@ -72,7 +72,7 @@ function figures({ state, input, output, shuffle, stages }) {
   ]);
 }
 
-function losses({ redone, input, timed_from_s }) {
+function losses({ redone, input, state, taken_over_at_s: takenOver }) {
   const { lost_workers: lost, lost_at_s: times, tasks, backup_attempts: backups, input_bytes: again } = redone;
   if (!lost.length && !tasks && !backups) return card('losses', 'Lost and redone', null, h('small', 'Nothing was lost, and no task ran twice.'));
   const moments = new Map();
@@ -88,13 +88,23 @@ function losses({ redone, input, timed_from_s }) {
     ]),
     h('ul', [...moments].slice(0, MOST_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
       moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))),
-    timed_from_s > 1 && h('p', h('small', 'Work that was lost together with a leader is not counted here.')));
+    takenOver != null && state !== 'succeeded'
+      && h('p', h('small', 'Work that was lost together with a leader is not counted until the job has succeeded.')));
 }
 
 function slowWorkers({ slow_workers: slow }) {
   const row = ({ id, resource, relative_rate: rate, at_s: time }) =>
     h('li', h('small', `after ${duration(Math.round(time))}`), h('code', `${id}: ${resource} at ${percent(rate)} of the others’ rate`));
   return slow.length > 0 && card('losses', 'Slow workers', null, h('ul', slow.map(row)));
+}
+
+function slowestTasks({ stages }) {
+  const timed = stages.filter(stage => stage.slowest_tasks.length > 0);
+  const task = ({ input, worker, seconds }) => h('li', h('small', duration(seconds)), h('code', `${input} on ${worker}`));
+  return timed.length > 0 && card('losses', 'Slowest tasks', null, timed.flatMap(stage => [
+    h('p', h('b', stage.name), ' ', h('small', `mean ${duration(stage.mean_task_s)}`)),
+    h('ul', stage.slowest_tasks.map(task)),
+  ]));
 }
 
 function hotKeys({ hot_keys: keys }) {

@@ -76,7 +76,7 @@ function tree(all) {
     h('svg', { viewBox: `0 0 100 ${rows.length}`, preserveAspectRatio: 'none' }, links), dots);
 }
 
-function timeline(all, job, { seconds, timed_from_s: from, redone }) {
+function timeline(all, job, { seconds, timed_from_s: from, taken_over_at_s: takenOver, redone }) {
   const whole = Math.max(seconds + Math.min(job.seconds_left ?? 0, 3 * seconds), 0.001);
   const span = (start, end) => `left: ${along(start / whole)}; width: ${along((end - start) / whole)}`;
   const at = time => `left: ${along(time / whole)}`;
@@ -98,7 +98,8 @@ function timeline(all, job, { seconds, timed_from_s: from, redone }) {
     .filter((time, index, times) => index === 0 || time - times[index - 1] > whole / 100);
   return h('div.timeline',
     ticks(whole).map(time => h('span.tick', { style: at(time) }, h('small', time ? duration(time) : 0))),
-    from > whole / 50 && h('span.unseen', { style: span(0, from) }, h('small', 'queued, or under an earlier leader')),
+    from > whole / 50 && h('span.unseen', { style: span(0, from) }, h('small', 'queued')),
+    takenOver != null && h('span.unseen', { style: span(from, takenOver) }, h('small', 'under an earlier leader')),
     losses.map((time, index) => h('span.loss', { style: at(time), class: time > whole / 2 ? 'late' : null },
       index === 0 && h('small', `${count(redone.lost_workers.length, 'worker')} lost`))),
     job.state === 'running' && h('span.now', { style: at(seconds) }),
