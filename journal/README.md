@@ -96,6 +96,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 |---|---|---|
 | [The worker's process](worker-process.md) | A control thread that waits for nothing | `3f5a1e5` |
 | [Running tasks in child processes](executor-processes.md) | A process for each slot under `RLIMIT_DATA`, while the worker keeps the network and the runs | |
+| [Planning in a child process](planner-process.md) | One process for each query, killed on a timeout or a cancellation | |
 | [One binary, at a fixed address](fixed-address-binary.md) | It gives each worker back 5 MiB | `a1a7109` |
 | [One port and plain frames](network.md) | No buffers, and deadlines on progress | `9ce7f7b` |
 | [Encryption in little memory](encryption.md) | rustls shakes hands, and only its ciphers are kept | `19aed7e` |

@@ -142,6 +142,7 @@ script were checked only by running their tests.
 
 - Planning evaluates expressions in the client or the gateway, with no limit. `levenshtein` of two constants of 500 KB was
   still being planned after 40 s. In a gateway, it goes on after its client is killed, outside `--max-queries`.
+  This was fixed later, by [planning in a child process](planner-process.md).
 - By reading: a fetcher trusts the sizes that its source gives. A huge `selection_bytes` makes it list transfers without
   bound, and one that differs from the described size can reach an `expect` in the worker. Both take a peer that lies.
 - By reading: an executor that reports success is credited with its input's coverage even if it did not fetch all of it.

@@ -1,8 +1,8 @@
 //! Submitting, watching and fetching, from outside the cluster.
 //!
 //! A [`Client`] starts from the addresses of a few workers, and follows the leader wherever it moves.
-//! SQL is planned here, so that the planner's memory never counts against a worker's cap. Rows go
-//! straight between the client and the workers that hold them, never through the leader.
+//! SQL is planned here, in a child process ([`Planner`]), so that it never counts against a worker's cap.
+//! Rows go straight between the client and the workers that hold them, never through the leader.
 //!
 //! - Every call ends. One that finds no leader within the client's patience gives
 //!   [`Error::NoMajority`]. Only that and [`Error::SaveUnconfirmed`] leave an outcome unknown.
@@ -17,6 +17,7 @@ mod fetch;
 mod leader;
 mod lease;
 mod output;
+mod planner;
 mod query;
 mod retry;
 mod table;
@@ -35,6 +36,7 @@ use tokio::runtime::Handle;
 pub use error::{Error, Result};
 pub use fetch::Snapshot;
 pub use output::Output;
+pub use planner::{PLANNER_ARGUMENT, Planner, planner_main};
 pub use query::{JobName, Options, Prepared, Query, unix_ms};
 pub use table::Table;
 pub use table_names::check_table_names;

@@ -6,16 +6,17 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use tidewater_control::protocol::{
     Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
 };
-use tidewater_format::{Allowed, Open, Paths, Source, pin_for};
+use tidewater_format::{Allowed, Open, Source};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member};
 use tidewater_plan::{Overrides, Planned};
 use tidewater_scans::Night;
-use tidewater_sql::{Explain, Sieve, Statement};
+use tidewater_sql::{Explain, Statement};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::retry::{digest_files, fingerprint};
+use crate::planner::JobRequest;
+use crate::retry::fingerprint;
 use crate::table_names::{find, find_path};
-use crate::{Client, Result, Snapshot, blocking, wrong_reply};
+use crate::{Client, Planner, Result, Snapshot, wrong_reply};
 
 /// A job's id, fixed before the cluster hears of the job.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +41,8 @@ pub struct Query {
     /// None if the table is to be found in the cluster.
     bound: Option<Bound>,
     /// For a table that is given by its path.
-    open: Arc<dyn Open>,
+    allowed: Allowed,
+    planner: Planner,
 }
 
 /// A statement, and the files whose columns it was checked against.
@@ -71,22 +73,26 @@ pub struct Prepared {
 
 impl Query {
     /// `paths` gives tables by name and path, and hides any cluster table of the same name.
-    pub async fn check(sql: String, paths: Vec<(String, String)>) -> Result<Self> {
-        Self::check_within(sql, paths, Allowed::anything()).await
+    pub async fn check(sql: String, paths: Vec<(String, String)>, planner: Planner) -> Result<Self> {
+        Self::check_within(sql, paths, Allowed::anything(), planner).await
     }
 
     /// As [`Query::check`], on behalf of somebody who may read less than this process can.
-    pub async fn check_within(sql: String, paths: Vec<(String, String)>, allowed: Allowed) -> Result<Self> {
-        let open = allowed.guard(Arc::new(Paths));
-        blocking(move || {
-            let table = tidewater_sql::table_name(&sql)?;
-            let bound = match find_path(&paths, &table)? {
-                Some(path) => Some(Bound::to_path(&sql, path, &*open)?),
-                None => None,
-            };
-            Ok(Self { sql, table, bound, open })
-        })
-        .await
+    pub async fn check_within(
+        sql: String,
+        paths: Vec<(String, String)>,
+        allowed: Allowed,
+        planner: Planner,
+    ) -> Result<Self> {
+        let table = planner.table_name(&sql).await?;
+        let bound = match find_path(&paths, &table)? {
+            Some(path) => {
+                let (source, statement, state) = planner.bind_path(&sql, path, &allowed).await?;
+                Some(Bound { source, statement, path: Some(path.into()), state })
+            }
+            None => None,
+        };
+        Ok(Self { sql, table, bound, allowed, planner })
     }
 
     /// The name of the table that it reads, unless that was given by its path.
@@ -105,56 +111,35 @@ impl Query {
     }
 
     /// The explanation of the plan for workers that need not exist.
-    pub async fn explain_for(self, workers: Vec<Member>, options: Options) -> Result<String> {
-        let bound = self.bound.ok_or_else(|| crate::no_table(&self.table))?;
-        Ok(bound.plan(self.sql, self.open, workers, false, options).await?.explanation)
-    }
-}
-
-impl Bound {
-    fn to_table(sql: &str, snapshot: &Snapshot) -> Result<Self> {
-        let source = snapshot.source();
-        let statement = tidewater_sql::plan(sql, &source.schema)?;
-        Ok(Self { source, statement, path: None, state: InputState::Table(snapshot.version) })
-    }
-
-    fn to_path(sql: &str, path: &str, open: &dyn Open) -> Result<Self> {
-        let (source, (statement, listed)) = pin_for(path, open, |source| {
-            let listed = digest_files(&source.files);
-            let statement = tidewater_sql::plan(sql, &source.schema)?;
-            if let Some(sieve) = Sieve::new(&statement.query) {
-                source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
-            }
-            Ok((statement, listed))
-        })?;
-        let state = match source.files.len() as u64 + source.folders.pruned_files {
-            0 => InputState::Absent,
-            _ => InputState::Files { listed, read: digest_files(&source.files) },
-        };
-        Ok(Self { source, statement, path: Some(path.into()), state })
+    pub async fn explain_for(mut self, workers: Vec<Member>, options: Options) -> Result<String> {
+        let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
+        Ok(self.plan(bound, None, workers, false, options).await?.explanation)
     }
 
     async fn plan(
         self,
-        sql: String,
-        open: Arc<dyn Open>,
+        bound: Bound,
+        table_files: Option<Arc<dyn Open>>,
         workers: Vec<Member>,
         is_encrypted: bool,
         options: Options,
     ) -> Result<Planned> {
-        blocking(move || {
-            Ok(tidewater_plan::plan(tidewater_plan::Request {
-                sql: &sql,
-                query: self.statement.query,
-                source: &self.source,
-                open: &*open,
-                workers: &workers,
-                is_encrypted,
-                destination: options.destination,
-                overrides: options.overrides,
-            })?)
-        })
-        .await
+        let request = JobRequest {
+            sql: self.sql,
+            query: bound.statement.query,
+            allowed: self.allowed,
+            workers,
+            is_encrypted,
+            destination: options.destination,
+            overrides: options.overrides,
+        };
+        self.planner.plan_job(request, bound.source, table_files).await
+    }
+
+    async fn bind_to_table(&self, snapshot: &Snapshot) -> Result<Bound> {
+        let source = snapshot.source();
+        let statement = self.planner.plan_statement(&self.sql, &source.schema).await?;
+        Ok(Bound { source, statement, path: None, state: InputState::Table(snapshot.version) })
     }
 }
 
@@ -172,13 +157,13 @@ impl Prepared {
 
 impl Client {
     /// Samples the input, and plans for the workers that are up now.
-    pub async fn prepare(&self, query: Query, options: Options) -> Result<Prepared> {
+    pub async fn prepare(&self, mut query: Query, options: Options) -> Result<Prepared> {
         let cluster = self.cluster().await?;
-        let (bound, open, input): (_, Arc<dyn Open>, _) = match query.bound {
-            Some(bound) => (bound, query.open, None),
+        let (bound, input) = match query.bound.take() {
+            Some(bound) => (bound, None),
             None => {
                 let snapshot = self.open_for_sql(&query.table).await?;
-                (Bound::to_table(&query.sql, &snapshot)?, self.remote.clone(), Some(snapshot))
+                (query.bind_to_table(&snapshot).await?, Some(snapshot))
             }
         };
         // To a leader that was only just elected, workers that are well still look to be joining.
@@ -192,8 +177,8 @@ impl Client {
         }
         let explain = bound.statement.explain;
         let fingerprint = fingerprint(&query.sql, bound.path.as_deref(), bound.state, &options);
-        let planning =
-            bound.plan(query.sql, open, workers, self.leader.dialer.credentials().is_some(), options);
+        let is_encrypted = self.leader.dialer.credentials().is_some();
+        let planning = query.plan(bound, Some(self.remote.clone()), workers, is_encrypted, options);
         let planned = match &input {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,

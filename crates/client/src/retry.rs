@@ -13,7 +13,7 @@ use tidewater_s3::Url;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::table_names::{find, find_path};
-use crate::{Client, Options, Query, Result, blocking, wrong_reply};
+use crate::{Client, Options, Planner, Query, Result, blocking, wrong_reply};
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 
@@ -34,15 +34,16 @@ impl Client {
         sql: &str,
         paths: &[(String, String)],
         options: &Options,
+        planner: Planner,
     ) -> Result<Fingerprint> {
-        let Ok(table) = tidewater_sql::table_name(sql) else {
+        let Ok(table) = planner.table_name(sql).await else {
             return Ok(fingerprint(sql, None, InputState::Unreadable, options));
         };
         let path = find_path(paths, &table)?.map(String::from);
         let input = match path.clone() {
             None => find(&self.tables().await?, &table, |summary| &summary.name)?
                 .map_or(InputState::Absent, |summary| InputState::Table(summary.version)),
-            Some(path) => match Query::check(sql.into(), paths.to_vec()).await {
+            Some(path) => match Query::check(sql.into(), paths.to_vec(), planner).await {
                 Ok(query) => query.files().expect("its table is given by a path"),
                 Err(_) if blocking(move || Ok(holds_nothing(&path))).await? => InputState::Absent,
                 Err(_) => InputState::Unreadable,

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_format::{Allowed, Open, Paths, Source, pin_for};
+use tidewater_format::{Allowed, Open, Paths, Source};
 use tidewater_sql::Sieve;
 
 use crate::fetch::read;
 use crate::table_names::find_path;
-use crate::{Client, Result, Snapshot, blocking};
+use crate::{Client, Planner, Result, Snapshot};
 
 pub struct Table {
     source: Source,
@@ -20,14 +20,16 @@ pub struct Table {
 
 impl Client {
     /// Finds the table that SQL means by this name. `paths` is as in [`crate::Query::check`].
-    pub async fn table(&self, name: &str, paths: &[(String, String)], allowed: &Allowed) -> Result<Table> {
-        if let Some(path) = find_path(paths, name)?.map(String::from) {
+    pub async fn table(
+        &self,
+        name: &str,
+        paths: &[(String, String)],
+        allowed: &Allowed,
+        planner: &Planner,
+    ) -> Result<Table> {
+        if let Some(path) = find_path(paths, name)? {
             let open = allowed.clone().guard(Arc::new(Paths));
-            return blocking(move || {
-                let (source, ()) = pin_for(&path, &*open, |_| Ok(()))?;
-                Ok(Table { source, open, snapshot: None })
-            })
-            .await;
+            return Ok(Table { source: planner.pin(path, allowed).await?, open, snapshot: None });
         }
         let snapshot = self.open_for_sql(name).await?;
         Ok(Table { source: snapshot.source(), open: self.remote.clone(), snapshot: Some(snapshot) })

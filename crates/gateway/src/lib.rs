@@ -10,6 +10,7 @@ mod token;
 mod web;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tidewater_client::Client;
@@ -28,6 +29,8 @@ pub struct Gateway {
     pub allowed: Allowed,
     /// How many Flight SQL queries may be under way at once, from planning to the last row.
     pub most_queries: u16,
+    /// How long the planning of one query may take.
+    pub planning_timeout: Duration,
     /// Puts a report into words, so that EXPLAIN ANALYZE reads as it does on the command line.
     pub describe: fn(&JobReport) -> String,
 }

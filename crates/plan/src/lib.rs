@@ -1,6 +1,6 @@
 //! From a query and a sample of its input to a job's plan.
 //!
-//! The planner runs in the client. It looks at a sample (`sample`), chooses how records are routed
+//! The planner runs in a child process of the client. It looks at a sample (`sample`), chooses how records are routed
 //! (`strategy`), divides a task's memory (`memory`), and gives each exchange its ranges and levels
 //! (`shape`). A wrong estimate costs time, and never memory or a right answer: tasks measure what
 //! they really get, and spill.
@@ -16,6 +16,7 @@ mod scans;
 mod shape;
 mod strategy;
 
+use serde::{Deserialize, Serialize};
 use tidewater_format::{Open, Source};
 use tidewater_model::{
     ByteCount, Destination, Expected, Failure, FileList, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan,
@@ -38,7 +39,7 @@ const EXPRESSION_TEXT: ByteCount = ByteCount::mib(4);
 const S3_CLIENT: ByteCount = ByteCount::mib(8);
 
 /// The user's word against the planner's.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Overrides {
     pub fan_in: Option<u32>,
     pub levels: Option<u32>,
@@ -63,6 +64,7 @@ pub struct Request<'a> {
     pub overrides: Overrides,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Planned {
     pub plan: JobPlan,
     /// What `EXPLAIN` prints.

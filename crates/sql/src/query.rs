@@ -8,13 +8,13 @@ use tidewater_model::Aggregate;
 
 use crate::scalar::{Scalar, Type};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Statement {
     pub explain: Explain,
     pub query: Query,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Explain {
     No,
     /// Show the plan, and run nothing.

@@ -6,11 +6,13 @@ use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use serde::{Deserialize, Serialize};
 use tidewater_model::Failure;
 
 use crate::{GroupEvaluator, Query, RowEvaluator, Sieve};
 
 /// Planned as its SELECT DISTINCT would be, and evaluated as if each row were a group.
+#[derive(Serialize, Deserialize)]
 pub struct Selection(pub(crate) Query);
 
 impl Selection {

@@ -31,6 +31,10 @@ fn main() -> ExitCode {
     if std::env::args_os().skip(1).eq([tidewater_executor::ARGUMENT]) {
         return tidewater_executor::main();
     }
+    if std::env::args_os().skip(1).eq([tidewater_client::PLANNER_ARGUMENT]) {
+        tidewater_machine::keep_spare_pages(CLIENT_SPARE_PAGES);
+        return tidewater_client::planner_main();
+    }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
     outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
 }

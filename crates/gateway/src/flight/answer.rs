@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    Client, Error, Explain, JobName, Options, Prepared, Query, Readable, Result, Snapshot, Table, blocking,
+    Client, Error, Explain, JobName, Options, Planner, Prepared, Query, Readable, Result, Snapshot, Table,
 };
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobReport, JobState};
 use tidewater_sql::{Reading, Selection};
@@ -24,6 +24,7 @@ pub struct Checked {
     sql: String,
     reading: Reading,
     table: Option<Table>,
+    planner: Planner,
 }
 
 pub enum Answer {
@@ -41,16 +42,18 @@ pub struct Job {
 }
 
 impl Checked {
+    /// Dropping the future stops the planning.
     pub async fn new(gateway: &Gateway, sql: String) -> Result<Self> {
-        let text = sql.clone();
-        let table = match blocking(move || Ok(tidewater_sql::any_table_name(&text)?)).await? {
-            Some(name) => Some(gateway.client.table(&name, &gateway.tables, &gateway.allowed).await?),
+        let planner = Planner::new(gateway.planning_timeout);
+        let table = match planner.any_table_name(&sql).await? {
+            Some(name) => {
+                Some(gateway.client.table(&name, &gateway.tables, &gateway.allowed, &planner).await?)
+            }
             None => None,
         };
-        let (text, schema) =
-            (sql.clone(), table.as_ref().map_or_else(|| Schema::empty().into(), Table::schema));
-        let reading = blocking(move || Ok(tidewater_sql::plan_reading(&text, &schema)?)).await?;
-        Ok(Self { sql, reading, table })
+        let schema = table.as_ref().map_or_else(|| Schema::empty().into(), Table::schema);
+        let reading = planner.plan_reading(&sql, &schema).await?;
+        Ok(Self { sql, reading, table, planner })
     }
 
     /// Gives the result's columns, and runs nothing.
@@ -78,8 +81,7 @@ impl Checked {
         close(self.table).await;
         let (client, mut abandoned) = (&gateway.client, std::pin::pin!(abandoned));
         let turn = unless(&mut abandoned, async { Ok(planners.acquire().await) }).await?;
-        // Sampling is done on threads that cannot be called off, so the turn lasts until they end.
-        let prepared = prepare(gateway, self.sql).await?;
+        let prepared = unless(&mut abandoned, prepare(gateway, self.sql, self.planner)).await?;
         drop(turn);
         let (explain, explanation) = (prepared.explain, prepared.explanation().to_string());
         if explain == Explain::Plan {
@@ -95,13 +97,16 @@ impl Checked {
     }
 }
 
-async fn prepare(gateway: &Gateway, sql: String) -> Result<Prepared> {
+async fn prepare(gateway: &Gateway, sql: String, planner: Planner) -> Result<Prepared> {
     let destination = Destination { table: None, copies: RESULT_COPIES };
-    let query = Query::check_within(sql, gateway.tables.clone(), gateway.allowed.clone()).await?;
+    let query = Query::check_within(sql, gateway.tables.clone(), gateway.allowed.clone(), planner).await?;
     gateway.client.prepare(query, Options { destination, overrides: Default::default() }).await
 }
 
-async fn unless<T>(abandoned: impl Future<Output = ()>, work: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn unless<T>(
+    abandoned: impl Future<Output = ()>,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
     tokio::select! {
         biased;
         () = abandoned => Err(gone()),

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
 use arrow_flight::sql::{Command, CommandGetTables, SqlInfo, SqlSupportedTransaction};
-use tidewater_client::Error;
+use tidewater_client::{Error, Planner};
 use tidewater_sql::{CATALOG, SCHEMA};
 use tonic::Status;
 
@@ -64,7 +64,8 @@ async fn tables(gateway: &Gateway, asked: &CommandGetTables) -> Result<Vec<(Stri
         if asked.include_schema
             && list(asked.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
-            match gateway.client.table(&entry.0, &gateway.tables, &gateway.allowed).await {
+            let planner = Planner::new(gateway.planning_timeout);
+            match gateway.client.table(&entry.0, &gateway.tables, &gateway.allowed, &planner).await {
                 Ok(table) => {
                     entry.1 = table.schema();
                     table.close().await;

@@ -23,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::answer::{Answer, Checked, Job, gone};
+use super::answer::{Answer, Checked, Job, gone, unless};
 use super::status::{internal, status};
 use crate::Gateway;
 
@@ -137,7 +137,7 @@ impl Queries {
     async fn see_through(&self, sql: String, mut caller: oneshot::Sender<Result<Offer>>) -> Job {
         let mut job = Job::new();
         let answering = async {
-            let checked = Checked::new(&self.gateway, sql).await?;
+            let checked = unless(caller.closed(), Checked::new(&self.gateway, sql)).await?;
             checked.answer(&self.gateway, &self.planners, &mut job, caller.closed()).await
         };
         let outcome = match answering.await {

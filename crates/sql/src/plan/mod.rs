@@ -28,6 +28,7 @@ use std::thread;
 
 use arrow::datatypes::Schema;
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err};
+use serde::{Deserialize, Serialize};
 use tidewater_model::Failure;
 
 pub use self::parameters::Placeholders;
@@ -41,6 +42,7 @@ const NO_TABLE: &str = "the query names no table: add FROM";
 const NO_AGGREGATE: &str = "a query that does not aggregate; add GROUP BY, an aggregate or DISTINCT";
 
 /// What it takes to answer a statement.
+#[derive(Serialize, Deserialize)]
 pub enum Reading {
     Job(Statement),
     Selection(Selection),

@@ -181,6 +181,8 @@ pub struct Run {
     #[command(flatten)]
     pub patience: Patience,
     #[command(flatten)]
+    pub planning: Planning,
+    #[command(flatten)]
     pub copies: Copies,
 
     #[command(flatten, next_help_heading = "Overruling the planner")]
@@ -246,6 +248,14 @@ pub struct Patience {
     #[arg(long, value_name = "TIME", env = "TIDEWATER_PATIENCE", default_value = "30s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub patience: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Planning {
+    /// How long the planning of a query may take before it is refused. CSV input adds 1 s for each 10 MiB
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub planning_timeout: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Args)]

@@ -9,7 +9,7 @@ use tidewater_model::ByteCount;
 
 use super::logging::Logging;
 use super::security::Door;
-use super::{Patience, Pin, memory_cap, named_path};
+use super::{Patience, Pin, Planning, memory_cap, named_path};
 
 #[derive(Debug, Args)]
 pub struct Serve {
@@ -37,6 +37,8 @@ pub struct Serve {
     #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     pub max_queries: u16,
+    #[command(flatten)]
+    pub planning: Planning,
     #[command(flatten)]
     pub patience: Patience,
     #[command(flatten)]

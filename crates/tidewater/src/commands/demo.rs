@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, JobName, Options, Overrides, Query};
+use tidewater_client::{Client, JobName, Options, Overrides, Planner, Query};
 use tidewater_model::Destination;
 use tidewater_scans::{Night, ROLLUP};
 
@@ -16,6 +16,7 @@ use crate::terminal::report::describe;
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print};
 
+const PLANNING_TIMEOUT: Duration = Duration::from_secs(300);
 const ROWS_PER_FILE: u64 = 1_000_000;
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -62,8 +63,11 @@ async fn ask(
 ) -> Result<Follower> {
     let destination = Destination { table: save.map(String::from), copies: 3 };
     let options = Options { destination, overrides: Overrides::default() };
-    let prepared =
-        interrupts.guard(async { client.prepare(Query::check(sql, tables).await?, options).await }).await?;
+    let prepared = interrupts
+        .guard(async {
+            client.prepare(Query::check(sql, tables, Planner::new(PLANNING_TIMEOUT)).await?, options).await
+        })
+        .await?;
     let name = JobName::new(None);
     let format = save.is_none().then_some(Format::Table);
     let mut follower = Follower::new(name.id, Delivery { format, ..Delivery::default() }).await?;

@@ -1,7 +1,7 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
 use tidewater_client::{
-    Client, Explain, InputState, JobName, Options, Overrides, Prepared, Query, check_table_names,
+    Client, Explain, InputState, JobName, Options, Overrides, Planner, Prepared, Query, check_table_names,
 };
 use tidewater_model::{Destination, Failure, FailureKind};
 
@@ -93,8 +93,8 @@ impl Running {
             Some(path) => std::fs::read_to_string(path).map_err(unusable(path))?,
             None => self.args.sql.clone().unwrap_or_default(),
         };
-        let query =
-            while_doing("Looking at the input", Query::check(sql.clone(), self.args.tables.clone())).await;
+        let checking = Query::check(sql.clone(), self.args.tables.clone(), self.planner());
+        let query = while_doing("Looking at the input", checking).await;
         let Some(cluster) = &self.args.cluster else { return self.prepare_alone(query?).await };
         // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
         let query = if self.name.repeatable { query } else { Ok(query?) };
@@ -117,7 +117,8 @@ impl Running {
 
     /// Succeeds if a request whose planning failed with `cause` is a retry of one that was accepted.
     async fn recognize_unplanned(&mut self, client: &Client, sql: &str, cause: Failure) -> Result<()> {
-        let fingerprint = client.fingerprint_unplanned(sql, &self.args.tables, &self.options()).await?;
+        let fingerprint =
+            client.fingerprint_unplanned(sql, &self.args.tables, &self.options(), self.planner()).await?;
         let is_unreadable = fingerprint.input == InputState::Unreadable;
         match client.recognize(self.name.id, fingerprint).await {
             Ok(true) => self.is_retry = true,
@@ -151,6 +152,10 @@ impl Running {
             self.follower.bind_to_request(prepared.fingerprint, true)?;
         }
         Ok(Some((client, Some(prepared))))
+    }
+
+    fn planner(&self) -> Planner {
+        Planner::new(self.args.planning.planning_timeout)
     }
 
     fn options(&self) -> Options {

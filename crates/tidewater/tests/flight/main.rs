@@ -45,6 +45,16 @@ fn a_job_ends_with_its_client_or_its_gateway() {
 }
 
 #[test]
+fn planning_holds_its_place_and_stops_with_its_client() {
+    check(1, &["--max-queries", "1", "--planning-timeout", "1h"], "planning", "cancelling");
+}
+
+#[test]
+fn planning_that_never_ends_or_crashes_fails_only_its_query() {
+    check(1, &["--max-queries", "1", "--planning-timeout", "10s"], "planning", "failing");
+}
+
+#[test]
 fn a_large_result_streams_in_bounded_memory_and_is_released() {
     check(3, &[], "lifetimes", "streaming");
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use common::{Cluster, Running, Signal, check_workers, descendants, duckdb, eventually, is_alive, signal};
+use tidewater_machine::process::cpu_time;
 
 /// Many splits, of which only one has the bad row.
 fn table_with_one_bad_row(cluster: &Cluster, how: &str) -> String {
@@ -133,4 +134,62 @@ fn executors_that_are_killed_from_outside_cost_only_a_retry() {
     }
     assert_eq!(job.wait().succeeded().stdout, "n,s\n10000000,59999997\n");
     assert_eq!(worker_pids(&cluster), pids);
+}
+
+/// Saves a table in the cluster, and gives the `--table` argument for the same rows in a file.
+fn tables_that_loop(cluster: &Cluster) -> String {
+    let path = cluster.path("loop.csv");
+    fs::write(&path, "a,how\n1,loop\n").unwrap();
+    let table = format!("t={path}");
+    cluster.run(&["run", "SELECT DISTINCT a, how FROM t", "--table", &table, "--save", "saved"]).succeeded();
+    table
+}
+
+const ENDLESS_PLANNING: [&str; 4] = [
+    "SELECT count(*) FROM t WHERE a < levenshtein(repeat('a', 500000), repeat('b', 500000))",
+    "SELECT count(*) FROM saved WHERE a < misbehave('loop')",
+    "SELECT sum(misbehave(how)) FROM t",
+    "SELECT sum(misbehave(how)) FROM saved",
+];
+
+#[test]
+fn planning_that_never_ends_times_out() {
+    let cluster = Cluster::start(3);
+    let table = tables_that_loop(&cluster);
+    for sql in ENDLESS_PLANNING {
+        let arguments = ["run", sql, "--table", &table, "--planning-timeout", "2s"];
+        cluster.run(&arguments).ended_with(3, "planning timed out after 2s");
+        let repeatable = [&arguments[..], &["--request-id", "endless"]].concat();
+        cluster.run(&repeatable).ended_with(3, "planning timed out after 2s");
+    }
+}
+
+#[test]
+fn planning_stops_when_its_client_is_interrupted_or_killed() {
+    let cluster = Cluster::start(3);
+    let table = tables_that_loop(&cluster);
+    for sql in ENDLESS_PLANNING {
+        for sent in [Signal::INT, Signal::KILL] {
+            let client = cluster.spawn(&["run", sql, "--table", &table, "--planning-timeout", "1h"]);
+            let planner = eventually("a planner to spin", || {
+                let is_spinning = |pid: &u32| cpu_time(*pid).is_ok_and(|used| used.as_millis() > 500);
+                descendants(client.pid()).into_iter().find(is_spinning)
+            });
+            signal(client.pid(), sent);
+            eventually("the planner to end", || (!is_alive(planner)).then_some(()));
+            if sent == Signal::INT {
+                client.wait().ended_with(1, "cancelled by Ctrl-C");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_crash_in_planning_is_reported() {
+    let cluster = Cluster::start(1);
+    let table = table_with_one_bad_row(&cluster, "nothing");
+    for (how, cause) in [("panic", "misbehave() was asked to panic"), ("abort", "SIGABRT")] {
+        let sql = format!("SELECT count(*) FROM t WHERE k < misbehave('{how}')");
+        cluster.run(&["run", &sql, "--table", &table]).ended_with(1, cause);
+    }
 }

@@ -1,0 +1,61 @@
+"""Planning that never ends, or crashes. The gateway has one place, so each step shows that the last gave it back."""
+
+import contextlib
+import subprocess
+import sys
+from pathlib import Path
+
+from adbc_driver_flightsql import dbapi
+from harness import eventually
+from rig import GATEWAY_PID, connect, raises, rows, same, write_outside
+
+CONSTANT = "SELECT count(*) FROM outside WHERE n < misbehave('loop')"
+SAMPLED = "SELECT sum(misbehave(how)) FROM outside"
+
+
+def planners():
+    """The processor time of each of the gateway's children, in clock ticks."""
+    ticks = []
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            fields = stat.read_text().rpartition(")")[2].split()
+            if int(fields[1]) == GATEWAY_PID:
+                ticks.append(int(fields[11]) + int(fields[12]))
+    return ticks
+
+
+def check_recovery(connection):
+    eventually("the planner to end", lambda: not planners())
+    same(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
+
+
+def cancelling():
+    write_outside("SELECT 1 AS n, 'loop' AS how")
+    # The driver prepares a statement first, unless it is given the text to run directly.
+    prepared = "rig.rows(connection, {!r})"
+    direct = "c = connection.cursor(); s = c.adbc_statement; s.set_sql_query({!r}); s.execute_query()"
+    with connect() as connection:
+        for call in [prepared.format(CONSTANT), direct.format(CONSTANT), prepared.format(SAMPLED)]:
+            script = f"import rig; connection = rig.connect(); {call}"
+            with subprocess.Popen([sys.executable, "-B", "-c", script]) as client:
+                try:
+                    eventually("a planner to spin", lambda: any(ticks > 50 for ticks in planners()))
+                    with raises(dbapi.InternalError, "busy with 1 quer"):
+                        rows(connection, "SELECT 1")
+                finally:
+                    client.kill()
+            check_recovery(connection)
+
+
+def failing():
+    write_outside("SELECT 1 AS n, 'loop' AS how")
+    with connect() as connection:
+        for sql, words in [
+            (CONSTANT, "planning timed out after 10s"),
+            (SAMPLED, "planning timed out after 10s"),
+            ("SELECT misbehave('abort')", "SIGABRT"),
+            ("SELECT misbehave('panic')", "misbehave() was asked to panic"),
+        ]:
+            with raises(dbapi.InternalError, words):
+                rows(connection, sql)
+            check_recovery(connection)
