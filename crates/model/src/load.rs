@@ -88,8 +88,8 @@ pub struct Slowness {
     /// Its rate and its peers' rate at the time of the verdict.
     pub rate: u64,
     pub peer_rate: u64,
-    /// How fast its runs can be fetched. None while it serves them about as well as any other worker.
-    pub serving_bytes_per_second: Option<u64>,
+    /// A cautious estimate of how fast its runs can be fetched.
+    pub serving_bytes_per_second: u64,
 }
 
 impl Slowness {

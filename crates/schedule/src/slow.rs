@@ -51,9 +51,7 @@ impl Schedule {
                 self.update_worker(worker, now, |worker| worker.is_slow = true);
                 restart_attempts_elsewhere(&mut self.execution, worker, now);
             }
-            if let Some(bytes_per_second) = slowness.serving_bytes_per_second {
-                self.recompute_runs_if_faster(worker, bytes_per_second, now);
-            }
+            self.recompute_runs_if_faster(worker, slowness.serving_bytes_per_second, now);
         }
     }
 

@@ -66,7 +66,7 @@ impl Script {
         tasks
     }
 
-    fn slow_down_first(&mut self, serving_bytes_per_second: Option<u64>) {
+    fn slow_down_first(&mut self, serving_bytes_per_second: u64) {
         let slowness = Slowness { measure: Measure::Link, rate: 1, peer_rate: 10, serving_bytes_per_second };
         self.schedule.set_slow_workers(&[(FIRST, slowness)], self.now);
     }
@@ -79,7 +79,7 @@ impl Script {
 
 #[test]
 fn a_slow_workers_runs_are_recomputed_only_if_fetching_them_would_take_longer() {
-    for (serving_bytes_per_second, recomputed) in [(None, 0), (Some(100 << 20), 0), (Some(1 << 20), 5)] {
+    for (serving_bytes_per_second, recomputed) in [(100 << 20, 0), (1 << 20, 5), (0, 5)] {
         let mut script = Script::new();
         (0..5).for_each(|_| _ = script.round(&[0, 1, 2, 3]));
         script.slow_down_first(serving_bytes_per_second);
@@ -94,14 +94,14 @@ fn a_slow_workers_runs_are_recomputed_only_if_fetching_them_would_take_longer() 
 #[test]
 fn a_slow_worker_is_used_again_when_it_recovers_or_too_few_others_are_left() {
     let mut script = Script::new();
-    script.slow_down_first(None);
+    script.slow_down_first(0);
     assert_eq!(script.take(FIRST), None);
     script.schedule.set_slow_workers(&[], script.now);
     assert!(script.take(FIRST).is_some());
 
-    script.slow_down_first(None);
+    script.slow_down_first(0);
     (2..4).for_each(|id| script.schedule.worker_lost(WorkerId(id), script.now));
-    script.slow_down_first(None);
+    script.slow_down_first(0);
     assert!(script.take(FIRST).is_some());
 }
 

@@ -61,8 +61,6 @@ struct Verdict {
     slowness: Slowness,
     since: Duration,
     good_probes: u8,
-    /// Whether readers were waiting for the worker in its previous window.
-    was_awaited: bool,
 }
 
 /// What one review works out once for all workers.
@@ -133,11 +131,9 @@ impl SlowWorkers {
         }
         let survey = self.survey(now);
         for worker in unreviewed {
-            let changed = match self.verdicts.contains_key(&worker) {
-                true => self.review_serving(worker, &survey),
-                false => self.judge(worker, &survey, now),
-            };
-            changes.extend(changed.map(|slowness| (worker, Some(slowness))));
+            if !self.verdicts.contains_key(&worker) {
+                changes.extend(self.judge(worker, &survey, now).map(|slowness| (worker, Some(slowness))));
+            }
         }
         changes
     }
@@ -214,10 +210,10 @@ impl SlowWorkers {
             .fold(rate, u64::saturating_add);
         let serving_bytes_per_second = match measure {
             // Every request may have to wait out a pause, however little it asks for.
-            Measure::Pauses => Some(0),
-            // The threads that serve runs have a higher priority than tasks, and may be unaffected.
-            Measure::Processor => None,
-            Measure::Disk | Measure::Link => Some(rate),
+            Measure::Pauses => 0,
+            // Serving takes processor time too, so only what it is seen to send can be counted on.
+            Measure::Processor => history.load.sent_bytes_per_second,
+            Measure::Disk | Measure::Link => rate,
         };
         (shared_rate.saturating_mul(SLOW_FACTOR) < peer_rate).then_some(Slowness {
             measure,
@@ -225,18 +221,6 @@ impl SlowWorkers {
             peer_rate,
             serving_bytes_per_second,
         })
-    }
-
-    /// Notices when a slow worker that was thought to serve its runs well keeps its readers waiting.
-    fn review_serving(&mut self, worker: WorkerId, survey: &Survey) -> Option<Slowness> {
-        let verdict = self.verdicts.get_mut(&worker)?;
-        let is_awaited = survey.awaited.contains(&worker);
-        let was_awaited = std::mem::replace(&mut verdict.was_awaited, is_awaited);
-        if !(is_awaited && was_awaited) || verdict.slowness.serving_bytes_per_second.is_some() {
-            return None;
-        }
-        verdict.slowness.serving_bytes_per_second = Some(self.workers[&worker].load.sent_bytes_per_second);
-        Some(verdict.slowness)
     }
 
     /// The lower quartile of the rates of the healthy workers that do not share the resource with this one.
@@ -281,7 +265,7 @@ impl History {
 
 impl Verdict {
     fn new(slowness: Slowness, since: Duration) -> Self {
-        Self { slowness, since, good_probes: 0, was_awaited: false }
+        Self { slowness, since, good_probes: 0 }
     }
 }
 
