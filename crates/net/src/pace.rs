@@ -1,7 +1,8 @@
 //! A limit on the rate of a worker's data, in one direction.
 //!
 //! Bytes are paid for before they move, a slice at a time, in the order of asking. So however many
-//! connections there are, they share the rate evenly and together never get ahead of it.
+//! connections there are, they share the rate evenly and together never get ahead of it. The exception is
+//! a small message, which is paid for but need not wait for a short queue, as on a link with fair queueing.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,6 +14,9 @@ use tokio::time::{Instant, sleep_until};
 
 /// Unused time is kept for this long, which makes up for timers that fire late.
 const BURST: Duration = Duration::from_millis(20);
+/// A request takes several of these, and each would otherwise wait behind a slice of every transfer.
+const SMALL_MESSAGE_BYTES: usize = 512;
+const MAX_SKIPPED_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -36,7 +40,8 @@ impl Pace {
             *paid_until = start + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s as f64);
             *paid_until
         };
-        if due > now {
+        let may_skip = if wanted <= SMALL_MESSAGE_BYTES { MAX_SKIPPED_WAIT } else { Duration::ZERO };
+        if due > now + may_skip {
             sleep_until(due).await;
         }
         bytes
