@@ -34,6 +34,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Width classes, ranks, and compressing partials](width-classes.md) | Two bits choose the width of each number, and the second exchange is compressed too | |
 | [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class | |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
+| [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs rather than rows, and measure compression | |
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
 | [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | `06cae0e` |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |

@@ -13,7 +13,7 @@ curve on logarithmic axes, and the slope is taken to hold.
 
 **It errs high,** as it was meant to: on 16 million rows it expects 1.1 million routes and 1.4 million customers, where
 the whole result has 403,273 rows. The cost is more ranges than needed, and a disk estimate of 26.5 GiB for a job on
-1,000 workers that writes about 20.
+1,000 workers that writes about 20. [A closer estimator](estimating-groups.md) has since replaced it for most inputs.
 
 **A wrong guess: that a key seen twice is evidence of few keys.** A test input made of the same files many times over
 was planned as two ranges, because no key was seen only once. Sorted input would do the same, since there a key's rows

@@ -5,7 +5,9 @@
 //! (`shape`). A wrong estimate costs time, and never memory or a right answer: tasks measure what
 //! they really get, and spill.
 
+mod cardinality;
 mod check;
+mod compression;
 mod dividers;
 mod explain;
 mod memory;

@@ -10,6 +10,8 @@ use tidewater_run::packed_bytes;
 use tidewater_sql::{Query, RowEvaluator, Rows};
 
 use crate::Program;
+use crate::cardinality::{Cardinality, Spectrum};
+use crate::compression::compression_ratio;
 use crate::dividers::SortKeys;
 use crate::overhead::key_lane_bytes;
 
@@ -28,6 +30,11 @@ const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
 const MANY_KEYS: usize = 1024;
 /// What is taken to pass a filter that none of the sample passed.
 const GUESSED_SHARE: f64 = 0.1;
+/// A sample cannot tell unique values from those that repeat far apart, as in input that is in time order. A
+/// query counts distinct values because they do repeat, so each is then assumed to be in this many rows.
+const ASSUMED_ROWS_PER_VALUE: f64 = 4.0;
+/// A sample of more than this share of the rows would have seen the repeats.
+const MAX_SHARE_THAT_MISSES_REPEATS: f64 = 0.1;
 
 pub struct Sample {
     pub sampled_rows: usize,
@@ -59,15 +66,15 @@ pub struct DistinctColumn {
     /// The hashes of the values that are too common to route by, and their share of the rows.
     pub hot: Vec<u64>,
     pub hot_share: f64,
+    /// The size of its rows in a run, over their packed size.
+    pub compression_ratio: f64,
 }
 
 /// How varied the keys of one stream are, and how large its records.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Spread {
     records: f64,
-    distinct: f64,
-    /// Keys seen in one place only, however often: in sorted input, a key's rows come together.
-    seen_once: f64,
+    cardinality: Cardinality,
     /// One record, packed, as an input row gives it.
     pub packed_bytes: f64,
     /// One record, as a group in a table.
@@ -76,14 +83,8 @@ pub struct Spread {
 
 impl Spread {
     /// How many different keys this many records have.
-    ///
-    /// The share of keys seen only once is the slope of that curve on logarithmic axes, by the
-    /// Good-Turing argument. The slope is taken to hold, which errs on the high side.
     pub fn distinct_in(&self, records: f64) -> f64 {
-        if self.records == 0.0 {
-            return records.min(1.0);
-        }
-        (self.distinct * (records / self.records).powf(self.seen_once / self.distinct)).min(records)
+        self.cardinality.keys_in(records)
     }
 
     /// How many records are left of this many, after a combiner with `memory`.
@@ -123,12 +124,14 @@ fn survey(
         table += batch.group_bytes() * batch.rows;
     }
     all.sort_unstable();
-    let (keys, records) = (|| all.chunk_by(|a, b| a ^ b <= BATCH_MASK), all.len() as f64);
+    let mut spectrum = Spectrum::default();
+    for sightings in all.chunk_by(|a, b| a ^ b <= BATCH_MASK) {
+        spectrum.add_key(sightings.len(), sightings[sightings.len() - 1] - sightings[0] <= 1);
+    }
+    let records = all.len() as f64;
     let spread = Spread {
         records,
-        distinct: keys().count() as f64,
-        seen_once: keys().filter(|sightings| sightings[sightings.len() - 1] - sightings[0] <= 1).count()
-            as f64,
+        cardinality: spectrum.cardinality(),
         packed_bytes: packed as f64 / records.max(1.0),
         table_bytes: table as f64 / records.max(1.0),
     };
@@ -279,6 +282,24 @@ impl DistinctColumn {
             pairs: (0..grouping.sets()).map(pairs).collect(),
             hot: hot().map(|sightings| sightings[0]).collect(),
             hot_share: hot().map(<[u64]>::len).sum::<usize>() as f64 / values.records.max(1.0),
+            compression_ratio: match program.compresses {
+                true => compression_ratio(program, grouping, column, sample),
+                false => 1.0,
+            },
+        }
+    }
+
+    /// Whether the sample cannot show how often a value repeats in this many rows.
+    pub fn hides_repeats(&self, rows: f64) -> bool {
+        self.values.cardinality.has_no_repeats() && self.values.records < rows * MAX_SHARE_THAT_MISSES_REPEATS
+    }
+
+    /// How many different pairs of a group and a value one grouping set has in this many rows.
+    pub fn distinct_pairs(&self, set: usize, rows: f64) -> f64 {
+        if self.hides_repeats(rows) {
+            rows / ASSUMED_ROWS_PER_VALUE
+        } else {
+            self.pairs[set].distinct_in(rows)
         }
     }
 }

@@ -8,6 +8,8 @@ use crate::{Program, Purpose, Route, Shares};
 
 /// Adding up a lane widens it, so a partial is about this many times the size of a row.
 const PARTIAL_GROWTH: f64 = 1.7;
+/// What compression leaves of such partials. The sample has none to measure, since its groups are so small.
+const PARTIAL_COMPRESSION_RATIO: f64 = 0.7;
 /// Pairs cost a table lookup for every set at the map, so they must at least halve the bytes.
 const PAIRS_MUST_SAVE: f64 = 2.0;
 /// A large combiner halves the run buffer, so it must leave less than this share of the bytes.
@@ -23,6 +25,8 @@ pub struct Part {
     pub record_bytes: f64,
     /// With none, records are not combined before the reduce.
     pub spread: Option<Spread>,
+    /// The size of its records in a compressed run, over `record_bytes`.
+    pub compression_ratio: f64,
 }
 
 /// An estimate of what goes through an exchange.
@@ -48,13 +52,34 @@ impl Part {
 }
 
 fn bytes(parts: &[Part], runs: f64, memory: f64) -> f64 {
-    let memory = memory / parts.iter().filter(|part| part.spread.is_some()).count().max(1) as f64;
-    parts.iter().map(|part| part.bytes(runs, memory)).sum()
+    // Tables that need less than an equal share leave the rest to the others, as in the combiner itself.
+    let table_bytes =
+        |part: &Part| Some(part.spread?.distinct_in(part.records / runs) * part.spread?.table_bytes);
+    let mut tables: Vec<f64> = parts.iter().filter_map(table_bytes).collect();
+    tables.sort_by(|a, b| b.total_cmp(a));
+    let mut free = memory;
+    while let Some(&smallest) =
+        tables.last().filter(|&&bytes| tables.len() > 1 && bytes <= free / tables.len() as f64)
+    {
+        free -= smallest;
+        tables.pop();
+    }
+    let share = free / tables.len().max(1) as f64;
+    parts.iter().map(|part| part.bytes(runs, share)).sum()
 }
 
 impl Flow {
     pub fn bytes(&self, runs: f64, combiner: f64) -> f64 {
         bytes(&self.parts, runs, combiner)
+    }
+
+    /// The size of the runs that reach the exchange, over their packed size.
+    pub fn compression_ratio(&self, runs: f64) -> f64 {
+        let compress =
+            |part: &Part| Part { record_bytes: part.record_bytes * part.compression_ratio, ..part.clone() };
+        let compressed: Vec<_> = self.parts.iter().map(compress).collect();
+        let combiner = self.producer.combiner as f64;
+        bytes(&compressed, runs, combiner) / self.bytes(runs, combiner).max(1.0)
     }
 
     /// How many times over the exchange's reducers, taken together, would fill one task's memory.
@@ -83,6 +108,7 @@ impl Strategy {
             records: sample.rows,
             record_bytes: spread.packed_bytes * growth + 1.0,
             spread: Some(*spread),
+            compression_ratio: 1.0,
         };
         // Until the end of this, the program has the large combiner that pairs and partials would get.
         let combiner = Shares::map(program).combiner as f64;
@@ -94,8 +120,12 @@ impl Strategy {
         for (at, column) in sample.columns.iter().enumerate() {
             let name = arguments[grouping.distinct_argument(at)].name();
             let pairs: Vec<_> = column.pairs.iter().map(|pairs| combined(pairs, 1.0)).collect();
-            let mut rows =
-                Part { records: sample.rows, record_bytes: column.values.packed_bytes + 0.5, spread: None };
+            let mut rows = Part {
+                records: sample.rows,
+                record_bytes: column.values.packed_bytes + 0.5,
+                spread: None,
+                compression_ratio: column.compression_ratio,
+            };
             let (as_rows, as_pairs) = (rows.bytes(1.0, 0.0), after_map(&pairs));
             if as_pairs * PAIRS_MUST_SAVE < as_rows || column.hot_share > 0.5 {
                 reasons.push(by_pair_reason(name, column, as_pairs, as_rows));
@@ -127,8 +157,23 @@ impl Strategy {
         let combinable: Vec<_> = sent.iter().filter(|part| part.spread.is_some()).cloned().collect();
         let uncombined: f64 = combinable.iter().map(|part| part.records * part.record_bytes).sum();
         program.map_combines = after_map(&combinable) < uncombined * COMBINER_MUST_LEAVE;
-        Self { flows: flows(program, sample, first, partials), reasons }
+        let partials =
+            partials.into_iter().enumerate().map(|(set, part)| after_distinct(sample, program, set, part));
+        Self { flows: flows(program, sample, first, partials.collect()), reasons }
     }
+}
+
+/// A grouping set's partials, as the tasks that count distinct values give them to their combiners. All the rows
+/// of a value come together there, so a group gets one record for each of its values, and not for each row.
+fn after_distinct(sample: &Sample, program: &Program, set: usize, partials: Part) -> Part {
+    if sample.columns.is_empty() {
+        return partials;
+    }
+    let pairs: f64 = sample.columns.iter().map(|column| column.distinct_pairs(set, sample.rows)).sum();
+    let groups = sample.groups[set].distinct_in(sample.rows);
+    let is_compressed = program.compresses && program.routes_by_value();
+    let compression_ratio = if is_compressed { PARTIAL_COMPRESSION_RATIO } else { 1.0 };
+    Part { records: pairs.max(groups).min(sample.rows), compression_ratio, ..partials }
 }
 
 fn flows(program: &Program, sample: &Sample, distinct: Vec<Part>, partials: Vec<Part>) -> Vec<Flow> {
@@ -138,6 +183,7 @@ fn flows(program: &Program, sample: &Sample, distinct: Vec<Part>, partials: Vec<
         records: groups.min(program.query.limit().unwrap_or(u64::MAX) as f64),
         record_bytes,
         spread: None,
+        compression_ratio: 1.0,
     };
     let result = if program.query.is_ordered() { vec![result] } else { Vec::new() };
     let mut producer = Shares::map(program);
