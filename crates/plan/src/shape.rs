@@ -294,8 +294,13 @@ impl<'a> Planner<'a> {
             self.hop_seconds(runs.bytes, ranges.into(), sources * buckets, runs.spills() * ways * buckets);
         seconds += f64::from(ranges) * sources * LISTING_S;
         seconds += if is_one_pass { 0.0 } else { runs.bytes * PASS_BYTE_S / slots };
-        let exchange =
-            Exchange { name: flow.purpose.name().into(), ranges, merges, merges_on_reducers: false };
+        let exchange = Exchange {
+            name: flow.purpose.name().into(),
+            ranges,
+            merges,
+            merges_on_reducers: false,
+            prefetchers: Vec::new(),
+        };
         let program = ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets: 1 };
         let considered = Vec::new();
         Shaped {
@@ -352,6 +357,7 @@ impl<'a> Planner<'a> {
                 ranges,
                 merges: vec![level],
                 merges_on_reducers: true,
+                prefetchers: Vec::new(),
             },
             program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
             is_one_pass,

@@ -16,6 +16,7 @@
 //! [`Run`], which finds a range's blocks, and [`Unpacker`] turns them back into batches.
 
 mod block;
+mod block_file;
 mod builder;
 mod compress;
 mod layout;
@@ -26,6 +27,7 @@ mod unpack;
 mod write;
 
 pub use block::{Block, BlockReader, Corrupt, Seal};
+pub use block_file::BlockFile;
 pub use builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};
 pub use compress::Codebook;
 pub use pack::packed_bytes;

@@ -297,8 +297,9 @@ impl Fetcher {
             header => header?,
         };
         let body_bytes = header.body_bytes();
-        if holder != self.shuffle.dialer.me() {
-            stats.count_transfer(ByteCount(body_bytes));
+        let is_all_prefetched = header.prefetched_bytes > 0 && header.prefetched_bytes == body_bytes;
+        if holder != self.shuffle.dialer.me() && !is_all_prefetched {
+            stats.count_transfer(ByteCount(body_bytes - header.prefetched_bytes));
         }
         if matches!(extent, Extent::AllIfAtMost(_)) {
             self.inputs[id.source].covers = Some(Arc::new(self.target.join(&header.covers)?));
