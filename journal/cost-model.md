@@ -21,7 +21,8 @@ the length of the stage's last task: 19 on 8 workers, and about 9 on 100. A dire
 
 Its choice was the best of those tried at 8, 61 and 100 machines, and level with the best at 800 workers on one. Its
 *seconds* are too low, and are not a forecast. **It knows nothing of the disk:** at 1,000 operations a second it is 1.6
-times slower than `--levels 2`. Measuring the disks as jobs run would cure that, and was not built.
+times slower than `--levels 2`. Measuring the disks as jobs run would cure that, and was not built then. It now
+[uses the speeds that the workers measure](prefetching.md#when-the-planner-uses-it).
 
 ## The projection's
 

@@ -27,7 +27,7 @@ and three copies of its result.
 | The first quarter of 192 million | | 133 against 324 | 1,230 against 1,410 |
 
 The figures for 1.58 billion rows compare a plan with an earlier run on 33 VMs. With the denser compression that came later,
-64 million rows gave 1,230 against 1,240 for the disk.
+64 million rows gave 1,230 against 1,240 for the disk, and 192 million gave 3,890 against 3,690.
 
 ## One figure is an assumption
 

@@ -7,8 +7,8 @@ use tidewater_control::protocol::{
     Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
 };
 use tidewater_format::{Allowed, Open, Source};
-use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member};
-use tidewater_plan::{Overrides, Planned};
+use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
+use tidewater_plan::{Hardware, Overrides, Planned};
 use tidewater_scans::Night;
 use tidewater_sql::{Explain, Statement};
 use xxhash_rust::xxh3::xxh3_64;
@@ -111,9 +111,15 @@ impl Query {
     }
 
     /// The explanation of the plan for workers that need not exist.
-    pub async fn explain_for(mut self, workers: Vec<Member>, options: Options) -> Result<String> {
+    pub async fn explain_for(
+        mut self,
+        workers: Vec<Member>,
+        speeds: Speeds,
+        options: Options,
+    ) -> Result<String> {
         let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
-        Ok(self.plan(bound, None, workers, false, options).await?.explanation)
+        let hardware = Hardware { speeds, free_disk: None };
+        Ok(self.plan(bound, None, workers, hardware, false, options).await?.explanation)
     }
 
     async fn plan(
@@ -121,6 +127,7 @@ impl Query {
         bound: Bound,
         table_files: Option<Arc<dyn Open>>,
         workers: Vec<Member>,
+        hardware: Hardware,
         is_encrypted: bool,
         options: Options,
     ) -> Result<Planned> {
@@ -129,6 +136,7 @@ impl Query {
             query: bound.statement.query,
             allowed: self.allowed,
             workers,
+            hardware,
             is_encrypted,
             destination: options.destination,
             overrides: options.overrides,
@@ -170,7 +178,9 @@ impl Client {
         let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
         let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
         // Slow workers get no tasks while there are others, so the plan has no part for them.
-        let usable = if fast.is_empty() { slow } else { fast };
+        let mut usable = if fast.is_empty() { slow } else { fast };
+        usable.sort_by_key(|worker| worker.member.id != cluster.leader);
+        let hardware = Hardware::of(usable.iter().map(|it| (&it.member, it.speeds, it.free_disk)));
         let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
@@ -178,7 +188,7 @@ impl Client {
         let explain = bound.statement.explain;
         let fingerprint = fingerprint(&query.sql, bound.path.as_deref(), bound.state, &options);
         let is_encrypted = self.leader.dialer.credentials().is_some();
-        let planning = query.plan(bound, Some(self.remote.clone()), workers, is_encrypted, options);
+        let planning = query.plan(bound, Some(self.remote.clone()), workers, hardware, is_encrypted, options);
         let planned = match &input {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,

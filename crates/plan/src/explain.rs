@@ -1,6 +1,6 @@
 //! A plan in words: its stages, its memory, and the reason for each choice.
 
-use tidewater_model::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Splits};
+use tidewater_model::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Speeds, Splits};
 use tidewater_sql::Sieve;
 
 use crate::sample::Sample;
@@ -43,6 +43,7 @@ pub fn explain(
             counted(cluster.workers, "worker"),
             counted(cluster.slots, "task")
         ),
+        speeds(cluster.speeds),
         format!(
             "Estimates come from a sample of {} rows. The job needs about {} of disk.",
             amount(sample.sampled_rows as f64),
@@ -86,6 +87,18 @@ pub fn explain(
     lines.join("\n") + "\n"
 }
 
+fn speeds(speeds: Speeds) -> String {
+    let rate = |rate: Option<u64>| rate.map_or("unknown".into(), |rate| format!("{}/s", ByteCount(rate)));
+    let reads = speeds
+        .disk_reads_per_s
+        .map_or(String::new(), |reads| format!(" or {} reads/s", amount(reads as f64)));
+    format!(
+        "A typical worker's speeds: link {}, disk {}{reads}",
+        rate(speeds.link_bytes_per_s),
+        rate(speeds.disk_bytes_per_s)
+    )
+}
+
 fn pruning(input: &Input, program: &Program) -> Vec<String> {
     let Folders { columns, pruned_files, pruned_bytes } = &*input.folders;
     let mut lines = Vec::new();
@@ -114,7 +127,7 @@ fn groups(program: &Program, sample: &Sample) -> Vec<String> {
         let names: Vec<_> = set.iter().map(|&key| keys[key].name().as_str()).collect();
         let groups = spread.distinct_in(sample.rows);
         format!(
-            "Grouping set ({}): up to about {} group{}.",
+            "Grouping set ({}): about {} group{}.",
             names.join(", "),
             amount(groups),
             if groups < 1.5 { "" } else { "s" }
@@ -159,6 +172,10 @@ fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
     lines
         .push(format!("\nStage {}: {ranges}, {levels}, fan-in {fan_in}, reads about {bytes}", exchange.name));
     lines.push(format!("  {}", levels_reason(shaped)));
+    lines.extend(shaped.prefetch_saves_s.map(|saved| match saved > 0.0 {
+        true => format!("  Workers prefetch their ranges from the stage before on, which keeps the link busy and saves about {saved:.1} s."),
+        false => "  Workers prefetch their ranges from the stage before on, as --prefetch asked.".into(),
+    }));
     lines.push(match (flow.purpose, shaped.is_one_pass) {
         (Purpose::Order, _) if exchange.ranges > 1 => "  The sort keys of the sample's groups divide the rows among the ranges.".into(),
         (Purpose::Order, _) => "  Each task of the stage before sends only the rows that could be among the first.".into(),
@@ -182,7 +199,7 @@ fn levels_reason(shaped: &Shaped) -> String {
         return format!("{kind} to one task, which writes the result in order.");
     }
     if shaped.is_overruled && shaped.considered.len() == 1 {
-        return format!("{kind}, as --levels, --fan-in or --merge-on-reducers asked.");
+        return format!("{kind}, as --levels, --fan-in, --merge-on-reducers or --prefetch asked.");
     }
     let times: Vec<_> =
         shaped.considered.iter().map(|(topology, seconds)| format!("{topology} {seconds:.2} s")).collect();

@@ -8,11 +8,15 @@
 //!
 //! A reduce-side merge costs one more pass over the local disk, which a direct exchange needs as well when
 //! its buckets are too large. Another hop sends every byte again, but what can be combined shrinks on the way.
+//!
+//! A stage takes as long as the busiest of its cores, link and disk, as far as the workers know their speeds.
+//! A direct exchange may also be prefetched, which moves the link's work into the stage before.
 
 use std::fmt;
 
-use tidewater_model::{ByteCount, Exchange, Level};
+use tidewater_model::{ByteCount, Exchange, Level, MemoryPlan, Speeds};
 
+use crate::overlap::{self, Load};
 use crate::strategy::Flow;
 use crate::{ExchangeProgram, Overrides, Purpose};
 
@@ -59,6 +63,16 @@ const MIN_SUB_BUCKET_BLOCK_BYTES: f64 = (3 << 10) as f64;
 
 /// To write a byte, read it, send it and take it in.
 const BYTE_S: f64 = 13e-9;
+/// The same when the workers share a host, and no network device is involved.
+const LOOPBACK_BYTE_S: f64 = 5e-9;
+/// The part of either that a reduce task spends on a byte that it has already.
+const REDUCE_BYTE_S: f64 = 4e-9;
+/// To decode a byte of input and sort it into a run.
+const MAP_BYTE_S: f64 = 3.5e-9;
+/// To write a prefetched byte, which is not opened, and read it back.
+const PREFETCH_BYTE_S: f64 = 0.4e-9;
+/// A long read or write reaches the disk as operations of about this size.
+const BYTES_PER_DISK_OPERATION: f64 = (384 << 10) as f64;
 /// To write a byte to the local disk and read it back.
 const PASS_BYTE_S: f64 = 1.5e-9;
 /// To unpack a byte and sort it into other buckets, where that does not spare a later task the same work.
@@ -79,6 +93,17 @@ pub struct Cluster {
     pub slots: u32,
     /// The smallest worker's cap.
     pub memory: ByteCount,
+    /// What each worker has for keeping runs off its disk.
+    pub run_memory: ByteCount,
+    pub speeds: Speeds,
+    pub shares_one_host: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct MapInput {
+    pub splits: u32,
+    pub bytes: ByteCount,
+    pub is_on_workers_disks: bool,
 }
 
 impl Cluster {
@@ -89,6 +114,25 @@ impl Cluster {
         let largest = task_memory.0.max(128 << 20).max(per_slot / MOST_SPLITS_PER_SLOT);
         let smallest = SMALLEST_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * ROWS_WORTH_A_TASK) as u64);
         ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(Overrides::SMALLEST_SPLIT.0), largest))
+    }
+
+    /// The time that the disks take to move `bytes`, which include `small_reads` separate places.
+    fn disk_seconds(self, bytes: f64, small_reads: f64) -> f64 {
+        let at_rate = |amount: f64, rate: Option<u64>| rate.map_or(0.0, |rate| amount / rate.max(1) as f64);
+        let operations = small_reads + bytes / BYTES_PER_DISK_OPERATION;
+        let seconds = at_rate(bytes, self.speeds.disk_bytes_per_s)
+            .max(at_rate(operations, self.speeds.disk_reads_per_s));
+        seconds / f64::from(self.workers)
+    }
+
+    /// The share of so many bytes of runs that does not fit in memory.
+    fn spilled_share(self, bytes: f64) -> f64 {
+        (1.0 - self.run_memory.0 as f64 * f64::from(self.workers) / bytes.max(1.0)).max(0.0)
+    }
+
+    /// The share of an exchange's bytes that are read by another worker than their holder.
+    fn remote_share(self) -> f64 {
+        1.0 - 1.0 / f64::from(self.workers)
     }
 
     /// The least fan-in with which this many levels reach every worker.
@@ -141,7 +185,13 @@ pub struct Shaped<'a> {
     pub is_one_pass: bool,
     /// What each level reads, the reduce last.
     pub level_bytes: Vec<f64>,
+    /// What it writes to the disks, without prefetching.
+    stored_bytes: f64,
     pub seconds: f64,
+    /// The load of the last stage that fetches over the network.
+    last_hop: Load,
+    /// Present if it is prefetched. `seconds` is then that much shorter.
+    pub prefetch_saves_s: Option<f64>,
     /// The topologies that were compared, each with its modelled time.
     pub considered: Vec<(Topology, f64)>,
     /// Whether the user's options ruled some out.
@@ -150,16 +200,27 @@ pub struct Shaped<'a> {
 
 impl Shaped<'_> {
     pub fn bytes_written(&self) -> f64 {
-        self.level_bytes.iter().sum()
+        self.stored_bytes * if self.prefetch_saves_s.is_some() { 2.0 } else { 1.0 }
     }
 }
 
 /// Chooses each exchange's topology by itself.
-pub fn exchanges(flows: &[Flow], cluster: Cluster, splits: u32, overrides: Overrides) -> Vec<Shaped<'_>> {
-    let mut pieces = splits;
+pub fn exchanges(flows: &[Flow], cluster: Cluster, map: MapInput, overrides: Overrides) -> Vec<Shaped<'_>> {
+    let input_bytes = map.bytes.0 as f64;
+    let mut before = Load {
+        cpu_s: input_bytes * MAP_BYTE_S / f64::from(cluster.slots),
+        link_s: 0.0,
+        disk_s: if map.is_on_workers_disks { cluster.disk_seconds(input_bytes, 0.0) } else { 0.0 },
+    };
+    let mut before_s = before.seconds();
+    let mut pieces = map.splits;
     let choose = |flow| {
-        let shaped = Planner { flow, cluster, pieces }.choose(overrides);
+        let shaped = Planner { flow, cluster, pieces, before, before_s }.choose(overrides);
         pieces = shaped.exchange.ranges;
+        (before, before_s) = match shaped.prefetch_saves_s {
+            Some(saved) => (before.plus(shaped.last_hop), before_s + shaped.last_hop.seconds() - saved),
+            None => (shaped.last_hop, shaped.last_hop.seconds()),
+        };
         shaped
     };
     flows.iter().map(choose).collect()
@@ -171,6 +232,9 @@ struct Planner<'a> {
     flow: &'a Flow,
     cluster: Cluster,
     pieces: u32,
+    /// The load and the time of the earlier stages whose idle link prefetching could use.
+    before: Load,
+    before_s: f64,
 }
 
 /// The runs that one level of an exchange reads.
@@ -178,6 +242,8 @@ struct Planner<'a> {
 struct Runs {
     count: f64,
     bytes: f64,
+    /// After compression, as they are on the disk and on the network.
+    stored_bytes: f64,
     /// The buffer of the tasks that wrote them, and so the size of their spills.
     buffer: f64,
 }
@@ -192,6 +258,9 @@ impl<'a> Planner<'a> {
     fn choose(self, overrides: Overrides) -> Shaped<'a> {
         let build = |topology| match topology {
             Topology::ReduceSideMerge => self.reduce_side_merge(),
+            Topology::Direct => {
+                self.consider_prefetching(self.levels(topology, self.cluster.workers), overrides.prefetch)
+            }
             _ => {
                 self.levels(topology, overrides.fan_in.unwrap_or(self.cluster.fan_in_for(topology.levels())))
             }
@@ -199,19 +268,23 @@ impl<'a> Planner<'a> {
         let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
         let considered = candidates.iter().map(|shaped| (shaped.topology, shaped.seconds)).collect();
         let best = candidates.into_iter().min_by(|a, b| a.seconds.total_cmp(&b.seconds));
-        let is_overruled =
-            overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
+        let is_overruled = overrides.levels.is_some()
+            || overrides.fan_in.is_some()
+            || overrides.merge_on_reducers.is_some()
+            || overrides.prefetch == Some(true);
         Shaped { considered, is_overruled, ..best.expect("there is always a candidate") }
     }
 
     fn candidates(self, overrides: Overrides) -> Vec<Topology> {
-        let Self { flow, cluster, pieces } = self;
+        let Self { flow, cluster, pieces, .. } = self;
         // Every worker must have enough of its own to be worth a task.
         let is_large = cluster.workers > 1
             && self.input().bytes >= (SMALLEST_TASK_BYTES * u64::from(cluster.workers)) as f64;
         let with_levels = |levels| match (levels, overrides.merge_on_reducers) {
             (1, Some(true)) => vec![Topology::ReduceSideMerge],
-            (1, None) if is_large => vec![Topology::Direct, Topology::ReduceSideMerge],
+            (1, None) if is_large && overrides.prefetch != Some(true) => {
+                vec![Topology::Direct, Topology::ReduceSideMerge]
+            }
             (1, _) => vec![Topology::Direct],
             _ => vec![Topology::Levels(levels)],
         };
@@ -222,7 +295,9 @@ impl<'a> Planner<'a> {
                 let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
                 with_levels(levels.unwrap_or(MOST_LEVELS))
             }
-            (None, None) if overrides.merge_on_reducers == Some(true) => with_levels(1),
+            (None, None) if overrides.merge_on_reducers == Some(true) || overrides.prefetch == Some(true) => {
+                with_levels(1)
+            }
             (None, None) => {
                 let peers = |levels| u64::from(cluster.least_fan_in(levels).min(pieces));
                 let max_levels = PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1);
@@ -237,19 +312,60 @@ impl<'a> Planner<'a> {
     fn input(self) -> Runs {
         let Self { flow, pieces, .. } = self;
         let bytes = flow.bytes(pieces.into(), flow.producer.combiner as f64);
-        Runs { count: pieces.into(), bytes, buffer: flow.producer.buffer as f64 }
+        let stored_bytes = bytes * flow.compression_ratio(pieces.into());
+        Runs { count: pieces.into(), bytes, stored_bytes, buffer: flow.producer.buffer as f64 }
     }
 
-    /// The time for `tasks` tasks to fetch `bytes` over the network, with `requests` each, from `blocks`
-    /// separate places on the sources' disks.
-    fn hop_seconds(self, bytes: f64, tasks: f64, requests: f64, blocks: f64) -> f64 {
-        let slots = f64::from(self.cluster.slots);
-        LEVEL_S + (bytes * BYTE_S + tasks * requests * SOURCE_S) / tasks.min(slots) + blocks * READ_S / slots
+    /// The load of `tasks` tasks that fetch `runs` over the network, with `requests` each, from `blocks`
+    /// separate places on the sources' disks. It includes writing the runs.
+    fn hop(self, runs: Runs, tasks: f64, requests: f64, blocks: f64) -> Load {
+        let cluster = self.cluster;
+        let slots = f64::from(cluster.slots);
+        // The other costs were fitted in proportion to `BYTE_S`, so the true cost matters only against a link's.
+        let is_paced_loopback = cluster.shares_one_host && cluster.speeds.link_bytes_per_s.is_some();
+        let byte_s = if is_paced_loopback { LOOPBACK_BYTE_S } else { BYTE_S };
+        let request_s = SOURCE_S * byte_s / BYTE_S;
+        let received = runs.stored_bytes * cluster.remote_share() / tasks.min(cluster.workers.into());
+        Load {
+            cpu_s: (runs.bytes * byte_s + tasks * requests * request_s) / tasks.min(slots)
+                + blocks * READ_S / slots,
+            link_s: cluster.speeds.link_bytes_per_s.map_or(0.0, |rate| received / rate.max(1) as f64),
+            disk_s: self.pass_disk_seconds(runs.stored_bytes, blocks),
+        }
+    }
+
+    /// The time that the disks take to write runs and to read them back from `blocks` separate places.
+    fn pass_disk_seconds(self, bytes: f64, blocks: f64) -> f64 {
+        self.cluster.disk_seconds(2.0 * bytes, blocks) * self.cluster.spilled_share(bytes)
+    }
+
+    /// Turns prefetching on if it is asked for, or if it saves time.
+    fn consider_prefetching(self, direct: Shaped<'a>, is_wanted: Option<bool>) -> Shaped<'a> {
+        let cluster = self.cluster;
+        let own = self.input().stored_bytes;
+        let copied = own * cluster.remote_share();
+        let spilled = (own + copied) * cluster.spilled_share(own + copied) - own * cluster.spilled_share(own);
+        let prefetch_write_bytes = MemoryPlan::prefetch_buffer(cluster.run_memory).0.max(1) as f64;
+        // The small reads move from the holder's disk to the reader's, so only large ones are added.
+        let storing = Load {
+            cpu_s: copied * PREFETCH_BYTE_S / f64::from(cluster.slots),
+            link_s: 0.0,
+            disk_s: cluster.disk_seconds(2.0 * spilled, spilled / prefetch_write_bytes),
+        };
+        let can_pay = direct.exchange.ranges >= cluster.workers && self.flow.purpose != Purpose::Order;
+        let saved =
+            overlap::time_saved(self.before, self.before_s, direct.last_hop, storing).filter(|_| can_pay);
+        let prefetch_saves_s = match is_wanted {
+            Some(true) => saved.or(Some(0.0)),
+            Some(false) => None,
+            None => saved,
+        };
+        Shaped { seconds: direct.seconds - prefetch_saves_s.unwrap_or(0.0), prefetch_saves_s, ..direct }
     }
 
     /// A direct exchange, a grid or a tree.
     fn levels(self, topology: Topology, fan_in: u32) -> Shaped<'a> {
-        let Self { flow, cluster, pieces } = self;
+        let Self { flow, cluster, pieces, .. } = self;
         let levels = topology.levels();
         let workers = f64::from(cluster.workers);
         let slots = f64::from(cluster.slots);
@@ -263,6 +379,7 @@ impl<'a> Planner<'a> {
 
         let mut merges = Vec::new();
         let mut level_bytes = Vec::new();
+        let mut stored_bytes = runs.stored_bytes;
         let mut seconds = 0.0;
         let mut parts = 1;
         let mut row_length = 1.0;
@@ -281,8 +398,10 @@ impl<'a> Planner<'a> {
             });
             let tasks = rows * waves * f64::from(parts);
             level_bytes.push(runs.bytes);
-            seconds += self.hop_seconds(runs.bytes, tasks, fan_in.into(), runs.spills() * f64::from(ways));
+            seconds +=
+                LEVEL_S + self.hop(runs, tasks, fan_in.into(), runs.spills() * f64::from(ways)).seconds();
             runs = self.merged(runs, rows * waves, parts);
+            stored_bytes += runs.stored_bytes;
         }
 
         let ranges = wanted_ranges.next_multiple_of(parts);
@@ -290,10 +409,12 @@ impl<'a> Planner<'a> {
         let (buckets_per_range, is_one_pass) = self.buckets_for(runs, ranges, parts);
         let buckets = f64::from(buckets_per_range);
         level_bytes.push(runs.bytes);
-        seconds +=
-            self.hop_seconds(runs.bytes, ranges.into(), sources * buckets, runs.spills() * ways * buckets);
-        seconds += f64::from(ranges) * sources * LISTING_S;
-        seconds += if is_one_pass { 0.0 } else { runs.bytes * PASS_BYTE_S / slots };
+        let mut last_hop = self.hop(runs, ranges.into(), sources * buckets, runs.spills() * ways * buckets);
+        if !is_one_pass {
+            last_hop.cpu_s += runs.bytes * PASS_BYTE_S / slots;
+            last_hop.disk_s += cluster.disk_seconds(2.0 * runs.bytes, 0.0);
+        }
+        seconds += LEVEL_S + last_hop.seconds() + f64::from(ranges) * sources * LISTING_S;
         let exchange = Exchange {
             name: flow.purpose.name().into(),
             ranges,
@@ -310,6 +431,9 @@ impl<'a> Planner<'a> {
             program,
             is_one_pass,
             level_bytes,
+            stored_bytes,
+            last_hop,
+            prefetch_saves_s: None,
             seconds,
             considered,
             is_overruled: false,
@@ -319,7 +443,7 @@ impl<'a> Planner<'a> {
     /// Each worker owns one part. The sources are divided into sets, and each merge task fetches one wave
     /// of one set's runs. Source sets make the tasks small without adding requests.
     fn reduce_side_merge(self) -> Shaped<'a> {
-        let Self { flow, cluster, pieces } = self;
+        let Self { flow, cluster, pieces, .. } = self;
         let parts = cluster.workers;
         let workers = f64::from(cluster.workers);
         let slots = f64::from(cluster.slots);
@@ -345,10 +469,19 @@ impl<'a> Planner<'a> {
         let repartitioned = if sub_buckets > 1 { 0.0 } else { input.bytes };
         let local =
             merged.bytes * passes * PASS_BYTE_S + repartitioned * REPARTITION_BYTE_S + local_blocks * READ_S;
-        let seconds = self.hop_seconds(input.bytes, tasks, fan_in.into(), input.spills() * workers)
+        // The link is idle during the final reduce.
+        let reduce_s = input.bytes * REDUCE_BYTE_S / slots;
+        let mut last_hop = self.hop(input, tasks, fan_in.into(), input.spills() * workers);
+        last_hop.cpu_s -= reduce_s;
+        let final_reduce = Load {
+            cpu_s: reduce_s + (local + input.bytes * FIXED_SHARE_BYTE_S) / slots,
+            link_s: 0.0,
+            disk_s: self.pass_disk_seconds(merged.bytes, local_blocks) * passes,
+        };
+        let seconds = last_hop.seconds()
+            + final_reduce.seconds()
             + tasks * f64::from(fan_in) * LISTING_S
-            + LEVEL_S
-            + (local + input.bytes * FIXED_SHARE_BYTE_S) / slots;
+            + 2.0 * LEVEL_S;
         Shaped {
             flow,
             topology: Topology::ReduceSideMerge,
@@ -362,6 +495,9 @@ impl<'a> Planner<'a> {
             program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
             is_one_pass,
             level_bytes: vec![input.bytes, merged.bytes],
+            stored_bytes: input.stored_bytes + merged.bytes,
+            last_hop,
+            prefetch_saves_s: None,
             seconds,
             considered: Vec::new(),
             is_overruled: false,
@@ -372,7 +508,8 @@ impl<'a> Planner<'a> {
     fn merged(self, runs: Runs, batches: f64, parts: u32) -> Runs {
         let merger = self.flow.merger;
         let bytes = self.flow.bytes(batches, merger.combiner as f64 * f64::from(parts)).min(runs.bytes);
-        Runs { count: batches * f64::from(parts), bytes, buffer: merger.buffer as f64 }
+        let stored_bytes = bytes * runs.stored_bytes / runs.bytes.max(1.0);
+        Runs { count: batches * f64::from(parts), bytes, stored_bytes, buffer: merger.buffer as f64 }
     }
 
     /// The buckets in each range, and whether one fits a reducer's memory. It does not if buckets that small
@@ -423,3 +560,6 @@ impl<'a> Planner<'a> {
         ((per_slot * slots) as u32).min(flow.most_ranges)
     }
 }
+
+#[cfg(test)]
+mod tests;

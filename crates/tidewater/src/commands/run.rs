@@ -3,7 +3,7 @@
 use tidewater_client::{
     Client, Explain, InputState, JobName, Options, Overrides, Planner, Prepared, Query, check_table_names,
 };
-use tidewater_model::{Destination, Failure, FailureKind};
+use tidewater_model::{Destination, Failure, FailureKind, Speeds};
 
 use super::follow::Follower;
 use super::{Place, warn_of_a_lone_copy};
@@ -141,7 +141,9 @@ impl Running {
             return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
         }
         if query.needs_no_cluster() {
-            let explaining = query.explain_for(imagined_members(self.args.size), self.options());
+            let link_bytes_per_s = self.args.size.network_rate.map(|rate| rate.0);
+            let speeds = Speeds { link_bytes_per_s, ..Speeds::default() };
+            let explaining = query.explain_for(imagined_members(self.args.size), speeds, self.options());
             print(wrap(while_doing(PLANNING, explaining).await?.trim_end(), screen_width(), 2))?;
             return Ok(None);
         }
@@ -159,11 +161,19 @@ impl Running {
     }
 
     fn options(&self) -> Options {
-        let Tuning { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
+        let Tuning { fan_in, levels, merge_on_reducers, prefetch, task_memory, split_size, compress } =
             self.args.tuning;
         Options {
             destination: Destination { table: self.args.save.clone(), copies: self.args.copies.copies },
-            overrides: Overrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress },
+            overrides: Overrides {
+                fan_in,
+                levels,
+                merge_on_reducers,
+                prefetch,
+                task_memory,
+                split_size,
+                compress,
+            },
         }
     }
 }

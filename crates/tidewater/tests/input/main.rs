@@ -10,5 +10,6 @@ mod exchanges;
 mod formats;
 mod growth;
 mod plans;
+mod prefetch;
 
 use common::check_workers;

@@ -1,7 +1,9 @@
 //! Inputs for which a careless plan would be slow, or too large.
 
+use tidewater_model::ByteCount;
+
 use crate::check_workers;
-use crate::common::{Cluster, duckdb};
+use crate::common::{Cluster, duckdb, read_json, tidewater};
 
 #[test]
 fn large_dictionaries_get_memory_within_the_cap() {
@@ -121,4 +123,23 @@ fn each_job_divides_the_keys_among_its_ranges_differently() {
         duckdb(&format!("SELECT sum(i) FROM '{output}/*.parquet' GROUP BY filename ORDER BY 1"))
     };
     assert_ne!(sums_of_files("first"), sums_of_files("second"));
+}
+
+#[test]
+fn the_rollups_disk_estimate_is_close_to_what_it_writes() {
+    let cluster = Cluster::start(4);
+    let path = cluster.path("scans");
+    let report = cluster.path("report.json");
+    tidewater(&["scans", "write", &path, "--rows", "16000000"]).succeeded();
+    let sql = format!("EXPLAIN ANALYZE {}", tidewater(&["scans", "sql"]).succeeded().stdout);
+    let ran =
+        cluster.run(&["run", &sql, "--table", &format!("scans={path}"), "--report", &report]).succeeded();
+    let (_, estimate) = ran.stdout.split_once("The job needs about ").unwrap();
+    let estimate: ByteCount = estimate.split_once(" of disk").unwrap().0.parse().unwrap();
+    let report = read_json(&report);
+    let number = |value: &serde_json::Value| value.as_f64().unwrap();
+    let runs: f64 =
+        report["stages"].as_array().unwrap().iter().map(|stage| number(&stage["run_bytes"])).sum();
+    let written = runs + number(&report["output"]["bytes"]) * number(&report["output"]["copies"]);
+    assert!((0.85..1.3).contains(&(estimate.0 as f64 / written)), "{estimate} against {written} bytes");
 }

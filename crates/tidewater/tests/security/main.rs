@@ -112,6 +112,7 @@ impl Forger {
             source: &source,
             open,
             workers: &workers,
+            hardware: Default::default(),
             is_encrypted: false,
             destination,
             overrides,
