@@ -26,11 +26,11 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [One form for every record](records-as-lanes.md) | Lanes of words, where a lane of zeros is free | `a53e599` |
-| [Exact sums of doubles in half the bytes](sums-of-doubles.md) | A scaled integer and its exact residual | |
-| [UUIDs and codes as integers](string-templates.md) | Learn a fixed pattern from the sample, and pack its digits | |
-| [The minimum and maximum of strings](string-extremes.md) | Codes in the order of the strings, beside a lane for the rest | |
-| [Pivots](conditional-sums.md) | Compare each dictionary entry once, blend, and skip zeros | |
-| [Ten million string groups](many-string-groups.md) | Pass the combiner by unless one key is hot | |
+| [Exact sums of doubles in half the bytes](sums-of-doubles.md) | A scaled integer and its exact residual | `cef4383` |
+| [UUIDs and codes as integers](string-templates.md) | Learn a fixed pattern from the sample, and pack its digits | `329556d` |
+| [The minimum and maximum of strings](string-extremes.md) | Codes in the order of the strings, beside a lane for the rest | `2c9a634` |
+| [Pivots](conditional-sums.md) | Compare each dictionary entry once, blend, and skip zeros | `b2c5479` |
+| [Ten million string groups](many-string-groups.md) | Pass the combiner by unless one key is hot | `87cf28f` |
 | [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
 | [Width classes, ranks, and compressing partials](width-classes.md) | Two bits choose the width of each number, and the second exchange is compressed too | |
 | [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class | |
@@ -57,8 +57,8 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Input that cannot be read correctly](refusing-input.md) | Refuse table formats, other file formats and unknown files before the job | |
 | [Reading S3 in 64 MiB](reading-s3.md) | Large pieces, through the disk | `5074da3` |
 | [Pruning, Hive's folders and Spark's timestamps](pruning.md) | Run the filter's own code on the bounds | `f85f17f` |
-| [A narrow filter that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the others' pages | |
-| [Decoding Spark's files](decoding-spark-files.md) | One zstd call a page, loops for the usual case, and less for each file | |
+| [A narrow filter that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the others' pages | `dd297ae` |
+| [Decoding Spark's files](decoding-spark-files.md) | One zstd call a page, loops for the usual case, and less for each file | `8470aa4` |
 | [Saving a large result](saving-results.md) | Send its copies while it is written | `f328802` |
 | [Whole output with no rename](output-to-s3.md) | One owner for the folder, and `_SUCCESS` last | `f85f17f` |
 
@@ -123,7 +123,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [A benchmark that is fair to the peers](benchmark.md) | Each in its best form, and every answer checked | `f35a2f7` |
-| [Workloads as teams have them](wide-workloads.md) | Seven queries over 40 columns that Spark writes, and two more peers | |
+| [Workloads as teams have them](wide-workloads.md) | Seven queries over 40 columns that Spark writes, and two more peers | `0ce3dde` |
 | [A reference for billions of rows](reference-answer.md) | Work it out from the seed, and read no file | `1a1baeb` |
 | [The simulator](simulator.md) | The real control code, on virtual time | `aa590fe` |
 | [Checking the promises from outside](audit.md) | Real faults, and a history in which every write is unique | `dc27a19` |
