@@ -36,7 +36,9 @@ The link's own time is 14.2 s: the busiest worker's 390 MiB of shuffle data and 
 somewhat slower than the cores. The load made an exact match impossible to hold. Peak memory rose from 47 to 50 MiB.
 
 Earlier runs were worse, when the load reached 190 and starved some workers' tasks. At 40 MB/s, where the cores were often the limit, one pair
-showed no gain: 20.7 s against 20.3, with several ranges stolen and fetched twice. Runs with the folders on a disk have not been timed.
+showed no gain: 20.7 s against 20.3, with several ranges stolen and fetched twice.
+
+With the folders on a disk and 64 million rows, the job took 5.5 and 5.3 s with prefetching, and 7.5 and 6.6 s without, against 4.7 s for the link.
 
 ## When the planner uses it
 
@@ -46,6 +48,8 @@ second is spared a direct exchange's small reads.
 
 The speeds come from probes of a few tenths of a second, made while a worker is idle. Real traffic was rejected as the source: it shows
 only how fast tasks consume data, so a one-core VM would appear to have a slow link, and the first job would have no figures at all.
+
+A probe that meets other programs' I/O reads too low, and stands until the next one. On a busy shared disk it once gave 2,160 reads a second.
 
 The choices for one-core VMs, four-core machines and slow disks are checked only against the model, in unit tests. The link's probe is the one
 that tests a slow worker, and its use for planning has not been tried on a real network.
