@@ -51,6 +51,9 @@ were looked at. Three of these outputs were checked against the reference, and a
 
 - A link that is slow from the start is found only when the shuffle begins. In a direct exchange that worker's whole share of the map
   is then recomputed, which costs more than a death at the start would.
+- The table predates prefetching. In one of five later runs a slow link was named only after 39.5 s, and the job took 41.4 s against 6.3 s
+  with a death. The cause was not found. It may be that readers which wait for one source measure no rate of their own, so that after
+  10 s there is nothing to compare that source with.
 - A cgroup quota of 5% of a core was named after 1.8, 5.7 and 8.2 s. The cause was not found. The peers were short of cores too, and a
   reduce task that waits for its own throttled worker does not count as wanting a core.
 - A slow machine with many workers may be missed, because their rates are added before they are compared with one peer's.
