@@ -1,7 +1,6 @@
 //! A real S3 server, `s3s-fs`, which checks every signature. Tests fill it and read it with pyarrow.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
 use tempfile::TempDir;
@@ -27,18 +26,17 @@ impl Server {
         assert!(program.exists(), "the tests need an S3 server: run `cargo xtask setup`");
         let folder = scratch();
         fs::create_dir_all(folder.path().join("buckets/lake")).unwrap();
-        // The port is free now, but another process may take it first.
-        let (process, port) = eventually("the S3 server", || {
-            let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-            let mut command = Command::new(&program);
-            command.args(["--host", "127.0.0.1", "--port", &port.to_string()]);
-            command.args(["--access-key", KEY, "--secret-key", SECRET]).arg(folder.path().join("buckets"));
-            let mut process = Running::start(command.env("TOKIO_WORKER_THREADS", "4"));
-            let is_settled = |process: &mut Running| {
-                process.has_ended() || TcpStream::connect(("127.0.0.1", port)).is_ok()
-            };
-            eventually("its port", || is_settled(&mut process).then_some(()));
-            (!process.has_ended()).then_some((process, port))
+        // The server picks its own port, because another process could take one that was picked for it.
+        let log = folder.path().join("server.log");
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"exec "$@" > "$0""#]).arg(&log).arg(&program);
+        command.args(["--host", "127.0.0.1", "--port", "0", "--access-key", KEY, "--secret-key", SECRET]);
+        command.arg(folder.path().join("buckets"));
+        let process = Running::start(command.env("TOKIO_WORKER_THREADS", "4").env("RUST_LOG", "s3s_fs=info"));
+        let port = eventually("the S3 server's port", || {
+            let log = fs::read_to_string(&log).ok()?;
+            let (_, rest) = log.split_once("running at http://127.0.0.1:")?;
+            rest.split_once(|it: char| !it.is_ascii_digit())?.0.parse().ok()
         });
         let proxy = Proxy::start(port);
         // A worker's memory is to be measured with as many certificates as it would really trust.
