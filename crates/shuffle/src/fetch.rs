@@ -246,6 +246,7 @@ impl Fetcher {
                 let is_lost = self.inputs[unfinished.source].redirected(&moves).is_some();
                 return if is_lost { Err(TaskError::Cancelled) } else { Ok(seen) };
             }
+            tracing::debug!(span = self.current_span, "a task goes on with recomputed runs");
             self.redirects_seen = seen;
             self.shuffle.runtime.block_on(self.in_flight.shutdown());
             self.requested.clear();
@@ -298,6 +299,9 @@ impl Fetcher {
         };
         let body_bytes = header.body_bytes();
         let is_all_prefetched = header.prefetched_bytes > 0 && header.prefetched_bytes == body_bytes;
+        if header.prefetched_bytes > 0 {
+            tracing::debug!(%holder, bytes = header.prefetched_bytes, "a task reads prefetched data");
+        }
         if holder != self.shuffle.dialer.me() && !is_all_prefetched {
             stats.count_transfer(ByteCount(body_bytes - header.prefetched_bytes));
         }
