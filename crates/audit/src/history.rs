@@ -152,6 +152,9 @@ pub struct Run {
     /// The table to replace. With none, the result is exported.
     pub save: Option<String>,
     pub detach: bool,
+    /// Whether the query reaches the rollup's answer through string keys and sums of doubles.
+    #[serde(default)]
+    pub has_strings_and_doubles: bool,
     /// The fingerprint of the right answer.
     pub expected: String,
 }

@@ -26,6 +26,9 @@ enum Command {
         folder: PathBuf,
         #[arg(long, default_value_t = 300)]
         seconds: u64,
+        /// In every episode, also slow down the link or the processor of one more worker
+        #[arg(long)]
+        slow_workers: bool,
         #[command(flatten)]
         layout: Layout,
         #[command(flatten)]
@@ -75,7 +78,9 @@ enum Command {
 fn main() -> io::Result<ExitCode> {
     let note = |history: &Path, event| Recorder::open(history)?.record(&event).map(|()| ExitCode::SUCCESS);
     let verdict = match Command::parse() {
-        Command::Soak { folder, seconds, layout, load } => soak(&folder, seconds, &layout, load)?,
+        Command::Soak { folder, seconds, slow_workers, layout, load } => {
+            soak(&folder, seconds, slow_workers, &layout, load)?
+        }
         Command::Clients { history, cluster, shared, program, host, services, load } => {
             let (through, program) = (Vec::new(), program.canonicalize()?);
             clients(&history, Target { through, host, program, addresses: cluster, services }, load, &shared)?
@@ -92,13 +97,18 @@ fn main() -> io::Result<ExitCode> {
     Ok(if verdict.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn soak(folder: &Path, seconds: u64, layout: &Layout, load: Load) -> io::Result<Verdict> {
+fn soak(folder: &Path, seconds: u64, slow_workers: bool, layout: &Layout, load: Load) -> io::Result<Verdict> {
     fs::create_dir(folder)?;
     let (trial, began) = (Trial::start(layout, load, folder)?, Instant::now());
     let mut random = StdRng::seed_from_u64(load.seed);
     let episodes = std::iter::repeat_with(|| Episode::draw(&mut random, layout.workers));
     let episodes = episodes
         .map(|episode| if load.hostile { episode.with_killed_executors(layout.workers) } else { episode });
+    // It has a stream of its own, so that a seed draws the same other faults with or without it.
+    let mut slow_random = StdRng::seed_from_u64(!load.seed);
+    let episodes = episodes.map(|episode| {
+        if slow_workers { episode.with_slow_worker(&mut slow_random, layout.workers) } else { episode }
+    });
     let episodes = episodes.take_while(|_| began.elapsed().as_secs() < seconds);
     trial.play(episodes.inspect(|episode| eprintln!("{} {episode:?}", now())))
 }

@@ -82,6 +82,14 @@ impl Episode {
         self
     }
 
+    /// Also slows down one more worker's link or processor, if the other faults have left one of the `workers`.
+    pub fn with_slow_worker(mut self, random: &mut impl Rng, workers: usize) -> Self {
+        if self.faults.len() < workers {
+            self.faults.push(if random.random() { Fault::SlowLink } else { Fault::SlowProcessor });
+        }
+        self
+    }
+
     /// Within what is promised: one disk is destroyed at most, and a majority only stops or fills up.
     pub fn draw(random: &mut impl Rng, workers: usize) -> Self {
         let minority = (workers - 1) / 2;

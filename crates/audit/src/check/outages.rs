@@ -27,9 +27,13 @@ pub struct Outages<'a> {
 }
 
 impl Outage<'_> {
-    /// A worker that joins or drains is not lost.
+    /// A worker that joins or drains is not lost, and nor is one whose processor or link is slow.
     pub fn lost(&self) -> usize {
-        let lost = self.strikes.iter().filter(|strike| !matches!(strike.fault, Fault::Join | Fault::Drain));
+        use Fault::*;
+        let lost = self
+            .strikes
+            .iter()
+            .filter(|strike| !matches!(strike.fault, Join | Drain | SlowProcessor | SlowLink));
         lost.map(|strike| strike.worker).collect::<BTreeSet<_>>().len()
     }
 

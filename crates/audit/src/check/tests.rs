@@ -20,7 +20,14 @@ fn job(request: u32, state: Option<State>) -> Option<Job> {
 
 fn save(during: (u64, u64), request: u32, sending: u32, code: i32) -> Call {
     let (stamp, save) = (Stamp { request, sending }, Some("t".into()));
-    let run = Run { stamp, reads_shared: false, save, detach: false, expected: RIGHT.into() };
+    let run = Run {
+        stamp,
+        reads_shared: false,
+        save,
+        detach: false,
+        has_strings_and_doubles: false,
+        expected: RIGHT.into(),
+    };
     let state = [Some(State::Succeeded), Some(State::Failed), None, None, None][code as usize];
     Call { job: job(request, state), ..call(during, Ask::Run(run), code) }
 }
@@ -198,4 +205,23 @@ fn a_worker_exceeds_its_cap() {
         |bytes| Event::Seen { at: 0, sight: Sight::PeakMemory { worker: "0".into(), bytes, cap: 100 } };
     assert!(!check(&[sight(100)]).breaks(Bounded));
     assert!(check(&[sight(101)]).breaks(Bounded));
+}
+
+#[test]
+fn a_slow_worker_excuses_no_failure() {
+    let event = |call| Event::Call(Box::new(call));
+    let strike = |fault, workers: &[&str]| Event::Fault {
+        at: 100_000,
+        fault,
+        workers: workers.iter().map(|&worker| worker.into()).collect(),
+    };
+    for (fault, is_broken) in [(Fault::Kill, false), (Fault::SlowLink, true), (Fault::SlowProcessor, true)] {
+        let history = [
+            event(status(0, "up")),
+            strike(Fault::Kill, &["0", "1", "2"]),
+            strike(fault, &["3"]),
+            event(save((110, 130), 1, 1, 4)),
+        ];
+        assert_eq!(check(&history).breaks(Available), is_broken, "{fault:?}");
+    }
 }

@@ -141,7 +141,7 @@ impl Caller {
         flags: &[String],
         kill_after: Option<Duration>,
     ) -> io::Result<Call> {
-        let sql = content::stamped_rollup(run.stamp.request);
+        let sql = content::stamped_rollup(run);
         // The earlier sending has ended, and must not share a millisecond with this one.
         std::thread::sleep(Duration::from_millis(1));
         self.sendings.lock().insert((run.stamp.request, now()), run.stamp.sending);

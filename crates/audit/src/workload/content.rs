@@ -15,19 +15,40 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tidewater_scans::{Digest, Night, ROLLUP};
 
 use super::INPUT_TABLE;
-use crate::history::{Content, Millis, Stamp};
+use crate::history::{Content, Millis, Run, Stamp};
 
 /// A table of numbers has several files, so that a reader could get a mixture.
 const NUMBER_FILES: i64 = 4;
 const NUMBERS_PER_FILE: i64 = 20_000;
+
+/// Has the same answer as [`ROLLUP`]. The weights' sums are exact as doubles, and the charges' are within far
+/// less than half a cent.
+const ROLLUP_OF_STRINGS_AND_DOUBLES: &str = "
+    SELECT route_id, depot, CAST(substr(customer, 10) AS BIGINT) AS customer_id,
+           GROUPING(route_id, depot, customer) AS level,
+           count(*) AS scans,
+           CAST(sum(weight) * 1024 AS BIGINT) AS weight_g,
+           CAST(round(sum(price), 2) AS DECIMAL(18, 2)) AS charge,
+           min(scanned_at) AS first_scan,
+           max(scanned_at) AS last_scan,
+           count(DISTINCT shipment) AS shipments
+    FROM (SELECT route_id, depot, scanned_at,
+                 'customer-' || CAST(customer_id AS VARCHAR) AS customer,
+                 'SHP-' || CAST(shipment_id AS VARCHAR) AS shipment,
+                 CAST(weight_g AS DOUBLE) / 1024 AS weight,
+                 CAST(charge AS DOUBLE) AS price
+          FROM scans)
+    GROUP BY GROUPING SETS ((route_id), (depot), (customer))";
 
 /// Gives the number of a request's sending that was under way at a time.
 pub type SendingAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
 
 /// A request id is refused with different SQL, so the text cannot say which sending this is. The
 /// rows carry the time at which the job was planned instead, which falls within exactly one sending.
-pub fn stamped_rollup(request: u32) -> String {
-    ROLLUP
+pub fn stamped_rollup(run: &Run) -> String {
+    let request = run.stamp.request;
+    let rollup = if run.has_strings_and_doubles { ROLLUP_OF_STRINGS_AND_DOUBLES } else { ROLLUP };
+    rollup
         .replacen("SELECT", &format!("SELECT {request} AS request, now() AS planned,"), 1)
         .replace("FROM scans", &format!("FROM {INPUT_TABLE}"))
 }

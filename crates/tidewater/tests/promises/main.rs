@@ -12,8 +12,16 @@ use tidewater_audit::rig::Layout;
 use tidewater_audit::trial::Trial;
 use tidewater_audit::workload::Load;
 
-const LOAD: Load =
-    Load { seed: 1, writers: 2, readers: 1, rows: 400_000, merge_on_reducers: false, hostile: false };
+const LOAD: Load = Load {
+    seed: 1,
+    writers: 2,
+    readers: 1,
+    rows: 400_000,
+    merge_on_reducers: false,
+    prefetch: false,
+    strings_and_doubles: false,
+    hostile: false,
+};
 
 fn layout(workers: usize) -> Layout {
     Layout {
