@@ -262,6 +262,7 @@ impl Hand {
         loop {
             let redirects = self.sim.world().process(self.pid).redirects.remove(&(task.job, task.attempt));
             for moves in redirects.into_iter().flatten() {
+                self.sim.world().note("redirects followed", task.attempt);
                 *unread = unread.redirected(&moves);
                 requested_at = self.sim.now();
             }

@@ -56,9 +56,15 @@ fn every_seed_keeps_every_promise() {
     counts.iter().for_each(|(what, count)| println!("{count:9} {what}"));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
     // A simulator in which little happens would pass too.
-    for what in
-        ["jobs succeeded", "jobs cancelled", "copies repaired", "workers drained", "old disks", "blackouts"]
-    {
+    for what in [
+        "jobs succeeded",
+        "jobs cancelled",
+        "copies repaired",
+        "workers drained",
+        "old disks",
+        "blackouts",
+        "redirects followed",
+    ] {
         assert!(counts.contains_key(what) || env::var("TIDEWATER_SEEDS").is_ok(), "there were no {what}");
     }
 }
