@@ -147,3 +147,37 @@ script were checked only by running their tests.
   bound, and one that differs from the described size can reach an `expect` in the worker. Both take a peer that lies.
 - By reading: an executor that reports success is credited with its input's coverage even if it did not fetch all of it.
   That takes a bug in the engine.
+
+## After prefetching, redirects and slow workers
+
+**The problem.** The soak would have passed without reaching most of the new code. It drew no slow link or processor, never asked
+for prefetching, summed no double, and could not see a redirect.
+
+| For | Not chosen | Chosen |
+|---|---|---|
+| Strings and doubles | A second query with a reference of its own | A form of the rollup that converts to them and back, so the same fingerprint judges it |
+| Slow workers | New choices for the draw, which would change what old seeds play | An extra fault in each episode, from a random stream of its own |
+| Knowing that a path ran | Trusting the option | Counting two debug lines in the workers' logs |
+
+**The result.** On the engine of `4417d37`, five soaks with new seeds made 15,291 calls in 82 episodes, and 7,357 answers were exact.
+No promise that the checker judges was broken. The soaks met only 4 redirects, so 49 jobs with a killed worker were run by hand,
+which met 21 and were exact. [promises.md](../docs/promises.md#with-prefetching-redirects-and-slow-workers) has each seed.
+
+**One stated bound was untrue.** A slow worker was said to be found in about 2 s. In seed 403, two of five workers were lost, the
+leader among them, and a third had a link of 20 Mbit/s. It was called slow only after 130 s, and three jobs that usually take a few
+seconds took 112 to 133 s. The cause was not found. The new leader may have had no recent link rate from both of the other workers.
+The bound is withdrawn, and the detector is unchanged. The audit does not judge how soon a slow worker is found.
+
+**Reviewed**, the tests that changed since `ddf8a7b`:
+
+| Change | Finding |
+|---|---|
+| `Redirect` in the scheduler's fault tests and the control scenarios | As strict as before, since no assertion or limit changed. But their readers fail on a lost source where a real one waits, so both pass when the scheduler sends no redirect at all |
+| `Redirect` in the model of a night | As strict. `an_early_loss_does_not_hold_a_column_back` fails without redirects |
+| `Redirect` in the simulator | As strict, and its readers wait as real ones do. Yet seeds 0 to 1,999 passed without redirects, so it now requires that some are followed. It reads a source at once, and so never loses one half way |
+| Slow faults (`90239ee`) | Old seeds draw the same faults. The checker counted a slow worker as lost, which could excuse a failure. No existing test had enough faults for that, and it is corrected |
+| `planning_holds_its_place_and_stops_with_its_client` | Sound. Its planning timeout is an hour, so only the client's death can end the planner. It does not try a client that cancels or falls silent |
+| The S3 server's port (`c85ec4b`) | As strict. The server binds port 0 and logs the port, so there is no race |
+| The audit of child processes (`77c9849`, `742eef9`, `ddf8a7b`) | Stricter. Sampling never gives less than `VmHWM`, and killed executors excuse nothing |
+| `--prefetch` in the differential test | Seeds keep their queries. Two in five now ask for prefetching, which fixes the plan at one level unless another option says otherwise |
+| The shuffle's tests, the fuzzer's samples and `night.py` | They only gained cases, fields or assertions |
