@@ -7,8 +7,9 @@
 const STALL_SHARE: f64 = 0.35;
 /// With its few requests in flight, a task uses at most this share of a link.
 const TASK_LINK_USE: f64 = 0.8;
-/// Prefetching takes disk space and makes stealing costlier, so it must save at least this much.
-const MIN_SAVED_SHARE: f64 = 0.05;
+/// Prefetching takes disk space and makes stealing costlier, and a link that looks slow may only be short of
+/// processor time. So it must save at least this much.
+const MIN_SAVED_SHARE: f64 = 0.15;
 const MIN_SAVED_S: f64 = 0.2;
 
 /// How long each resource is busy during one stage.

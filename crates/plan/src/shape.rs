@@ -26,6 +26,10 @@ const PLANNED_LEVELS: u32 = 3;
 /// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.
 const MEMORY_PER_PEER: u64 = 48 << 10;
 
+/// A prefetching worker polls every peer throughout the map, which the model does not cost. That paid on 8
+/// workers, and lost on 52.
+const MAX_PREFETCHING_WORKERS: u32 = 16;
+
 /// Work is cut much finer than a piece for each slot, so that fast workers can take more, and so that
 /// what a dead one did is redone by many.
 const SPLITS_PER_SLOT: u64 = 24;
@@ -352,7 +356,8 @@ impl<'a> Planner<'a> {
             link_s: 0.0,
             disk_s: cluster.disk_seconds(2.0 * spilled, spilled / prefetch_write_bytes),
         };
-        let can_pay = direct.exchange.ranges >= cluster.workers && self.flow.purpose != Purpose::Order;
+        let can_pay = cluster.workers <= direct.exchange.ranges.min(MAX_PREFETCHING_WORKERS)
+            && self.flow.purpose != Purpose::Order;
         let saved =
             overlap::time_saved(self.before, self.before_s, direct.last_hop, storing).filter(|_| can_pay);
         let prefetch_saves_s = match is_wanted {
@@ -415,6 +420,10 @@ impl<'a> Planner<'a> {
             last_hop.disk_s += cluster.disk_seconds(2.0 * runs.bytes, 0.0);
         }
         seconds += LEVEL_S + last_hop.seconds() + f64::from(ranges) * sources * LISTING_S;
+        // Many sources force few, long tasks, and a stage ends about one task later than an even split would.
+        let task_share = |ranges: u32| (slots / f64::from(ranges)).min(1.0);
+        let longer_by = task_share(ranges) - task_share(self.ranges_for(least_bytes, 1.0));
+        seconds += last_hop.seconds() * longer_by.max(0.0);
         let exchange = Exchange {
             name: flow.purpose.name().into(),
             ranges,

@@ -52,3 +52,14 @@ fn a_disk_with_few_operations_is_spared_the_small_reads_of_a_direct_exchange() {
     assert_eq!(with_reads(50_000), Topology::Direct);
     assert_ne!(with_reads(1000), Topology::Direct);
 }
+
+/// These are the choices that were fastest on four-core VMs, with four workers sharing each one's link.
+#[test]
+fn large_clusters_merge_on_the_reducers_and_never_prefetch() {
+    for link_mb in [70, 110, 215] {
+        let with_workers =
+            |workers| choice(workers, 1, ByteCount::mib(64), 48e6, speeds(link_mb, 2000, 100_000));
+        assert_eq!(with_workers(52), (Topology::Direct, false), "{link_mb} MB/s");
+        assert_eq!(with_workers(399), (Topology::ReduceSideMerge, false), "{link_mb} MB/s");
+    }
+}
