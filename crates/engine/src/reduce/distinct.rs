@@ -33,7 +33,7 @@ const LEAST_BYTES_PER_SHEAF: usize = 4 << 10;
 pub fn run(reduce: Reduce) -> Result<(), TaskError> {
     let Reduce { attempt, exchange, shares, input } = reduce;
     let grouping = &attempt.job.grouping;
-    let spans = reduce.spans(if shares.rows > 0 { shares.rows / 10 * 9 } else { shares.table / 8 });
+    let spans = reduce.spans(if shares.rows > 0 { max_span_bytes(shares.rows) } else { shares.table / 8 });
     let mut reader = reduce.read(&spans)?;
     let mut rows = Spool::temporary(attempt, exchange, 1, Buckets::all(1), shares.rows);
     let mut counter = Counter {
@@ -71,6 +71,10 @@ pub fn run(reduce: Reduce) -> Result<(), TaskError> {
     counter.outlet.finish()
 }
 
+fn max_span_bytes(buffer_bytes: usize) -> usize {
+    buffer_bytes / 10 * 9
+}
+
 fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
     (input.estimated_rows as f64 * bytes as f64 / input.bytes_in(&input.buckets).max(1) as f64) as u64
 }
@@ -91,7 +95,9 @@ fn presorted_sheaves(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
     let bytes = input.bytes_in(span);
     let are_small =
         estimated_rows(bytes, input) / count <= MAX_PRESORTED_ROWS && bytes / count <= MAX_PRESORTED_BYTES;
-    (sub_buckets > 1 && shares.rows > 0 && are_small).then_some(sheaves)
+    // A block is moved whole, and one block may hold nearly all of its bucket.
+    let fits = bytes <= max_span_bytes(shares.rows) as u64;
+    (sub_buckets > 1 && shares.rows > 0 && are_small && fits).then_some(sheaves)
 }
 
 struct Counter<'a> {

@@ -8,9 +8,15 @@ use crate::common::{Cluster, duckdb, python};
 /// Runs `sql` over the files of a glob, here and in DuckDB. The answer stays in the folder `out`.
 #[track_caller]
 fn check(cluster: &Cluster, files: &str, sql: &str) {
+    check_with_options(cluster, files, sql, &[]);
+}
+
+#[track_caller]
+fn check_with_options(cluster: &Cluster, files: &str, sql: &str, options: &[&str]) {
     let (files, out) = (cluster.path(files), cluster.path("out"));
     let _ = fs::remove_dir_all(&out);
-    cluster.run(&["run", sql, "--table", &format!("t={files}"), "--output", &out]).succeeded();
+    let table = format!("t={files}");
+    cluster.run(&[&["run", sql, "--table", &table, "--output", &out], options].concat()).succeeded();
     let counts = duckdb(&format!(
         "CREATE VIEW t AS FROM '{files}'; CREATE TABLE want AS {sql}; CREATE TABLE got AS FROM '{out}/*.parquet';
          SELECT (SELECT count(*) > 0 FROM want), (SELECT count(*) FROM (FROM want EXCEPT ALL FROM got)),
@@ -182,6 +188,9 @@ pq.write_table(table, 'plain.parquet', use_dictionary=False)
     write(&cluster, "in", script);
     check(&cluster, "in/*.parquet", "SELECT text, count(*) FROM t GROUP BY text");
     check(&cluster, "in/*.parquet", "SELECT k, max(text), count(DISTINCT text) FROM t GROUP BY k");
+    // A merge puts all copies of a value into one block, which can be larger than the reducer's buffer.
+    let sql = "SELECT k, max(text), count(DISTINCT text) FROM t GROUP BY k";
+    check_with_options(&cluster, "in/*.parquet", sql, &["--merge-on-reducers", "true"]);
 }
 
 #[test]
