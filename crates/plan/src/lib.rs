@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_format::{Open, Source};
 use tidewater_model::{
     ByteCount, Destination, Expected, Failure, FileList, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan,
-    Splits,
+    Speeds, Splits,
 };
 use tidewater_sql::Query;
 
@@ -98,12 +98,17 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let task_memory =
         task_memory(memory, &query, reads_far).min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
+    // Workers on one host probe one disk, so their figures mostly show what else was using it.
+    let speeds = match are_apart(workers) {
+        true => hardware.speeds,
+        false => Speeds { disk_bytes_per_s: None, disk_reads_per_s: None, ..hardware.speeds },
+    };
     let cluster = Cluster {
         workers: working.len() as u32,
         slots: working.iter().map(Member::slots).sum(),
         memory: smallest.memory,
         run_memory: memory.runs,
-        speeds: hardware.speeds,
+        speeds,
         shares_one_host: !are_apart(workers),
     };
 
