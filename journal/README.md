@@ -17,7 +17,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Getting the disk's speed in 64 MiB](disk-io.md) | Direct I/O from huge pages, with reads issued together | `cadbefb` |
 | [What a hundred machines taught](many-machines.md) | Requests cost as much as bytes; recompute, and go direct while you can | `40d117b` |
 | [One hop at any cluster size](reduce-side-merge.md) | Each worker fetches its part in waves during the map, and reduces it from its own disk | `28959b0` |
-| [Keeping the link busy during the map](prefetching.md) | Each worker copies its ranges ahead of its tasks, into a cache that the leader knows nothing of | |
+| [Keeping the link busy during the map](prefetching.md) | Each worker copies its ranges ahead of its tasks, into a cache that the leader knows nothing of | `4052cca` |
 | [Two models of what a job costs](cost-model.md) | The planner's, fitted to VMs, and the projection to 40 TB | `c7915b2` |
 | [Scheduling the night](scheduling-the-night.md) | A grid, in which idle workers help the damaged columns | `9da6735` |
 
@@ -32,10 +32,10 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Pivots](conditional-sums.md) | Compare each dictionary entry once, blend, and skip zeros | `b2c5479` |
 | [Ten million string groups](many-string-groups.md) | Pass the combiner by unless one key is hot | `87cf28f` |
 | [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
-| [Width classes, ranks, and compressing partials](width-classes.md) | Two bits choose the width of each number, and the second exchange is compressed too | |
-| [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class | |
+| [Width classes, ranks, and compressing partials](width-classes.md) | Two bits choose the width of each number, and the second exchange is compressed too | `eaf25c0` |
+| [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class | `c240844` |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
-| [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs rather than rows, and measure compression | |
+| [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs rather than rows, and measure compression | `9361bd1` |
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
 | [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | `06cae0e` |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
@@ -51,10 +51,10 @@ and decode its input. A *target* or *must* was set before the work began, and an
 |---|---|---|
 | [Streaming Parquet pages](streaming-parquet-pages.md) | A decoder of our own, since one page can outgrow the cap | `7a74232` |
 | [How far to trust a Parquet file](trusting-parquet-files.md) | Statistics only from listed writers, and no value is cut to fit | `6529ba9` |
-| [Large compressed pages](large-compressed-pages.md) | Stream LZ4, and start a row group again when a window does not fit | |
+| [Large compressed pages](large-compressed-pages.md) | Stream LZ4, and start a row group again when a window does not fit | `f228ba3` |
 | [Cutting one huge CSV file](cutting-csv.md) | Follow its quotes from the start, in the client | `7a74232` |
-| [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type, used for inference and for the scan | |
-| [Input that cannot be read correctly](refusing-input.md) | Refuse table formats, other file formats and unknown files before the job | |
+| [Inferring CSV types without changing values](lossless-csv-types.md) | One lossless parser for each type, used for inference and for the scan | `3e759d5` |
+| [Input that cannot be read correctly](refusing-input.md) | Refuse table formats, other file formats and unknown files before the job | `ec88c97` |
 | [Reading S3 in 64 MiB](reading-s3.md) | Large pieces, through the disk | `5074da3` |
 | [Pruning, Hive's folders and Spark's timestamps](pruning.md) | Run the filter's own code on the bounds | `f85f17f` |
 | [A narrow filter that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the others' pages | `dd297ae` |
@@ -67,12 +67,13 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [The task graph](task-graph.md) | One shape for every stage, and nothing in the log | `004f5c2` |
-| [Splitting the scheduler](scheduler-parts.md) | One shared core, and policies that each own their state | |
+| [Splitting the scheduler](scheduler-parts.md) | One shared core, and policies that each own their state | `e905172` |
 | [How the leader and its workers talk](sessions.md) | One numbered channel each way | `8d7be58` |
-| [Slow machines](slow-machines.md) | Compare work per busy second, do without the outlier, and probe it until it recovers | |
+| [Slow machines](slow-machines.md) | Compare work per busy second, do without the outlier, and probe it until it recovers | `c6f5016` |
 | [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
+| [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when waiting costs more | `55cfb5b` |
 | [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
-| [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, restart in place, and retry the suspect alone | |
+| [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, restart in place, and retry the suspect alone | `29f5685` |
 | [The leader at a thousand workers](a-thousand-workers.md) | Small entries, and patience while it is behind | `bc223c1` |
 | [Long lists of files](long-lists.md) | Packed, and sent in paced instalments | `8412629` |
 | [Never running a job twice](running-once.md) | Remember by count, and refuse what may have been forgotten | `8d7be58` |
@@ -97,14 +98,14 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | Question | Answer | Commit |
 |---|---|---|
 | [The worker's process](worker-process.md) | A control thread that waits for nothing | `3f5a1e5` |
-| [Running tasks in child processes](executor-processes.md) | A process for each slot under `RLIMIT_DATA`, while the worker keeps the network and the runs | |
-| [Planning in a child process](planner-process.md) | One process for each query, killed on a timeout or a cancellation | |
+| [Running tasks in child processes](executor-processes.md) | A process for each slot under `RLIMIT_DATA`, while the worker keeps the network and the runs | `b90be49` |
+| [Planning in a child process](planner-process.md) | One process for each query, killed on a timeout or a cancellation | `72bd581` |
 | [One binary, at a fixed address](fixed-address-binary.md) | It gives each worker back 5 MiB | `a1a7109` |
 | [One port and plain frames](network.md) | No buffers, and deadlines on progress | `9ce7f7b` |
 | [Encryption in little memory](encryption.md) | rustls shakes hands, and only its ciphers are kept | `19aed7e` |
 | [Who is trusted with what](trust.md) | A key for each role, and nothing from a client on trust | `40a11b4` |
 | [Finding the leader among frozen workers](finding-the-leader.md) | Probe a few at a time, and wait for none | `d72160c` |
-| [Addresses of two clusters](cluster-identity.md) | Compare them all before the first request, and wait only for strangers | |
+| [Addresses of two clusters](cluster-identity.md) | Compare them all before the first request, and wait only for strangers | `f803f7e` |
 | [Knowing a local cluster's processes](local-cluster-processes.md) | A lock that each holds, in place of a pid file | `8a5ff81` |
 | [Flags, variables and the file](settings.md) | The file adds to the command line | `4ec83d0` |
 

@@ -33,7 +33,8 @@ and it covers C libraries and heap fragmentation. Its price is that untouched pa
 than they used had to change: the staging buffer of a spill, the sorter's rows, and the slack for aligning huge pages.
 
 On the rollup, a 64 MiB worker's child now maps at most 36.5 MiB and has 34.5 MiB resident, under a limit of 42.2 MiB. The
-worker and the child together peak at 47.4 MiB, where the single process peaked at 48.9.
+worker and the child together peak at 47.4 MiB, where the single process peaked at 48.9. On 33 one-core VMs the rollup took
+26.5 and 26.3 s with child processes, and 26.2 and 26.4 s without.
 
 A hard limit turns a bad estimate from a few megabytes over the cap into a failed job. So a task that runs out of memory is
 first run again in a new process with half of its buffers. Only then is it reported as crashed, and the job fails once it has

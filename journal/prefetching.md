@@ -43,7 +43,7 @@ With the folders on a disk and 64 million rows, the job took 5.5 and 5.3 s with 
 ## When the planner uses it
 
 Workers report their link's and disk's speeds. The planner takes the medians, models each stage as the busiest of cores, link and disk,
-and prefetches if that saves 5% and there is disk to spare. The same model now costs every topology, so a disk that does few operations a
+and prefetches if that saves 15%, there are at most 16 workers, and there is disk to spare. The same model now costs every topology, so a disk that does few operations a
 second is spared a direct exchange's small reads.
 
 The speeds come from probes of a few tenths of a second, made while a worker is idle. Real traffic was rejected as the source: it shows
@@ -51,8 +51,23 @@ only how fast tasks consume data, so a one-core VM would appear to have a slow l
 
 A probe that meets other programs' I/O reads too low, and stands until the next one. On a busy shared disk it once gave 2,160 reads a second.
 
-The choices for one-core VMs, four-core machines and slow disks are checked only against the model, in unit tests. The link's probe is the one
-that tests a slow worker, and its use for planning has not been tried on a real network.
+One such reading changed the plan of a local cluster, so disk probes are now ignored when all workers share a host.
+
+## On separate machines, it lost
+
+The first rule was to prefetch at any size, for a saving of 5%. On four-core VMs with four workers each, the probes gave about 110 MB/s for each worker:
+
+| Workers | Without prefetching | With it |
+|---|---|---|
+| 52 | 26.0, 23.3, 24.0 s | 32.3 s |
+| 52, encrypted | 25.9 s | 38.7 s, which the planner chose |
+| 400 | 34.7, 33.4 s, with a reduce-side merge | 175 s, which the planner chose. Two healthy workers were dropped |
+
+The model had predicted a saving of 1.3 s on 52 workers. The map instead grew from 6 s to 14, and the reduce was hardly shorter. The likely
+reason is that these VMs' links are limited by processor time, so there was nothing idle to overlap. The run on 400 workers was not profiled.
+
+Hence the present limits. Prefetching has shown a gain only on one machine with `--network-rate`. The planner's choice of it for a few large
+workers on separate machines rests on the model alone, as does its choice for slow disks.
 
 ## Wrong guesses
 

@@ -46,6 +46,14 @@ With six workers on each VM, a pair of workers exchanges as little as it would a
 The direct exchange wins on small clusters, and the reduce-side merge on large ones. The planner chooses for each exchange by
 itself, and `--merge-on-reducers` overrules it.
 
+On four-core VMs with four workers each and checked answers, 52 workers took 23.3 to 26.0 s directly and 28.6 s with the merge. With the merge,
+400 workers took 34.7 and 33.4 s. That is 1.34 times the worst direct run on 52, which misses the target of 1.25. About half of the difference
+is the merge's extra pass, and the rest comes with size: a worker makes 1,750 requests, where it made 900.
+
+The model first rated the direct exchange as nearly equal on 400 workers. It left out that many sources force few ranges, four for each
+worker, and that a stage ends about one task later than an even split would. That term was added afterwards, and is checked by a unit test
+against these runs, but has not been run on 400 workers.
+
 ## Wrong guesses
 
 - **That it would cost nothing where the direct exchange already sorts each range again on disk.** It cost 14% on 33 workers.
@@ -56,6 +64,8 @@ itself, and `--merge-on-reducers` overrules it.
   a wave of merges behind, or that has over half of its reduce tasks left when another has finished.
 - **That the order of a task's sources could be left to the worker.** A fault test with 20 unreachable workers then took 350 s in
   place of under 60, because its readers all met the same silent source first. The leader names each task's first source again.
+- **That a merge's block always fits the reducer's buffer.** All copies of a DISTINCT value land in one block, so strings of a megabyte
+  failed the job. A bucket that is larger than the buffer is now unpacked and sorted again.
 
 ## Considered and not built
 
