@@ -17,7 +17,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Getting the disk's speed in 64 MiB](disk-io.md) | Direct I/O from huge pages, with reads issued together | `cadbefb` |
 | [What a hundred machines taught](many-machines.md) | Requests cost as much as bytes; recompute, and go direct while you can | `40d117b` |
 | [One hop at any cluster size](reduce-side-merge.md) | Each worker fetches its part in waves during the map, and reduces it from its own disk | `28959b0` |
-| [Keeping the link busy during the map](prefetching.md) | Each worker copies its ranges ahead of its tasks, into a cache that the leader knows nothing of | `4052cca` |
+| [Keeping the link busy during the map](prefetching.md) | Removed: prefetching lost every comparison on separate machines | `4052cca` |
 | [Two models of what a job costs](cost-model.md) | The planner's, fitted to VMs, and the projection to 40 TB | `c7915b2` |
 | [Scheduling the night](scheduling-the-night.md) | A grid, in which idle workers help the damaged columns | `9da6735` |
 

@@ -75,3 +75,9 @@ workers on separate machines rests on the model alone, as does its choice for sl
   streams, of which polls may take two.
 - **That `--network-rate` behaved like a link.** Each small message waited behind a 10 ms slice of every transfer, several times for each
   request. Small messages are now paid for without waiting. These two changes were made together, so their effects were not measured apart.
+
+## Removed
+
+Prefetching lost every comparison on separate machines: 32 s against 24, 31 against 24, 39 against 26 and 175 against 34. The speed probes that
+switched it on gave 57 MiB/s for a link that carried over 200, so that one job got two plans, of 175 s and 35 s. Both were deleted, and an operator
+now [states the limits](cost-model.md). The code was added in `4052cca` and `06ae59f`, and `120d17b` has its last form.

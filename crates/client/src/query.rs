@@ -8,7 +8,7 @@ use tidewater_control::protocol::{
 };
 use tidewater_format::{Allowed, Open, Source};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
-use tidewater_plan::{Hardware, Overrides, Planned};
+use tidewater_plan::{Overrides, Planned};
 use tidewater_scans::Night;
 use tidewater_sql::{Explain, Statement};
 use xxhash_rust::xxh3::xxh3_64;
@@ -118,8 +118,7 @@ impl Query {
         options: Options,
     ) -> Result<String> {
         let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
-        let hardware = Hardware { speeds, free_disk: None };
-        Ok(self.plan(bound, None, workers, hardware, false, options).await?.explanation)
+        Ok(self.plan(bound, None, workers, speeds, false, options).await?.explanation)
     }
 
     async fn plan(
@@ -127,7 +126,7 @@ impl Query {
         bound: Bound,
         table_files: Option<Arc<dyn Open>>,
         workers: Vec<Member>,
-        hardware: Hardware,
+        speeds: Speeds,
         is_encrypted: bool,
         options: Options,
     ) -> Result<Planned> {
@@ -136,7 +135,7 @@ impl Query {
             query: bound.statement.query,
             allowed: self.allowed,
             workers,
-            hardware,
+            speeds,
             is_encrypted,
             destination: options.destination,
             overrides: options.overrides,
@@ -180,7 +179,7 @@ impl Client {
         // Slow workers get no tasks while there are others, so the plan has no part for them.
         let mut usable = if fast.is_empty() { slow } else { fast };
         usable.sort_by_key(|worker| worker.member.id != cluster.leader);
-        let hardware = Hardware::of(usable.iter().map(|it| (&it.member, it.speeds, it.free_disk)));
+        let speeds = Speeds::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
         let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
@@ -188,7 +187,7 @@ impl Client {
         let explain = bound.statement.explain;
         let fingerprint = fingerprint(&query.sql, bound.path.as_deref(), bound.state, &options);
         let is_encrypted = self.leader.dialer.credentials().is_some();
-        let planning = query.plan(bound, Some(self.remote.clone()), workers, hardware, is_encrypted, options);
+        let planning = query.plan(bound, Some(self.remote.clone()), workers, speeds, is_encrypted, options);
         let planned = match &input {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,

@@ -118,13 +118,8 @@ pub fn conversations() -> Vec<Vec<u8>> {
 
 fn submit(id: u64, reads: Option<Version>, files: Vec<InputFile>) -> Request {
     let grid = vec![Level { parts: 2, fan_in: 2, batch_pieces: 3 }];
-    let exchange = |ranges, merges| Exchange {
-        name: "group".into(),
-        ranges,
-        merges,
-        merges_on_reducers: false,
-        prefetchers: Vec::new(),
-    };
+    let exchange =
+        |ranges, merges| Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false };
     let plan = JobPlan {
         sql: "SELECT".into(),
         input: Input {

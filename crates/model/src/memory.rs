@@ -29,9 +29,6 @@ impl MemoryPlan {
     /// Below this, the program itself leaves a task too little.
     pub const SMALLEST_CAP: ByteCount = ByteCount::mib(48);
 
-    /// The requests that one job's prefetcher has in flight. With fewer, a sender is often asked by nobody.
-    pub const PREFETCH_STREAMS: usize = 8;
-
     /// The most that large requests from clients take together while they arrive, and so the largest plan.
     pub const CLIENT_FRAMES: ByteCount = ByteCount::mib(4);
 
@@ -83,11 +80,6 @@ impl MemoryPlan {
     /// The buffer through which a task passes data to and from its worker.
     pub fn staging(&self) -> ByteCount {
         ByteCount((self.task.0 / 160).clamp(256 << 10, 4 << 20))
-    }
-
-    /// The buffer through which a prefetcher's stream writes. Together they take up to half of `runs`.
-    pub fn prefetch_buffer(runs: ByteCount) -> ByteCount {
-        ByteCount((runs.0 / 2 / Self::PREFETCH_STREAMS as u64).min(2 << 20))
     }
 
     /// The free memory that a task's heap may keep. Returning pages to the kernel and faulting them in again is slow.

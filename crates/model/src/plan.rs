@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Hottest, Input, Ranges, StageId, WorkerId};
+use crate::{ByteCount, Hottest, Input, Ranges, StageId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobPlan {
@@ -55,9 +55,6 @@ pub struct Exchange {
     pub merges: Vec<Level>,
     /// Whether it is a reduce-side merge. It then has one merge level, and a record crosses the network once.
     pub merges_on_reducers: bool,
-    /// In a direct exchange, the workers that copy their input from each other ahead of their reduce tasks.
-    /// Each is assigned consecutive ranges, in this order. It is only a preference: any worker may reduce any range.
-    pub prefetchers: Vec<WorkerId>,
 }
 
 /// A level of merge tasks. Each reads one part of a batch of runs, and seals one run.
@@ -76,13 +73,6 @@ impl Exchange {
     pub fn part(&self, level: usize, part: u32) -> Ranges {
         let width = self.ranges / self.merges[level].parts;
         Ranges { start: part * width, end: (part + 1) * width }
-    }
-
-    /// The ranges that are assigned to the prefetcher at this position.
-    pub fn prefetched_ranges(&self, position: usize) -> Ranges {
-        let bound =
-            |position| (u64::from(self.ranges) * position as u64 / self.prefetchers.len() as u64) as u32;
-        Ranges { start: bound(position), end: bound(position + 1) }
     }
 
     /// How many times a record may cross the network.

@@ -20,13 +20,6 @@ impl RunSet {
         })
     }
 
-    pub fn contains(&self, run: AttemptId) -> bool {
-        let is_in_span = |&(first, count): &(AttemptId, u32)| {
-            first.term == run.term && run.serial.wrapping_sub(first.serial) < count
-        };
-        self.spans.iter().any(is_in_span)
-    }
-
     pub fn len(&self) -> usize {
         self.spans.iter().map(|&(_, count)| count as usize).sum()
     }

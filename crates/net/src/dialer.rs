@@ -93,19 +93,6 @@ impl Dialer {
         self.0.directory.borrow().addresses.get(&worker).map(|address| address.to_string())
     }
 
-    /// The living worker with the next higher id, or else the lowest, of those that a network separates from this one.
-    pub fn next_peer_on_another_host(&self) -> Option<WorkerId> {
-        fn host(address: &str) -> &str {
-            address.rsplit_once(':').map_or(address, |(host, _)| host)
-        }
-        let directory = self.0.directory.borrow();
-        let me = directory.me.worker;
-        let own_host = host(directory.addresses.get(&me)?);
-        let apart = directory.addresses.iter().filter(|(_, address)| host(address) != own_host);
-        let living = apart.map(|(&peer, _)| peer).filter(|peer| !directory.dead.contains(peer));
-        living.min_by_key(|peer| peer.0.wrapping_sub(me.0))
-    }
-
     pub fn set_address(&self, worker: WorkerId, address: &str) {
         // Nobody waits for an address, so nobody is woken.
         self.0.directory.send_if_modified(|directory| {

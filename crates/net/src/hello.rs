@@ -22,7 +22,7 @@ use crate::{Credentials, Dialer, Trouble};
 
 const MAGIC: [u8; 6] = *b"TIDEWR";
 /// Raise this with any change to any message between processes.
-const VERSION: u16 = 7;
+const VERSION: u16 = 8;
 /// The magic, the version, and a kind: a [`Service`] if the rest of a hello follows, or one of those below.
 const PREFACE_BYTES: usize = 9;
 const SECURED: u8 = 0x80;

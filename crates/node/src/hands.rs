@@ -16,14 +16,15 @@ use tidewater_consensus::Write;
 use tidewater_control::{Event, Vitals};
 use tidewater_executor::{AttemptHandle, Executors, Slot};
 use tidewater_machine::process;
-use tidewater_model::{AttemptId, ByteCount, FileId, JobId, JobPlan, RunMove, StoredFile, Task, TaskError};
+use tidewater_model::{
+    AttemptId, ByteCount, FileId, JobId, JobPlan, RunMove, Speeds, StoredFile, Task, TaskError,
+};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::log_file::LogFile;
-use crate::speed_monitor::SpeedMonitor;
 
 const VITALS_EVERY: Duration = Duration::from_secs(1);
 const LOG_RETRY: Duration = Duration::from_millis(200);
@@ -52,7 +53,7 @@ struct Shared {
     executors: Arc<Executors>,
     store: Arc<Store>,
     events: Events,
-    speeds: Arc<SpeedMonitor>,
+    speeds: Speeds,
     running: Mutex<HashMap<(JobId, AttemptId), AttemptHandle>>,
     /// A permit for each slot's memory.
     task_turns: Arc<Semaphore>,
@@ -74,7 +75,7 @@ impl Hands {
         log: LogFile,
         data_runtime: Handle,
         events: Events,
-        speeds: Arc<SpeedMonitor>,
+        speeds: Speeds,
     ) -> io::Result<Self> {
         let task_turns = Arc::new(Semaphore::new(slots as usize));
         let shared =
@@ -153,9 +154,7 @@ impl Shared {
             let Ok(Attempt { plan, plans, task, handle }) = next else { return };
             let _turn = runtime.block_on(self.task_turns.acquire());
             let (job, attempt, started) = (task.job, task.attempt, Instant::now());
-            self.speeds.task_started();
             let result = slot.run(&plan, plans, &task, &handle);
-            self.speeds.task_ended();
             match &result {
                 Ok(_) => {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")
@@ -211,7 +210,7 @@ impl Shared {
             disk_size: ByteCount(disk.size_bytes),
             rss: memory.now,
             peak_rss: memory.peak,
-            speeds: self.speeds.speeds(),
+            speeds: self.speeds,
         };
         tell(&self.events, Event::Vitals(vitals));
     }

@@ -30,7 +30,6 @@ mod log_file;
 mod outbox;
 mod probes;
 mod salvage;
-mod speed_monitor;
 mod startup;
 mod stderr;
 
@@ -44,7 +43,7 @@ use tidewater_control::{Control, Event};
 use tidewater_executor::{Executors, ExecutorsConfig};
 use tidewater_machine::crash::{self, PreviousCrash};
 use tidewater_machine::process;
-use tidewater_model::{Member, MemoryPlan};
+use tidewater_model::{Member, MemoryPlan, Speeds};
 use tidewater_net::{Dialer, Identity, Listener};
 use tidewater_store::{Change, Store, StoreConfig};
 use tokio::runtime::{self, Handle, Runtime};
@@ -62,7 +61,6 @@ use crate::hands::{Events, Hands, tell};
 use crate::load::Prober;
 pub use crate::log_file::LogContents;
 pub use crate::salvage::{copy_log, salvage_log};
-use crate::speed_monitor::SpeedMonitor;
 pub use crate::stderr::QueuedStderr;
 
 /// One data thread moves about as much as this many tasks make and read.
@@ -179,8 +177,7 @@ async fn live(
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data, previous_crash)?;
     previous_note.into_iter().for_each(|found| tell(&events, found));
 
-    let speeds = SpeedMonitor::new(config.network_rate);
-    data.spawn(speeds.clone().run(folder.runs(), dialer.clone(), executors.clone()));
+    let speeds = Speeds { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..Speeds::default() };
     let hands = Hands::start(
         memory.slots,
         executors.clone(),

@@ -172,10 +172,6 @@ fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
     lines
         .push(format!("\nStage {}: {ranges}, {levels}, fan-in {fan_in}, reads about {bytes}", exchange.name));
     lines.push(format!("  {}", levels_reason(shaped)));
-    lines.extend(shaped.prefetch_saves_s.map(|saved| match saved > 0.0 {
-        true => format!("  Workers prefetch their ranges from the stage before on, which keeps the link busy and saves about {saved:.1} s."),
-        false => "  Workers prefetch their ranges from the stage before on, as --prefetch asked.".into(),
-    }));
     lines.push(match (flow.purpose, shaped.is_one_pass) {
         (Purpose::Order, _) if exchange.ranges > 1 => "  The sort keys of the sample's groups divide the rows among the ranges.".into(),
         (Purpose::Order, _) => "  Each task of the stage before sends only the rows that could be among the first.".into(),
@@ -199,7 +195,7 @@ fn levels_reason(shaped: &Shaped) -> String {
         return format!("{kind} to one task, which writes the result in order.");
     }
     if shaped.is_overruled && shaped.considered.len() == 1 {
-        return format!("{kind}, as --levels, --fan-in, --merge-on-reducers or --prefetch asked.");
+        return format!("{kind}, as --levels, --fan-in or --merge-on-reducers asked.");
     }
     let times: Vec<_> =
         shaped.considered.iter().map(|(topology, seconds)| format!("{topology} {seconds:.2} s")).collect();

@@ -10,7 +10,6 @@ mod check;
 mod compression;
 mod dividers;
 mod explain;
-mod hardware;
 mod memory;
 mod overhead;
 mod overlap;
@@ -28,23 +27,19 @@ use tidewater_model::{
 };
 use tidewater_sql::Query;
 
-pub use hardware::Hardware;
 pub use memory::Shares;
 pub use program::{ExchangeProgram, Program, Purpose, Route, Work};
 pub use scans::plan_scans;
 
 use crate::overhead::{Overhead, refusal};
 use crate::sample::Sample;
-use crate::shape::{Cluster, MapInput, Shaped};
+use crate::shape::Cluster;
 use crate::strategy::Strategy;
 
 /// The code that evaluates expressions is resident while it runs, and counts against the cap.
 const EXPRESSION_TEXT: ByteCount = ByteCount::mib(4);
 /// So do the code of HTTP and TLS, the trusted certificates, and the buffers of a map task's connections.
 const S3_CLIENT: ByteCount = ByteCount::mib(8);
-
-/// Workers prefetch only if the free disk is this many times what the job then needs.
-const PREFETCH_DISK_MARGIN: f64 = 1.5;
 
 /// The user's word against the planner's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -53,8 +48,6 @@ pub struct Overrides {
     pub levels: Option<u32>,
     /// Whether an exchange of one level is a reduce-side merge.
     pub merge_on_reducers: Option<bool>,
-    /// Whether the workers of a direct exchange fetch their input ahead of their tasks.
-    pub prefetch: Option<bool>,
     /// Less than the workers could give a task.
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,
@@ -68,7 +61,8 @@ pub struct Request<'a> {
     pub open: &'a dyn Open,
     /// Those that are up, with the leader first.
     pub workers: &'a [Member],
-    pub hardware: Hardware,
+    /// The limits that the operator has stated for a typical worker.
+    pub speeds: Speeds,
     /// Whether they use TLS.
     pub is_encrypted: bool,
     pub destination: Destination,
@@ -84,8 +78,7 @@ pub struct Planned {
 
 /// Reads a sample of the input, so it blocks.
 pub fn plan(request: Request) -> Result<Planned, Failure> {
-    let Request { sql, query, source, open, workers, hardware, is_encrypted, destination, overrides } =
-        request;
+    let Request { sql, query, source, open, workers, speeds, is_encrypted, destination, overrides } = request;
     overrides.check()?;
     let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
     let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
@@ -98,11 +91,6 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let task_memory =
         task_memory(memory, &query, reads_far).min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
-    // Workers on one host probe one disk, so their figures mostly show what else was using it.
-    let speeds = match are_apart(workers) {
-        true => hardware.speeds,
-        false => Speeds { disk_bytes_per_s: None, disk_reads_per_s: None, ..hardware.speeds },
-    };
     let cluster = Cluster {
         workers: working.len() as u32,
         slots: working.iter().map(Member::slots).sum(),
@@ -130,29 +118,15 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     // Records that have been combined shrink too little to pay for it.
     program.compresses &= program.routes_by_value() || overrides.compress.is_some();
     let result = if program.query.limit().is_some() { 0.0 } else { sample.result_bytes() };
-    let disk_for = |shaped: &[Shaped]| {
-        shaped.iter().map(Shaped::bytes_written).sum::<f64>() + result * f64::from(destination.copies)
-    };
-    let is_stored = source.files.iter().any(|file| !file.holders().is_empty());
-    let map = MapInput { splits, bytes: size, is_on_workers_disks: is_stored };
-    let mut shaped = shape::exchanges(&strategy.flows, cluster, map, overrides);
-    // Prefetching only saves time, so it must not be what makes a job run short of disk.
-    let is_disk_short =
-        hardware.free_disk.is_some_and(|free| disk_for(&shaped) * PREFETCH_DISK_MARGIN > free.0 as f64);
-    if is_disk_short && overrides.prefetch.is_none() {
-        shaped =
-            shape::exchanges(&strategy.flows, cluster, map, Overrides { prefetch: Some(false), ..overrides });
-    }
-    for shaped in shaped.iter_mut().filter(|shaped| shaped.prefetch_saves_s.is_some()) {
-        shaped.exchange.prefetchers = working.iter().map(|worker| worker.id).collect();
-    }
+    let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
     program.exchanges = shaped.iter().map(|shaped| shaped.program).collect();
     if let Some(order) = shaped.last().filter(|last| last.flow.purpose == Purpose::Order) {
         program.dividers = sample.sort_keys.dividers(order.exchange.ranges);
     }
 
     // A job that lacks this much disk is refused, and none should be for a guess.
-    let disk = if sample.is_guess { 0.0 } else { disk_for(&shaped) };
+    let runs: f64 = shaped.iter().map(|shaped| shaped.stored_bytes).sum();
+    let disk = if sample.is_guess { 0.0 } else { runs + result * f64::from(destination.copies) };
     let plan = JobPlan {
         sql: sql.into(),
         input,
@@ -200,7 +174,7 @@ pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCo
 
 /// Whether there is a network between any of them.
 fn are_apart(workers: &[Member]) -> bool {
-    let hosts = || workers.iter().map(hardware::host);
+    let hosts = || workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
     hosts().zip(hosts().skip(1)).any(|(one, next)| one != next)
 }
 

@@ -10,13 +10,12 @@
 //! its buckets are too large. Another hop sends every byte again, but what can be combined shrinks on the way.
 //!
 //! A stage takes as long as the busiest of its cores, link and disk, as far as the workers know their speeds.
-//! A direct exchange may also be prefetched, which moves the link's work into the stage before.
 
 use std::fmt;
 
-use tidewater_model::{ByteCount, Exchange, Level, MemoryPlan, Speeds};
+use tidewater_model::{ByteCount, Exchange, Level, Speeds};
 
-use crate::overlap::{self, Load};
+use crate::overlap::Load;
 use crate::strategy::Flow;
 use crate::{ExchangeProgram, Overrides, Purpose};
 
@@ -25,10 +24,6 @@ pub const MOST_LEVELS: u32 = 16;
 const PLANNED_LEVELS: u32 = 3;
 /// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.
 const MEMORY_PER_PEER: u64 = 48 << 10;
-
-/// A prefetching worker polls every peer throughout the map, which the model does not cost. That paid on 8
-/// workers, and lost on 52.
-const MAX_PREFETCHING_WORKERS: u32 = 16;
 
 /// Work is cut much finer than a piece for each slot, so that fast workers can take more, and so that
 /// what a dead one did is redone by many.
@@ -71,10 +66,6 @@ const BYTE_S: f64 = 13e-9;
 const LOOPBACK_BYTE_S: f64 = 5e-9;
 /// The part of either that a reduce task spends on a byte that it has already.
 const REDUCE_BYTE_S: f64 = 4e-9;
-/// To decode a byte of input and sort it into a run.
-const MAP_BYTE_S: f64 = 3.5e-9;
-/// To write a prefetched byte, which is not opened, and read it back.
-const PREFETCH_BYTE_S: f64 = 0.4e-9;
 /// A long read or write reaches the disk as operations of about this size.
 const BYTES_PER_DISK_OPERATION: f64 = (384 << 10) as f64;
 /// To write a byte to the local disk and read it back.
@@ -101,13 +92,6 @@ pub struct Cluster {
     pub run_memory: ByteCount,
     pub speeds: Speeds,
     pub shares_one_host: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct MapInput {
-    pub splits: u32,
-    pub bytes: ByteCount,
-    pub is_on_workers_disks: bool,
 }
 
 impl Cluster {
@@ -189,42 +173,21 @@ pub struct Shaped<'a> {
     pub is_one_pass: bool,
     /// What each level reads, the reduce last.
     pub level_bytes: Vec<f64>,
-    /// What it writes to the disks, without prefetching.
-    stored_bytes: f64,
+    /// What it writes to the disks.
+    pub stored_bytes: f64,
     pub seconds: f64,
-    /// The load of the last stage that fetches over the network.
-    last_hop: Load,
-    /// Present if it is prefetched. `seconds` is then that much shorter.
-    pub prefetch_saves_s: Option<f64>,
     /// The topologies that were compared, each with its modelled time.
     pub considered: Vec<(Topology, f64)>,
     /// Whether the user's options ruled some out.
     pub is_overruled: bool,
 }
 
-impl Shaped<'_> {
-    pub fn bytes_written(&self) -> f64 {
-        self.stored_bytes * if self.prefetch_saves_s.is_some() { 2.0 } else { 1.0 }
-    }
-}
-
 /// Chooses each exchange's topology by itself.
-pub fn exchanges(flows: &[Flow], cluster: Cluster, map: MapInput, overrides: Overrides) -> Vec<Shaped<'_>> {
-    let input_bytes = map.bytes.0 as f64;
-    let mut before = Load {
-        cpu_s: input_bytes * MAP_BYTE_S / f64::from(cluster.slots),
-        link_s: 0.0,
-        disk_s: if map.is_on_workers_disks { cluster.disk_seconds(input_bytes, 0.0) } else { 0.0 },
-    };
-    let mut before_s = before.seconds();
-    let mut pieces = map.splits;
+pub fn exchanges(flows: &[Flow], cluster: Cluster, splits: u32, overrides: Overrides) -> Vec<Shaped<'_>> {
+    let mut pieces = splits;
     let choose = |flow| {
-        let shaped = Planner { flow, cluster, pieces, before, before_s }.choose(overrides);
+        let shaped = Planner { flow, cluster, pieces }.choose(overrides);
         pieces = shaped.exchange.ranges;
-        (before, before_s) = match shaped.prefetch_saves_s {
-            Some(saved) => (before.plus(shaped.last_hop), before_s + shaped.last_hop.seconds() - saved),
-            None => (shaped.last_hop, shaped.last_hop.seconds()),
-        };
         shaped
     };
     flows.iter().map(choose).collect()
@@ -236,9 +199,6 @@ struct Planner<'a> {
     flow: &'a Flow,
     cluster: Cluster,
     pieces: u32,
-    /// The load and the time of the earlier stages whose idle link prefetching could use.
-    before: Load,
-    before_s: f64,
 }
 
 /// The runs that one level of an exchange reads.
@@ -262,9 +222,7 @@ impl<'a> Planner<'a> {
     fn choose(self, overrides: Overrides) -> Shaped<'a> {
         let build = |topology| match topology {
             Topology::ReduceSideMerge => self.reduce_side_merge(),
-            Topology::Direct => {
-                self.consider_prefetching(self.levels(topology, self.cluster.workers), overrides.prefetch)
-            }
+            Topology::Direct => self.levels(topology, self.cluster.workers),
             _ => {
                 self.levels(topology, overrides.fan_in.unwrap_or(self.cluster.fan_in_for(topology.levels())))
             }
@@ -272,10 +230,8 @@ impl<'a> Planner<'a> {
         let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
         let considered = candidates.iter().map(|shaped| (shaped.topology, shaped.seconds)).collect();
         let best = candidates.into_iter().min_by(|a, b| a.seconds.total_cmp(&b.seconds));
-        let is_overruled = overrides.levels.is_some()
-            || overrides.fan_in.is_some()
-            || overrides.merge_on_reducers.is_some()
-            || overrides.prefetch == Some(true);
+        let is_overruled =
+            overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
         Shaped { considered, is_overruled, ..best.expect("there is always a candidate") }
     }
 
@@ -286,7 +242,7 @@ impl<'a> Planner<'a> {
             && self.input().bytes >= (SMALLEST_TASK_BYTES * u64::from(cluster.workers)) as f64;
         let with_levels = |levels| match (levels, overrides.merge_on_reducers) {
             (1, Some(true)) => vec![Topology::ReduceSideMerge],
-            (1, None) if is_large && overrides.prefetch != Some(true) => {
+            (1, None) if is_large => {
                 vec![Topology::Direct, Topology::ReduceSideMerge]
             }
             (1, _) => vec![Topology::Direct],
@@ -299,9 +255,7 @@ impl<'a> Planner<'a> {
                 let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
                 with_levels(levels.unwrap_or(MOST_LEVELS))
             }
-            (None, None) if overrides.merge_on_reducers == Some(true) || overrides.prefetch == Some(true) => {
-                with_levels(1)
-            }
+            (None, None) if overrides.merge_on_reducers == Some(true) => with_levels(1),
             (None, None) => {
                 let peers = |levels| u64::from(cluster.least_fan_in(levels).min(pieces));
                 let max_levels = PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1);
@@ -341,31 +295,6 @@ impl<'a> Planner<'a> {
     /// The time that the disks take to write runs and to read them back from `blocks` separate places.
     fn pass_disk_seconds(self, bytes: f64, blocks: f64) -> f64 {
         self.cluster.disk_seconds(2.0 * bytes, blocks) * self.cluster.spilled_share(bytes)
-    }
-
-    /// Turns prefetching on if it is asked for, or if it saves time.
-    fn consider_prefetching(self, direct: Shaped<'a>, is_wanted: Option<bool>) -> Shaped<'a> {
-        let cluster = self.cluster;
-        let own = self.input().stored_bytes;
-        let copied = own * cluster.remote_share();
-        let spilled = (own + copied) * cluster.spilled_share(own + copied) - own * cluster.spilled_share(own);
-        let prefetch_write_bytes = MemoryPlan::prefetch_buffer(cluster.run_memory).0.max(1) as f64;
-        // The small reads move from the holder's disk to the reader's, so only large ones are added.
-        let storing = Load {
-            cpu_s: copied * PREFETCH_BYTE_S / f64::from(cluster.slots),
-            link_s: 0.0,
-            disk_s: cluster.disk_seconds(2.0 * spilled, spilled / prefetch_write_bytes),
-        };
-        let can_pay = cluster.workers <= direct.exchange.ranges.min(MAX_PREFETCHING_WORKERS)
-            && self.flow.purpose != Purpose::Order;
-        let saved =
-            overlap::time_saved(self.before, self.before_s, direct.last_hop, storing).filter(|_| can_pay);
-        let prefetch_saves_s = match is_wanted {
-            Some(true) => saved.or(Some(0.0)),
-            Some(false) => None,
-            None => saved,
-        };
-        Shaped { seconds: direct.seconds - prefetch_saves_s.unwrap_or(0.0), prefetch_saves_s, ..direct }
     }
 
     /// A direct exchange, a grid or a tree.
@@ -424,13 +353,8 @@ impl<'a> Planner<'a> {
         let task_share = |ranges: u32| (slots / f64::from(ranges)).min(1.0);
         let longer_by = task_share(ranges) - task_share(self.ranges_for(least_bytes, 1.0));
         seconds += last_hop.seconds() * longer_by.max(0.0);
-        let exchange = Exchange {
-            name: flow.purpose.name().into(),
-            ranges,
-            merges,
-            merges_on_reducers: false,
-            prefetchers: Vec::new(),
-        };
+        let exchange =
+            Exchange { name: flow.purpose.name().into(), ranges, merges, merges_on_reducers: false };
         let program = ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets: 1 };
         let considered = Vec::new();
         Shaped {
@@ -441,8 +365,6 @@ impl<'a> Planner<'a> {
             is_one_pass,
             level_bytes,
             stored_bytes,
-            last_hop,
-            prefetch_saves_s: None,
             seconds,
             considered,
             is_overruled: false,
@@ -499,14 +421,11 @@ impl<'a> Planner<'a> {
                 ranges,
                 merges: vec![level],
                 merges_on_reducers: true,
-                prefetchers: Vec::new(),
             },
             program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
             is_one_pass,
             level_bytes: vec![input.bytes, merged.bytes],
             stored_bytes: input.stored_bytes + merged.bytes,
-            last_hop,
-            prefetch_saves_s: None,
             seconds,
             considered: Vec::new(),
             is_overruled: false,

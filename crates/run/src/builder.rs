@@ -64,14 +64,6 @@ impl RunMemory {
         let indexes = (bytes / 2).min((16 << 20) + bytes / 32);
         Self { indexes: Allowance::new(indexes), data: Allowance::new(bytes - indexes) }
     }
-
-    pub fn reserve_index(&self, bytes: usize) -> Option<Reservation> {
-        self.indexes.try_reserve(bytes)
-    }
-
-    pub fn reserve_data(&self, bytes: usize) -> Option<Reservation> {
-        self.data.try_reserve(bytes)
-    }
 }
 
 /// Owns the run's file from the start, so the file is removed even if its writer is killed.

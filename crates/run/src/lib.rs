@@ -16,7 +16,6 @@
 //! [`Run`], which finds a range's blocks, and [`Unpacker`] turns them back into batches.
 
 mod block;
-mod block_file;
 mod builder;
 mod compress;
 mod layout;
@@ -27,7 +26,6 @@ mod unpack;
 mod write;
 
 pub use block::{Block, BlockReader, Corrupt, Seal};
-pub use block_file::BlockFile;
 pub use builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};
 pub use compress::Codebook;
 pub use pack::packed_bytes;

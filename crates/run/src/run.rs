@@ -108,11 +108,6 @@ impl Run {
         Ok(ends.into())
     }
 
-    /// For each spill, the offsets at which `buckets` start and at which each of them ends.
-    pub fn bucket_bounds(&self, buckets: &Range<u32>) -> io::Result<Vec<Vec<u32>>> {
-        self.bounds(buckets).map(|bounds| Ok(bounds?.1)).collect()
-    }
-
     /// Adds the size of each of `buckets` to `sizes`.
     pub fn add_sizes(&self, buckets: &Range<u32>, sizes: &mut [u64]) -> io::Result<()> {
         for bounds in self.bounds(buckets) {
@@ -195,16 +190,6 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    pub(crate) fn new(data: Data, bytes: Range<u64>) -> Self {
-        Self { data, bytes }
-    }
-
-    /// The first `bytes` of some memory.
-    pub fn of_pages(pages: Pages, reservation: Reservation, bytes: u64) -> Self {
-        assert!(bytes <= pages.len() as u64);
-        Self::new(Data::Memory(Arc::new((pages, reservation))), 0..bytes)
-    }
-
     pub fn bytes(&self) -> u64 {
         self.bytes.end - self.bytes.start
     }

@@ -15,7 +15,6 @@ use crate::balance::{self, LoadBalancer};
 use crate::compact::BitSet;
 use crate::execution::Execution;
 use crate::graph::{MemberQueue, Membership, QueueKind, TaskId, TaskState};
-use crate::prefetch;
 use crate::workers::WorkerIdx;
 
 /// A task is queued behind a running one only while each slot has this many more to run. A worker of half
@@ -118,7 +117,7 @@ impl Dispatcher<'_> {
         let membership = memberships.max_by(|a, b| backlog(a).total_cmp(&backlog(b)))?;
         let has_room = match is_queued {
             true => execution.backlog(self.worker, stage) >= MIN_BACKLOG_TO_QUEUE,
-            false => !self.has_fair_share(membership) || prefetch::has_own_ranges_left(execution, membership),
+            false => !self.has_fair_share(membership),
         };
         if !has_room
             || self.balancer.has_received_enough(execution, self.worker, membership)
@@ -131,21 +130,16 @@ impl Dispatcher<'_> {
 
     /// A member whose own queue is empty steals the back half of the longest one.
     fn take_from_group(&mut self, membership: Membership) -> Option<u32> {
-        let stage = usize::from(membership.stage);
+        let stage = &mut self.execution.graph[usize::from(membership.stage)];
         let group = membership.group as usize;
         let own = QueueKind::Member(membership.member);
-        while self.execution.graph[stage].groups[group].ready > 0 {
+        while stage.groups[group].ready > 0 {
             let kinds = [own, QueueKind::Shared, QueueKind::Recovery];
-            if let Some(task) =
-                kinds.into_iter().find_map(|kind| self.execution.graph[stage].pop(group, kind))
-            {
+            if let Some(task) = kinds.into_iter().find_map(|kind| stage.pop(group, kind)) {
                 return Some(task);
             }
-            let may_steal =
-                |victim: &_| prefetch::may_steal_from(self.execution, membership, victim, self.now);
-            let victim = self.execution.graph.group(membership).busiest_member(may_steal)?;
-            let group = &mut self.execution.graph[stage].groups[group];
-            let victim = group.queue(QueueKind::Member(victim));
+            let group = &mut stage.groups[group];
+            let victim = group.queue(QueueKind::Member(group.busiest_member(|_| true)?));
             *group.queue(own) = victim.split_off(victim.len().div_ceil(2));
         }
         None

@@ -57,7 +57,6 @@ impl Layout {
                 teams = vec![everyone.clone()];
             }
             teams = form_stage_groups(execution, adoption, stage, &teams);
-            crate::prefetch::assign_ranges(job, execution, stage);
         }
         order.iter().for_each(|&worker| self.add_worker(execution, worker));
         for (file, holders) in std::mem::take(&mut self.early_moves) {

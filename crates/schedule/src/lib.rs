@@ -22,7 +22,6 @@
 //! | `layout` | Which workers are in which locality group |
 //! | `adoption` | Which runs from earlier leaders are kept |
 //! | `dispatch` | Which task a worker gets next, with work stealing |
-//! | `prefetch` | Which worker a prefetched range waits for, and when it may be stolen |
 //! | `balance`, `connections` | Which workers help other groups, within a budget of connections |
 //! | `speculation` | Speculative attempts and timeouts |
 //! | `slow` | Doing without slow workers, and whether to fetch or recompute their runs |
@@ -44,7 +43,6 @@ mod job;
 mod layout;
 mod metrics;
 mod placement;
-mod prefetch;
 mod result;
 mod retry;
 mod slow;

@@ -298,12 +298,8 @@ impl Fetcher {
             header => header?,
         };
         let body_bytes = header.body_bytes();
-        let is_all_prefetched = header.prefetched_bytes > 0 && header.prefetched_bytes == body_bytes;
-        if header.prefetched_bytes > 0 {
-            tracing::debug!(%holder, bytes = header.prefetched_bytes, "a task reads prefetched data");
-        }
-        if holder != self.shuffle.dialer.me() && !is_all_prefetched {
-            stats.count_transfer(ByteCount(body_bytes - header.prefetched_bytes));
+        if holder != self.shuffle.dialer.me() {
+            stats.count_transfer(ByteCount(body_bytes));
         }
         if matches!(extent, Extent::AllIfAtMost(_)) {
             self.inputs[id.source].covers = Some(Arc::new(self.target.join(&header.covers)?));

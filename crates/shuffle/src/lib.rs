@@ -6,13 +6,11 @@
 //! each gathered from all the runs that one worker holds. A transfer is requested only when there is a
 //! buffer for it, which gives backpressure: a slow reader costs its sources no memory.
 //!
-//! A task's own worker is a source like any other, without the socket. If the plan says so, a worker also
-//! copies its input from the others before its tasks ask for it: see [`Prefetchers`].
+//! A task's own worker is a source like any other, without the socket.
 
 mod buffers;
 mod fetch;
 mod link_meter;
-mod prefetch;
 mod probe;
 mod protocol;
 mod redirect;
@@ -36,7 +34,6 @@ use tokio::time::timeout;
 
 pub use fetch::{Fetcher, Transfer};
 pub use link_meter::{LinkMeter, LinkWindow};
-pub use prefetch::Prefetchers;
 pub use protocol::Piece;
 pub use redirect::Redirects;
 pub use stats::MapOutputStats;
@@ -58,7 +55,6 @@ pub struct AttemptHandle {
 #[derive(Clone)]
 pub struct Shuffle {
     pub runs: Arc<RunStore>,
-    prefetchers: Arc<Prefetchers>,
     dialer: Dialer,
     runtime: Handle,
     link_meter: Arc<LinkMeter>,
@@ -67,15 +63,8 @@ pub struct Shuffle {
 }
 
 impl Shuffle {
-    pub fn new(runs: Arc<RunStore>, prefetchers: Prefetchers, dialer: Dialer, runtime: Handle) -> Self {
-        Self {
-            runs,
-            prefetchers: Arc::new(prefetchers),
-            dialer,
-            runtime,
-            link_meter: Arc::default(),
-            cached_sizes: Arc::default(),
-        }
+    pub fn new(runs: Arc<RunStore>, dialer: Dialer, runtime: Handle) -> Self {
+        Self { runs, dialer, runtime, link_meter: Arc::default(), cached_sizes: Arc::default() }
     }
 
     pub fn link_meter(&self) -> &LinkMeter {
@@ -85,7 +74,6 @@ impl Shuffle {
     /// Forgets a job, and removes its runs. It blocks.
     pub fn drop_job(&self, job: JobId) {
         self.cached_sizes.lock().take_if(|sizes| sizes.job() == job);
-        self.prefetchers.drop_job(job);
         self.runs.remove(job, |_| true);
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidewater_model::{AttemptId, Coverage, JobId, Ranges, RunSet, StageId, TaskError, WorkerId};
+use tidewater_model::{AttemptId, Coverage, JobId, RunSet, StageId, TaskError, WorkerId};
 
 /// On any message. The longest name some thousands of runs or buckets.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -17,33 +17,8 @@ pub enum Request {
     /// Answered by a `Result<Header, Lost>`, then the bytes without frames, and then a
     /// `Result<(), Lost>` that says whether they could all be read.
     Transfer(Selection, Extent),
-    /// A transfer that no task is waiting for yet.
-    Prefetch(Selection, Extent),
-    /// Answered by a `Vec<RunIndex>`, which may leave some runs for the next request.
-    Index(IndexRequest),
     /// Answered by frames of zeros. The caller sends as many back, and is then sent a `bool`.
     Probe,
-}
-
-/// Asks which runs of a stage the holder has sealed, other than those that are `known`.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct IndexRequest {
-    pub job: JobId,
-    pub stage: StageId,
-    pub ranges: Ranges,
-    /// How many ranges the whole exchange has.
-    pub exchange_ranges: u32,
-    pub known: RunSet,
-}
-
-/// Where the buckets of some ranges lie in one run.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct RunIndex {
-    pub run: AttemptId,
-    pub first_bucket: u32,
-    pub buckets_per_range: u32,
-    /// For each spill, the offsets at which the first bucket starts and at which each bucket ends.
-    pub spills: Vec<Vec<u32>>,
 }
 
 /// Which of a selection's bytes a transfer is for.
@@ -79,9 +54,6 @@ pub struct Header {
     pub selection_bytes: u64,
     /// What each run covers, for [`Extent::AllIfAtMost`].
     pub covers: Vec<Coverage>,
-    /// How many of the bytes came from the reader's own prefetch cache, and so not over the network.
-    #[serde(skip)]
-    pub prefetched_bytes: u64,
 }
 
 impl Header {

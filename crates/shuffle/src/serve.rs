@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_net::{Connection, NetError, PATIENCE};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::RunStore;
@@ -32,10 +31,13 @@ impl RunStore {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
         while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_room).await {
-            let peer = connection.peer();
+            let job = match &request {
+                Request::Describe(selection) | Request::Transfer(selection, _) => Some(selection.job),
+                Request::Probe => None,
+            };
             // Boxed, so that an idle connection does not carry the state of a transfer.
             if let Err(error) = Box::pin(self.answer(&mut connection, request)).await {
-                return tracing::debug!(%peer, %error, "gave up on a reader of runs");
+                return tracing::debug!(job = job.map(tracing::field::display), %error, "gave up on a reader of runs");
             }
         }
     }
@@ -45,22 +47,17 @@ impl RunStore {
         connection: &mut Connection,
         request: Request,
     ) -> Result<(), ServeError> {
-        let limit = matches!(request, Request::Prefetch(..)).then_some(&self.prefetch_turns);
         match request {
             Request::Describe(selection) => {
                 let description = timeout(PATIENCE, self.clone().describe(selection)).await?;
                 Ok(connection.send_message(&description).await?)
             }
-            Request::Transfer(selection, extent) | Request::Prefetch(selection, extent) => {
+            Request::Transfer(selection, extent) => {
                 // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
                 connection.gather_packets(true);
-                let sent = self.send_transfer(connection, selection, extent, limit).await;
+                let sent = self.send_transfer(connection, selection, extent).await;
                 connection.gather_packets(false);
                 sent
-            }
-            Request::Index(request) => {
-                let indexes = timeout(PATIENCE, self.clone().index(request)).await?;
-                Ok(connection.send_message(&indexes).await?)
             }
             Request::Probe => Ok(answer_probe(connection).await?),
         }
@@ -71,29 +68,23 @@ impl RunStore {
         connection: &mut Connection,
         selection: Selection,
         extent: Extent,
-        limit: Option<&Semaphore>,
     ) -> Result<(), ServeError> {
         let located = timeout(PATIENCE, self.clone().locate(selection, extent)).await?;
         connection.send_message(&located.as_ref().map(|(header, _)| header)).await?;
         let Ok((_, mut unread)) = located else { return Ok(()) };
-        let outcome = self.send_bytes(connection, &mut unread, limit).await?;
+        let outcome = self.send_bytes(connection, &mut unread).await?;
         send_padding(connection, unread.bytes()).await?;
         Ok(connection.send_message(&outcome).await?)
     }
 
-    /// Stops early only if a run cannot be read. Each chunk also takes a permit from `limit`.
+    /// Stops early only if a run cannot be read.
     async fn send_bytes(
         self: &Arc<Self>,
         connection: &mut Connection,
         unread: &mut Unread,
-        limit: Option<&Semaphore>,
     ) -> Result<Result<(), Lost>, ServeError> {
         while !unread.is_empty() {
             connection.writable().await?;
-            let _turn = match limit {
-                Some(limit) => timeout(PATIENCE, limit.acquire()).await?.ok(),
-                None => None,
-            };
             let chunk = match timeout(PATIENCE, self.read_front(unread)).await? {
                 Ok(chunk) => chunk,
                 Err(lost) => return Ok(Err(lost)),

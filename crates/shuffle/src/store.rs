@@ -10,13 +10,9 @@ use tidewater_model::{AttemptId, Coverage, JobId, StageId};
 use tidewater_run::{Run, Stretch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::protocol::{
-    Description, Extent, Header, IndexRequest, Lost, MAX_MESSAGE_BYTES, Piece, RunIndex, Selection,
-};
+use crate::protocol::{Description, Extent, Header, Lost, MAX_MESSAGE_BYTES, Piece, Selection};
 
 const CHUNK_BYTES: usize = 384 << 10;
-/// The most offsets in one answer to an [`IndexRequest`].
-const MAX_INDEX_OFFSETS: usize = 16 << 10;
 
 #[derive(Debug)]
 pub struct HeldRun {
@@ -29,8 +25,6 @@ pub struct RunStore {
     runs: Mutex<BTreeMap<(JobId, AttemptId), Arc<HeldRun>>>,
     /// However many readers ask at once, they take turns with these buffers.
     turns: Arc<Semaphore>,
-    /// Prefetchers keep the link full, so their buffers are held for long. They may not take them all.
-    pub(crate) prefetch_turns: Semaphore,
     spare: Mutex<Vec<Pages>>,
     slab: Slab,
     /// For the bytes of requests that are still arriving.
@@ -39,7 +33,7 @@ pub struct RunStore {
 
 /// What is left to read of a transfer.
 #[derive(Default)]
-pub(crate) struct Unread(pub VecDeque<(AttemptId, Stretch)>);
+pub(crate) struct Unread(VecDeque<(AttemptId, Stretch)>);
 
 impl Unread {
     pub fn is_empty(&self) -> bool {
@@ -59,7 +53,7 @@ impl Unread {
         }
     }
 
-    pub fn truncate(&mut self, mut bytes: u64) {
+    fn truncate(&mut self, mut bytes: u64) {
         self.0.retain_mut(|(_, stretch)| {
             stretch.narrow(0..stretch.bytes().min(bytes));
             bytes -= stretch.bytes();
@@ -67,7 +61,7 @@ impl Unread {
         });
     }
 
-    pub fn pieces(&self) -> Vec<Piece> {
+    fn pieces(&self) -> Vec<Piece> {
         let mut pieces = Vec::<Piece>::new();
         for (run, stretch) in &self.0 {
             match pieces.last_mut() {
@@ -122,11 +116,10 @@ impl Drop for Chunk {
 impl RunStore {
     /// Serves in `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
-        let buffers = (memory / CHUNK_BYTES).max(2);
+        let turns = Arc::new(Semaphore::new((memory / CHUNK_BYTES).max(2)));
         Arc::new(Self {
             runs: Mutex::default(),
-            turns: Arc::new(Semaphore::new(buffers)),
-            prefetch_turns: Semaphore::new(buffers.div_ceil(2)),
+            turns,
             spare: Mutex::default(),
             slab: Slab::new(memory),
             request_room: Semaphore::new(MAX_MESSAGE_BYTES),
@@ -188,34 +181,6 @@ impl RunStore {
         .await
     }
 
-    /// A run whose index cannot be read is left out. The task that reads it will report that.
-    pub(crate) async fn index(self: Arc<Self>, request: IndexRequest) -> Vec<RunIndex> {
-        let IndexRequest { job, stage, ranges, exchange_ranges, known } = request;
-        let index = move |(run, held): (AttemptId, Arc<HeldRun>)| {
-            let all = &held.run.buckets;
-            let buckets_per_range = all.of.checked_div(exchange_ranges)?;
-            let is_valid =
-                all.span == (0..all.of) && ranges.start < ranges.end && ranges.end <= exchange_ranges;
-            let buckets =
-                is_valid.then(|| ranges.start * buckets_per_range..ranges.end * buckets_per_range)?;
-            let spills = held.run.bucket_bounds(&buckets).ok()?;
-            Some(RunIndex { run, first_bucket: buckets.start, buckets_per_range, spills })
-        };
-        let new_runs: Vec<_> = (self.runs.lock().iter())
-            .filter(|((of_job, run), held)| *of_job == job && held.stage == stage && !known.contains(*run))
-            .map(|(&(_, run), held)| (run, held.clone()))
-            .collect();
-        if new_runs.is_empty() {
-            return Vec::new();
-        }
-        let mut offsets = 0;
-        let fits = move |index: &RunIndex| {
-            offsets += 1 + index.spills.iter().map(Vec::len).sum::<usize>();
-            offsets <= MAX_INDEX_OFFSETS
-        };
-        on_disk_thread(move || new_runs.into_iter().filter_map(index).take_while(fits).collect()).await
-    }
-
     /// Finds some of a selection's bytes.
     pub(crate) async fn locate(
         self: Arc<Self>,
@@ -237,7 +202,7 @@ impl RunStore {
                 Extent::Bytes(_) => Vec::new(),
                 Extent::AllIfAtMost(_) => runs.iter().map(|(_, held)| held.covers.clone()).collect(),
             };
-            Ok((Header { pieces: unread.pieces(), selection_bytes, covers, prefetched_bytes: 0 }, unread))
+            Ok((Header { pieces: unread.pieces(), selection_bytes, covers }, unread))
         })
         .await
     }
@@ -277,7 +242,7 @@ impl RunStore {
     }
 }
 
-pub(crate) async fn on_disk_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+async fn on_disk_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await {
         Ok(outcome) => outcome,
         // A panic ends the process, so this is the runtime shutting down, and taking us with it.

@@ -1,7 +1,5 @@
 //! Workers that serve and fetch runs over loopback.
 
-mod prefetch;
-
 use std::collections::BTreeMap;
 
 use tidewater_machine::{SharedMemory, SharedSlice};
@@ -47,8 +45,7 @@ impl Cluster {
                 let runs = served.clone();
                 tokio::spawn(async move { runs.serve(arrival.open().unwrap()).await });
             }));
-            let prefetchers = Prefetchers::new("".into(), RunMemory::new(1 << 30), ByteCount::mib(1024));
-            Shuffle::new(runs, prefetchers, dialer, runtime.handle().clone())
+            Shuffle::new(runs, dialer, runtime.handle().clone())
         };
         let workers: Vec<_> = (1..=workers).map(WorkerId).map(start).collect();
         for shuffle in &workers {

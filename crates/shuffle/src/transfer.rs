@@ -6,7 +6,6 @@ use tidewater_model::{TaskError, WorkerId};
 use tidewater_net::{PATIENCE, Service};
 
 use crate::protocol::{Extent, Header, Lost, MAX_MESSAGE_BYTES, Request, Selection};
-use crate::store::Unread;
 use crate::{Shuffle, with_disk_timeout};
 
 impl Shuffle {
@@ -21,7 +20,7 @@ impl Shuffle {
         let header = if holder == self.dialer.me() {
             self.read_local(selection, &extent, buffer).await?
         } else {
-            self.read_through_cache(holder, selection, &extent, buffer).await?
+            self.read_remote(holder, selection, &extent, buffer).await?
         };
         let header = header.map_err(|lost| lost.on(holder))?;
         if header.body_bytes() != extent.body_bytes(header.selection_bytes) {
@@ -42,55 +41,6 @@ impl Shuffle {
             self.runs.read_into(unread, buffer).await.map(|()| header)
         })
         .await
-    }
-
-    /// Gives exactly what the holder would send, but asks it only for the bytes that have not been prefetched.
-    async fn read_through_cache(
-        &self,
-        holder: WorkerId,
-        selection: Selection,
-        extent: &Extent,
-        buffer: &mut [u8],
-    ) -> Result<Result<Header, Lost>, TaskError> {
-        let Extent::Bytes(wanted) = extent else {
-            return self.read_remote(holder, selection, extent, buffer).await;
-        };
-        let prefix = self.prefetchers.find(holder, &selection).await;
-        let mut cached = Unread(prefix.stretches.into());
-        let prefix_bytes = cached.bytes();
-        cached.advance(wanted.start);
-        cached.truncate(wanted.end - wanted.start);
-        if cached.is_empty() {
-            return self.read_remote(holder, selection, extent, buffer).await;
-        }
-        let mut pieces = cached.pieces();
-        let prefetched_bytes = cached.bytes();
-        let (front, back) = buffer.split_at_mut(prefetched_bytes as usize);
-        let local = with_disk_timeout(self.runs.read_into(cached, front));
-        let remote = async {
-            if prefix.is_complete {
-                let header = Header {
-                    pieces: Vec::new(),
-                    selection_bytes: prefix_bytes,
-                    covers: Vec::new(),
-                    prefetched_bytes,
-                };
-                return Ok(Ok(header));
-            }
-            // Even with no bytes left to ask for, only the holder knows the size of the whole selection.
-            let rest = Extent::Bytes(wanted.start + prefetched_bytes..wanted.end);
-            self.read_remote(holder, selection.clone(), &rest, back).await
-        };
-        let (local, remote) = futures::join!(local, remote);
-        if !matches!(local, Ok(Ok(()))) {
-            tracing::warn!(job = %selection.job, %holder, "prefetched data is unreadable, and is fetched again");
-            self.discard_prefetched_from(selection.job, selection.stage, holder);
-            return self.read_remote(holder, selection, extent, buffer).await;
-        }
-        Ok(remote?.map(|header| {
-            pieces.extend(header.pieces);
-            Header { pieces, prefetched_bytes, ..header }
-        }))
     }
 
     async fn read_remote(

@@ -125,10 +125,6 @@ impl Client {
                 let workers = world.scenario.workers as u32;
                 plan.exchanges.fill_with(|| workload::reduce_side_merge(&mut world.random, workers));
             }
-            if world.scenario.prefetches {
-                let workers = world.scenario.workers as u32;
-                plan.exchanges.fill_with(|| workload::prefetched(&mut world.random, workers));
-            }
             let is_poisoned = world.ledger.jobs.get(&id).is_some_and(|job| job.is_poisoned);
             if is_poisoned && manifest.is_none() && world.scenario.poison == Some(Poison::AbortEverywhere) {
                 // With far more tasks than workers, the job must not try each of them once before it fails.

@@ -63,8 +63,6 @@ pub struct Scenario {
     pub merges_on_reducers: bool,
     /// Whose resources slow down, on top of the weather. With none, workers do not measure their load.
     pub slow_resources: Option<SlowResources>,
-    /// Whether every exchange is direct and prefetched.
-    pub prefetches: bool,
     pub bug: Option<Bug>,
     /// Whether to print what happens.
     pub trace: bool,
@@ -103,7 +101,6 @@ impl Scenario {
             poison: None,
             merges_on_reducers: false,
             slow_resources: None,
-            prefetches: false,
             bug: None,
             trace: false,
         }

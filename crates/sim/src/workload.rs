@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tidewater_model::{
     ByteCount, Destination, Exchange, Format, Input, InputFile, JobPlan, Level, Location, Manifest, Slice,
-    Splits, WorkerId,
+    Splits,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -123,7 +123,7 @@ fn exchange(random: &mut SmallRng, workers: u32) -> Exchange {
         2 => (2 * side, vec![level(2), level(2 * side)]),
         _ => (side * side, vec![level(side)]),
     };
-    Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false, prefetchers: Vec::new() }
+    Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false }
 }
 
 /// It may be planned for one worker fewer than there are, as when the leader takes no tasks.
@@ -136,18 +136,5 @@ pub fn reduce_side_merge(random: &mut SmallRng, workers: u32) -> Exchange {
         ranges: parts * random.random_range(1..=3),
         merges,
         merges_on_reducers: true,
-        prefetchers: Vec::new(),
-    }
-}
-
-/// Its prefetchers may leave out some workers, and may name some that the cluster does not have.
-pub fn prefetched(random: &mut SmallRng, workers: u32) -> Exchange {
-    let ids = random.random_range(1..=2)..=u64::from(workers) + random.random_range(0..=2);
-    Exchange {
-        name: "group".into(),
-        ranges: random.random_range(1..=5 * workers),
-        merges: Vec::new(),
-        merges_on_reducers: false,
-        prefetchers: ids.map(WorkerId).collect(),
     }
 }

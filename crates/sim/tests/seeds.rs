@@ -176,13 +176,6 @@ fn a_cluster_that_is_slow_everywhere_excludes_nobody() {
 }
 
 #[test]
-fn prefetched_exchanges_keep_every_promise() {
-    for_seeds(30_000..31_000, |scenario| {
-        check(Scenario { prefetches: true, workers: scenario.workers.min(60), ..scenario }).unwrap();
-    });
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     for_seeds(0..200, |scenario| assert_eq!(run(scenario), run(scenario), "seed {}", scenario.seed));
     assert_ne!(run(Scenario::from_seed(1)), run(Scenario::from_seed(2)));

@@ -21,12 +21,6 @@ const MERGING_PLANS: [&[&str]; 4] = [
     &["--merge-on-reducers", "true", "--split-size", "256KiB"],
     &["--merge-on-reducers", "true", "--task-memory", "8MiB"],
 ];
-const PREFETCHING_PLANS: [&[&str]; 4] = [
-    &["--prefetch", "true"],
-    &["--prefetch", "true", "--split-size", "1MiB"],
-    &["--prefetch", "true", "--split-size", "256KiB"],
-    &["--prefetch", "true", "--task-memory", "8MiB"],
-];
 
 struct Request {
     door: Door,
@@ -159,8 +153,6 @@ impl<'a> Client<'a> {
         let input = self.workload.inputs.choose(&mut self.random).expect("there are inputs");
         let plans = if self.workload.load.merge_on_reducers { &MERGING_PLANS } else { &PLANS };
         // Each choice of form uses another bit of the request's number, so that all combinations occur.
-        let is_prefetched = self.workload.load.prefetch && (stamp.request / 2).is_multiple_of(2);
-        let plans = if is_prefetched { &PREFETCHING_PLANS } else { plans };
         let has_strings_and_doubles =
             self.workload.load.strings_and_doubles && (stamp.request / 4).is_multiple_of(2);
         let plan = plans.choose(&mut self.random).expect("there are plans");

@@ -52,9 +52,6 @@ pub struct Load {
     /// Make every rollup use the reduce-side merge
     #[arg(long)]
     pub merge_on_reducers: bool,
-    /// Make every other rollup prefetch its input
-    #[arg(long)]
-    pub prefetch: bool,
     /// Make every other rollup use string keys and sum doubles, in a way that gives the same answer
     #[arg(long)]
     pub strings_and_doubles: bool,

@@ -108,14 +108,14 @@ fn bind_path(
 }
 
 fn plan_job(request: JobRequest, source: PinnedSource, parent: &Arc<Parent>) -> Result<Planned, Failure> {
-    let JobRequest { sql, query, allowed, workers, hardware, is_encrypted, destination, overrides } = request;
+    let JobRequest { sql, query, allowed, workers, speeds, is_encrypted, destination, overrides } = request;
     tidewater_plan::plan(tidewater_plan::Request {
         sql: &sql,
         query,
         source: &Source::try_from(source)?,
         open: &*allowed.guard(Arc::new(TableFiles(parent.clone()))),
         workers: &workers,
-        hardware,
+        speeds,
         is_encrypted,
         destination,
         overrides,

@@ -8,8 +8,8 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_format::{Allowed, Source, decode_schema, encode_schema};
-use tidewater_model::{Destination, Failure, Folders, Format, InputFile, Member, TaskError};
-use tidewater_plan::{Hardware, Overrides};
+use tidewater_model::{Destination, Failure, Folders, Format, InputFile, Member, Speeds, TaskError};
+use tidewater_plan::Overrides;
 use tidewater_sql::Query;
 
 pub const LENGTH_BYTES: usize = size_of::<u64>();
@@ -51,7 +51,7 @@ pub struct JobRequest {
     pub query: Query,
     pub allowed: Allowed,
     pub workers: Vec<Member>,
-    pub hardware: Hardware,
+    pub speeds: Speeds,
     pub is_encrypted: bool,
     pub destination: Destination,
     pub overrides: Overrides,

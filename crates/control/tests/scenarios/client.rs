@@ -34,7 +34,6 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
             ranges: splits.min(4) as u32,
             merges: Vec::new(),
             merges_on_reducers: false,
-            prefetchers: Vec::new(),
         }],
         program: Bytes::new(),
         result_schema: Bytes::new(),

@@ -14,12 +14,11 @@ use parking_lot::Mutex;
 use tidewater_format::Allowed;
 use tidewater_machine::Cancel;
 use tidewater_model::{
-    AttemptId, ByteCount, Coverage, Failure, JobId, JobPlan, MemoryPlan, Sealed, Stage, StageId, Task,
-    TaskError,
+    AttemptId, ByteCount, Coverage, Failure, JobId, JobPlan, MemoryPlan, Sealed, Stage, Task, TaskError,
 };
 use tidewater_net::{Connection, Dialer};
 use tidewater_run::RunMemory;
-use tidewater_shuffle::{AttemptHandle, HeldRun, Prefetchers, RunStore, Shuffle};
+use tidewater_shuffle::{AttemptHandle, HeldRun, RunStore, Shuffle};
 use tidewater_store::Store;
 use tokio::runtime::Handle;
 
@@ -57,7 +56,7 @@ pub struct Executors {
     runtime: Handle,
     monitor: Arc<MemoryMonitor>,
     activity: Arc<ActivityMonitor>,
-    /// Held while a run or a prefetcher is added, or a job is dropped. A job's attempts are cancelled first,
+    /// Held while a run is added or a job is dropped. A job's attempts are cancelled before it is dropped,
     /// so none of them can add a run afterwards.
     sealing: Mutex<()>,
 }
@@ -71,19 +70,12 @@ impl Executors {
             std::fs::remove_dir_all(&folder)?;
         }
         std::fs::create_dir_all(&folder)?;
-        let run_memory = RunMemory::new(memory.runs.as_usize());
-        let prefetchers = Prefetchers::new(folder.clone(), run_memory.clone(), memory.runs);
         Ok(Arc::new(Self {
             memory,
-            run_memory,
+            run_memory: RunMemory::new(memory.runs.as_usize()),
             store,
             allowed: allowed.except(&folder),
-            shuffle: Shuffle::new(
-                RunStore::new(memory.serving.as_usize()),
-                prefetchers,
-                dialer,
-                runtime.clone(),
-            ),
+            shuffle: Shuffle::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
             runtime,
             folder,
             monitor: Arc::default(),
@@ -115,13 +107,6 @@ impl Executors {
     /// What the worker and its executors have done since the last call.
     pub fn take_activity(&self) -> Activity {
         self.activity.take()
-    }
-
-    fn start_prefetching(&self, plan: &JobPlan, task: &Task, cancel: &Cancel) {
-        let _sealing = self.sealing.lock();
-        if !cancel.is_cancelled() {
-            self.shuffle.prefetch_ahead_of(plan, task);
-        }
     }
 
     /// The memory of the worker and its executors together.
@@ -158,44 +143,6 @@ impl Slot {
         task: &Task,
         handle: &AttemptHandle,
     ) -> Result<Sealed, TaskError> {
-        let worker = self.worker.clone();
-        worker.start_prefetching(plan, task, &handle.cancel);
-        let mut refetched_from = Vec::new();
-        loop {
-            match self.compute(plan, plans, task, handle) {
-                Ok(mut output) => {
-                    worker.shuffle.report_prefetched(task.job, &mut output.stats);
-                    return self.seal(plan, task, output, &handle.cancel);
-                }
-                // A block that fails its checksum may have been damaged here, and not on its holder.
-                Err(TaskError::RunLost { holder, .. })
-                    if !refetched_from.contains(&holder)
-                        && worker.shuffle.discard_prefetched_from(
-                            task.job,
-                            StageId(task.stage.0.wrapping_sub(1)),
-                            holder,
-                        ) =>
-                {
-                    tracing::warn!(job = %task.job, %holder, "prefetched data may be corrupt, and is fetched again");
-                    refetched_from.push(holder);
-                }
-                // The disk may be full, and the task's retry needs its space more than the cache does.
-                Err(error @ TaskError::Local(_)) => {
-                    worker.shuffle.discard_prefetched(task.job);
-                    return Err(error);
-                }
-                Err(error) => return Err(error),
-            }
-        }
-    }
-
-    fn compute(
-        &mut self,
-        plan: &Arc<JobPlan>,
-        plans: ByteCount,
-        task: &Task,
-        handle: &AttemptHandle,
-    ) -> Result<Output, TaskError> {
         let memory = self.worker.memory.beside_plans(plans);
         let limit = memory.executor_limit();
         let mut outcome = self.launch(plan, task, memory.task, limit, handle);
@@ -205,7 +152,8 @@ impl Slot {
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
             outcome = self.launch(plan, task, ByteCount(memory.task.0 / 2), limit, handle);
         }
-        outcome.map_err(|death| explain(death, limit))?
+        let output = outcome.map_err(|death| explain(death, limit))??;
+        self.seal(plan, task, output, &handle.cancel)
     }
 
     fn launch(

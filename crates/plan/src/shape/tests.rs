@@ -1,11 +1,13 @@
 //! The planner's choice for rows like the rollup's, on several kinds of machine.
 
+use tidewater_model::MemoryPlan;
+
 use super::*;
 use crate::Shares;
 use crate::strategy::Part;
 
-/// The first exchange's topology, and whether it is prefetched.
-fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: Speeds) -> (Topology, bool) {
+/// The first exchange's topology.
+fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: Speeds) -> Topology {
     let plan = MemoryPlan::divide(memory, cores);
     let share = |percent| plan.task.as_usize() * percent / 100;
     let rows = rows_each * f64::from(workers);
@@ -21,9 +23,7 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: S
     let cluster = Cluster { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
-    let map = MapInput { splits, bytes, is_on_workers_disks: true };
-    let shaped = exchanges(&flows, cluster, map, Overrides::default()).remove(0);
-    (shaped.topology, shaped.prefetch_saves_s.is_some())
+    exchanges(&flows, cluster, splits, Overrides::default())[0].topology
 }
 
 fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> Speeds {
@@ -35,31 +35,19 @@ fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> Speeds {
 }
 
 #[test]
-fn workers_prefetch_only_when_the_link_is_the_limit() {
-    let four_cores = |speeds| choice(8, 4, ByteCount::mib(1400), 150e6, speeds);
-    assert_eq!(four_cores(speeds(215, 2000, 50_000)), (Topology::Direct, true));
-    assert_eq!(four_cores(speeds(2500, 2000, 50_000)), (Topology::Direct, false));
-    assert_eq!(four_cores(speeds(215, 300, 50_000)), (Topology::Direct, false));
-    assert_eq!(four_cores(Speeds::default()), (Topology::Direct, false));
-    assert_eq!(choice(16, 1, ByteCount::mib(64), 48e6, speeds(215, 2000, 50_000)), (Topology::Direct, false));
-    let large_workers = |speeds| choice(32, 4, ByteCount(16_000_000_000), 1.75e9, speeds);
-    assert_eq!(large_workers(speeds(1250, 500, 50_000)), (Topology::Direct, false));
-}
-
-#[test]
 fn a_disk_with_few_operations_is_spared_the_small_reads_of_a_direct_exchange() {
-    let with_reads = |reads| choice(16, 1, ByteCount::mib(64), 48e6, speeds(215, 2000, reads)).0;
+    let with_reads = |reads| choice(16, 1, ByteCount::mib(64), 48e6, speeds(215, 2000, reads));
     assert_eq!(with_reads(50_000), Topology::Direct);
     assert_ne!(with_reads(1000), Topology::Direct);
 }
 
 /// These are the choices that were fastest on four-core VMs, with four workers sharing each one's link.
 #[test]
-fn large_clusters_merge_on_the_reducers_and_never_prefetch() {
+fn large_clusters_merge_on_the_reducers() {
     for link_mb in [70, 110, 215] {
         let with_workers =
             |workers| choice(workers, 1, ByteCount::mib(64), 48e6, speeds(link_mb, 2000, 100_000));
-        assert_eq!(with_workers(52), (Topology::Direct, false), "{link_mb} MB/s");
-        assert_eq!(with_workers(399), (Topology::ReduceSideMerge, false), "{link_mb} MB/s");
+        assert_eq!(with_workers(52), Topology::Direct, "{link_mb} MB/s");
+        assert_eq!(with_workers(399), Topology::ReduceSideMerge, "{link_mb} MB/s");
     }
 }

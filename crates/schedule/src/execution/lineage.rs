@@ -188,8 +188,7 @@ impl Execution {
         let is_usable = |&member: &u32| {
             group.members.get(member as usize).is_some_and(|member| self.workers[member.worker].is_usable())
         };
-        let preferred = group.owners.get(slice as usize).or(group.prefetchers.get(slice as usize));
-        let kind = match preferred.copied().filter(is_usable) {
+        let kind = match group.owners.get(slice as usize).copied().filter(is_usable) {
             _ if is_recomputation => QueueKind::Recovery,
             Some(member) => QueueKind::Member(member),
             None => QueueKind::Shared,

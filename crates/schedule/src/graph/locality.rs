@@ -4,7 +4,7 @@
 //! |--------|-----------------------------------------------|----------------------------------------|
 //! | map    | the workers with replicas of some files       | in the queue of one of them            |
 //! | merge  | a row of the grid                             | in the queue of the owner of its slice |
-//! | reduce | a column: the holders of a part's merged runs | in the shared queue, or a prefetcher's |
+//! | reduce | a column: the holders of a part's merged runs | in the shared queue                    |
 //!
 //! Deletion from a queue is lazy. A task that stops being ready stays in its queue, and is skipped when
 //! it reaches the front. Every ready task is in at least one queue of its group.
@@ -22,9 +22,6 @@ pub struct LocalityGroup {
     /// stage that reads the result.
     pub owners: Vec<u32>,
     pub next_groups: Vec<u32>,
-    /// In a reduce stage with prefetching, for each range: the member that has prefetched it. A range with
-    /// none has a position past the end.
-    pub prefetchers: Vec<u32>,
     /// For each source set, the batch that its newly accepted runs join.
     pub open_batches: Vec<Option<u32>>,
     /// Tasks whose runs were lost, and which other tasks are waiting for.

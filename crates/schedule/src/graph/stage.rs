@@ -23,8 +23,6 @@ const MAX_STAGES: usize = 32;
 /// A job may have a task for each so many bytes of the leader's cap. One takes about 28.
 const CAP_BYTES_PER_TASK: u64 = 128;
 const MAX_SOURCE_SETS: u32 = 256;
-/// Each costs every other some memory.
-const MAX_PREFETCHERS: usize = 4096;
 const NO_BATCH: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -308,15 +306,6 @@ fn check(plan: &JobPlan) -> Result<(), Failure> {
     }
     if plan.exchanges.iter().any(|shape| shape.merges_on_reducers && shape.merges.len() != 1) {
         return Err(Failure::invalid("a reduce-side merge must have exactly one merge level"));
-    }
-    if plan
-        .exchanges
-        .iter()
-        .any(|shape| shape.prefetchers.len() > if shape.merges.is_empty() { MAX_PREFETCHERS } else { 0 })
-    {
-        return Err(Failure::invalid(format!(
-            "only a direct exchange can be prefetched, by at most {MAX_PREFETCHERS} workers"
-        )));
     }
     match plan.exchanges.iter().find(|shape| !divides(shape)) {
         Some(shape) => Err(Failure::invalid(format!(

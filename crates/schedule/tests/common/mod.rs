@@ -39,7 +39,6 @@ pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
         ranges,
         merges: levels.iter().map(level).collect(),
         merges_on_reducers: false,
-        prefetchers: Vec::new(),
     }
 }
 

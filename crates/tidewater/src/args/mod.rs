@@ -217,9 +217,6 @@ pub struct Tuning {
     /// Whether workers fetch and merge their input in waves before they reduce it, with one level
     #[arg(long, value_name = "true|false")]
     pub merge_on_reducers: Option<bool>,
-    /// Whether workers copy their input to their own disks ahead of their tasks, in a direct exchange
-    #[arg(long, value_name = "true|false")]
-    pub prefetch: Option<bool>,
     /// Give each task less memory than its worker could
     #[arg(long, value_name = "SIZE")]
     pub task_memory: Option<ByteCount>,

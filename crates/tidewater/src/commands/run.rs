@@ -161,19 +161,11 @@ impl Running {
     }
 
     fn options(&self) -> Options {
-        let Tuning { fan_in, levels, merge_on_reducers, prefetch, task_memory, split_size, compress } =
+        let Tuning { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
             self.args.tuning;
         Options {
             destination: Destination { table: self.args.save.clone(), copies: self.args.copies.copies },
-            overrides: Overrides {
-                fan_in,
-                levels,
-                merge_on_reducers,
-                prefetch,
-                task_memory,
-                split_size,
-                compress,
-            },
+            overrides: Overrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress },
         }
     }
 }

@@ -3,7 +3,6 @@
 A seed gives a query and the planner's settings. Ten seeds in a row share a table and a cluster.
 """
 
-import copy
 import itertools
 import json
 import os
@@ -77,9 +76,7 @@ class Setting:
             # New flags go last, so that each seed keeps its choices for the others.
             "--merge-on-reducers": ["true", "true", "false"],
         }
-        flags = [word for flag, values in choices.items() if random.random() < 0.55 for word in (flag, random.choice(values))]
-        # A copy of the generator decides, so that each seed keeps its later queries.
-        return flags + ["--prefetch", "true"] * (copy.copy(random).random() < 0.4)
+        return [word for flag, values in choices.items() if random.random() < 0.55 for word in (flag, random.choice(values))]
 
     def could_outgrow_a_tight_record(self, query):
         """Whether the longest values of the columns do, each counted as often as a record holds it."""

@@ -10,6 +10,5 @@ mod exchanges;
 mod formats;
 mod growth;
 mod plans;
-mod prefetch;
 
 use common::check_workers;

@@ -18,7 +18,6 @@ const LOAD: Load = Load {
     readers: 1,
     rows: 400_000,
     merge_on_reducers: false,
-    prefetch: false,
     strings_and_doubles: false,
     hostile: false,
 };

@@ -112,7 +112,7 @@ impl Forger {
             source: &source,
             open,
             workers: &workers,
-            hardware: Default::default(),
+            speeds: Default::default(),
             is_encrypted: false,
             destination,
             overrides,
