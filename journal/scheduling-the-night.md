@@ -86,3 +86,8 @@ Noticing a death in 1 s gives 40.3, 43.1 and 45.0 with 28 parts, against 43.0, 4
 At 800, a row's share in 8, 12, 24 and 48 batches gave 39.3, 38.6, 39.2 and 40.7 clean. Twelve ranges a
 worker were as good as twenty when clean and 0.6 s worse at 60%, and forty cost 0.7 s. Splits of half the
 size cost 0.8 s. In the second exchange, 3 batches and 3 ranges a worker saved 0.2 s over 8 and 2.
+
+## The connection budget was removed
+
+The budget enforced a limit of 64,000 ordered pairs of workers, which was later withdrawn: the reduce-side merge connects every pair, and
+was faster than the grid on 400 workers. Work stealing no longer counts connections, and the report still does. `120d17b` has the budget's last form.

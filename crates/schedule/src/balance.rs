@@ -1,15 +1,13 @@
 //! Load balancing: evening out the tasks between locality groups, and the bytes between workers.
 //!
-//! A worker that has run out of tasks may be assigned to another group, as a *remote worker*. That has a
-//! cost: in the map it reads the input over the network, and in a column it needs new connections. So
-//! remote workers go only where they shorten the job, or where no member is left to run the tasks.
+//! A worker that has run out of tasks may be assigned to another group, as a *remote worker*. It then reads
+//! its input over the network, at a cost to the group's members. So remote workers go only
+//! where they shorten the job, or where no member is left to run the tasks.
 
 use std::time::Duration;
 
 use tidewater_model::ByteCount;
 
-use crate::compact::BitSet;
-use crate::connections::ConnectionBudget;
 use crate::execution::Execution;
 use crate::graph::{Membership, TaskGraph, TaskId};
 use crate::workers::{WorkerIdx, Workers};
@@ -29,7 +27,6 @@ const MIN_BYTES_TO_BALANCE: ByteCount = ByteCount::mib(8);
 
 #[derive(Debug, Default)]
 pub struct LoadBalancer {
-    pub budget: ConnectionBudget,
     /// The bytes that the median worker has received for each slot, as of the last tick.
     median_received: u64,
 }
@@ -38,8 +35,6 @@ pub struct LoadBalancer {
 struct OverloadedGroup {
     stage: usize,
     group: usize,
-    /// The workers that a remote worker would read from.
-    sources: BitSet,
     has_no_members: bool,
 }
 
@@ -52,27 +47,17 @@ impl LoadBalancer {
             for group in 0..execution.graph[stage].groups.len() {
                 if needs_remote_workers(execution, stage, group, now) {
                     let has_no_members = are_all_members_absent(execution, stage, group, now);
-                    overloaded.push(OverloadedGroup {
-                        stage,
-                        group,
-                        sources: BitSet::default(),
-                        has_no_members,
-                    });
+                    overloaded.push(OverloadedGroup { stage, group, has_no_members });
                 }
             }
         }
         let workers = &execution.workers;
         let is_free = |&worker: &WorkerIdx| workers[worker].idle && workers[worker].remote_group.is_none();
         let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
-        if !free.is_empty() {
-            overloaded
-                .iter_mut()
-                .for_each(|it| it.sources = input_holders(&execution.graph, it.stage, it.group));
-        }
         while !free.is_empty()
             && let Some(worst) = most_overloaded(&execution.graph, &overloaded)
         {
-            if !self.assign_remote_worker(execution, &overloaded[worst], &mut free, now) {
+            if !Self::assign_remote_worker(execution, &overloaded[worst], &mut free, now) {
                 overloaded.swap_remove(worst);
             }
         }
@@ -80,17 +65,16 @@ impl LoadBalancer {
         self.median_received = median_received(&execution.workers);
     }
 
-    /// Assigns the free worker that would need the fewest new connections. Returns whether one could go.
+    /// Assigns one of the free workers to a group. Returns whether one could go.
     fn assign_remote_worker(
-        &mut self,
         execution: &mut Execution,
         overloaded: &OverloadedGroup,
         free: &mut Vec<WorkerIdx>,
         now: Duration,
     ) -> bool {
-        let &OverloadedGroup { stage, group, has_no_members, ref sources } = overloaded;
+        let &OverloadedGroup { stage, group, has_no_members } = overloaded;
         let target = &execution.graph[stage].groups[group];
-        // Its members must serve whatever is read, so more remote workers would only use up connections.
+        // Its members must serve whatever is read, so more remote workers would gain nothing.
         let is_full = stage > 0 && !has_no_members && target.remote_slots >= target.slots;
         if is_full
             || target.ready <= target.remote_slots
@@ -102,13 +86,8 @@ impl LoadBalancer {
             !execution.workers[worker].is_in(stage, group)
                 && (has_no_members || has_finished_stage(execution, worker, stage))
         };
-        let candidates = free.iter().enumerate().filter(|&(_, &worker)| may_go(worker));
-        let cheapest = candidates.map(|(at, &worker)| (self.budget.planned.cost(worker, sources), at)).min();
-        let is_affordable =
-            |&(cost, _): &(u32, usize)| has_no_members || self.budget.affords(cost, &execution.workers);
-        let Some((_, at)) = cheapest.filter(is_affordable) else { return false };
+        let Some(at) = free.iter().position(|&worker| may_go(worker)) else { return false };
         let worker = free.swap_remove(at);
-        self.budget.planned.add(worker, sources);
         execution.assign_remote_group(worker, stage, group);
         true
     }
@@ -218,15 +197,6 @@ fn are_all_members_absent(execution: &Execution, stage: usize, group: usize, now
     execution.graph[stage].groups[group]
         .workers()
         .all(|worker| execution.workers[worker].is_absent(now, timeout))
-}
-
-/// The holders of the runs that a column reads.
-fn input_holders(graph: &TaskGraph, stage: usize, group: usize) -> BitSet {
-    if graph[stage].is_map() || graph[stage].is_merge() {
-        return BitSet::default();
-    }
-    let inputs = graph.inputs(TaskId { stage, index: group as u32 * graph[stage].width });
-    inputs.filter_map(|input| graph.accepted(input)).map(|(holder, _)| holder.into()).collect()
 }
 
 fn median_received(workers: &Workers) -> u64 {

@@ -33,14 +33,9 @@ impl BitSet {
         self.word(bit as usize / 64) & 1 << (bit % 64) != 0
     }
 
-    /// How many of `other` are not in this set.
-    pub fn lacks(&self, other: &BitSet) -> u32 {
-        other.words.iter().enumerate().map(|(at, word)| (word & !self.word(at)).count_ones()).sum()
-    }
-
     /// Adds all of `other`, and says how many were new.
     pub fn absorb(&mut self, other: &BitSet) -> u32 {
-        let new = self.lacks(other);
+        let new = other.words.iter().enumerate().map(|(at, word)| (word & !self.word(at)).count_ones()).sum();
         self.words.resize(self.words.len().max(other.words.len()), 0);
         self.words.iter_mut().zip(&other.words).for_each(|(word, more)| *word |= more);
         new

@@ -12,7 +12,6 @@
 use std::time::Duration;
 
 use crate::balance::{self, LoadBalancer};
-use crate::compact::BitSet;
 use crate::execution::Execution;
 use crate::graph::{MemberQueue, Membership, QueueKind, TaskId, TaskState};
 use crate::workers::WorkerIdx;
@@ -20,10 +19,6 @@ use crate::workers::WorkerIdx;
 /// A task is queued behind a running one only while each slot has this many more to run. A worker of half
 /// the speed then ends both before the others run out.
 const MIN_BACKLOG_TO_QUEUE: f64 = 4.0;
-/// A stolen merge can add a connection for every worker of a column. One that adds more than the first of
-/// these is stolen only from a member with at least the second of them waiting.
-const MAX_CONNECTIONS_OF_CHEAP_STEAL: u32 = 8;
-const MIN_QUEUE_FOR_COSTLY_STEAL: u32 = 2;
 
 /// One worker's request for a task. A task that it returns has left its queue, and the caller must start
 /// it or hold it.
@@ -170,8 +165,8 @@ impl Dispatcher<'_> {
         })
     }
 
-    /// A member of the row that is absent, or else the one furthest behind, if the connections are affordable.
-    fn find_victim(&mut self, stage: usize, row: usize) -> Option<u32> {
+    /// A member of the row that is absent, or else the one furthest behind.
+    fn find_victim(&self, stage: usize, row: usize) -> Option<u32> {
         let Execution { graph, workers, .. } = &*self.execution;
         let group = &graph[stage].groups[row];
         let timeout = self.execution.absence_timeout();
@@ -186,19 +181,7 @@ impl Dispatcher<'_> {
             !worker.attempts.is_empty() || self.now > worker.seen_at
         })?;
         // A stolen merge of a reduce-side merge sends its rows twice, so its owner must be over a wave behind.
-        if graph[stage].is_reduce_side {
-            let waiting = group.members[victim as usize].queue.len() as usize;
-            return (waiting > graph[stage].source_sets() + 1).then_some(victim);
-        }
-        let slice = group.owners.iter().position(|&owner| owner == victim)?;
-        let sources: BitSet = group.workers().map(u32::from).collect();
-        let readers = &graph[stage + 1].groups[group.next_groups[slice] as usize];
-        let thief = BitSet::from_iter([self.worker.into()]);
-        let budget = &mut self.balancer.budget;
-        let to_readers: u32 = readers.workers().map(|reader| budget.planned.cost(reader, &thief)).sum();
-        let cost = to_readers + budget.planned.cost(self.worker, &sources);
-        let is_far_behind = group.members[victim as usize].queue.len() >= MIN_QUEUE_FOR_COSTLY_STEAL;
-        ((cost <= MAX_CONNECTIONS_OF_CHEAP_STEAL || is_far_behind) && budget.affords(cost, workers))
-            .then_some(victim)
+        let waiting = group.members[victim as usize].queue.len() as usize;
+        (!graph[stage].is_reduce_side || waiting > graph[stage].source_sets() + 1).then_some(victim)
     }
 }

@@ -22,7 +22,7 @@
 //! | `layout` | Which workers are in which locality group |
 //! | `adoption` | Which runs from earlier leaders are kept |
 //! | `dispatch` | Which task a worker gets next, with work stealing |
-//! | `balance`, `connections` | Which workers help other groups, within a budget of connections |
+//! | `balance` | Which workers help other groups |
 //! | `speculation` | Speculative attempts and timeouts |
 //! | `slow` | Doing without slow workers, and whether to fetch or recompute their runs |
 //! | `retry`, `exclusion`, `crashes` | The failure history of tasks, of workers, and of tasks that crash workers |
@@ -60,7 +60,6 @@ use tidewater_model::{
 
 use crate::adoption::{Adoption, Verdict};
 use crate::balance::LoadBalancer;
-use crate::connections::ConnectionBudget;
 use crate::crashes::CrashTracker;
 use crate::dispatch::Dispatcher;
 use crate::exclusion::ExclusionTracker;
@@ -329,8 +328,6 @@ impl Schedule {
         }
         let execution = &mut self.execution;
         self.layout.form_groups(&self.job, execution, &self.adoption, now);
-        self.balancer.budget =
-            ConnectionBudget::for_grid(&execution.graph, execution.workers.usable().count());
         self.adoption.keep_disjoint_batches(execution);
         execution.start(now);
         layout::distribute_splits(&self.job, execution);
@@ -379,7 +376,6 @@ impl Schedule {
         let inputs = execution.inputs_of(task);
         let stage = &execution.graph[task.stage];
         let input_bytes = stage.batch_of(task.index).map_or(0, |batch| batch.bytes) / u64::from(stage.width);
-        self.balancer.budget.charge(&execution.graph, task, worker, &inputs.holders);
         self.metrics.connections.add(worker, &inputs.holders);
         self.metrics.count_start(&self.job, &mut execution.graph, task, now);
         Task {

@@ -76,7 +76,7 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
         let candidates = (0..free.len()).filter(|&at| !runners.contains(&free[at]));
         let is_remote = |&at: &usize| !execution.workers[free[at]].is_in(task.stage, group);
         let Some(at) = candidates.min_by_key(is_remote) else { continue };
-        // Delay scheduling: a remote attempt costs connections or a remote read, so wait for a local worker.
+        // Delay scheduling: a remote attempt reads all its input over the network, so wait for a local worker.
         let waited = now.saturating_sub(execution.attempt(task, slow).started);
         if is_remote(&at) && waited < execution.absence_timeout() * 2 {
             continue;

@@ -197,10 +197,6 @@ impl Workers {
         self.usable().any(|other| other != worker)
     }
 
-    pub fn has_had_a_loss(&self) -> bool {
-        !(self.lost.is_empty() && self.suspects.is_empty())
-    }
-
     /// Whether the workers that `counts` admits are in more than one failure domain.
     pub fn span_domains(&self, counts: impl Fn(&Worker) -> bool) -> bool {
         let mut labels =

@@ -27,7 +27,6 @@ fn a_bad_night_on_800_workers_keeps_its_limits() {
         assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
         assert!(night.read_again() < 0.015, "{}", night.read_again());
         assert!(night.busiest() < 1.5, "{}", night.busiest());
-        assert!(night.report.shuffle.connections <= 64_000, "{}", night.report.shuffle.connections);
         assert!(night.report.shuffle.median_transfer_bytes >= ByteCount::mib(1));
     }
 }
