@@ -7,8 +7,9 @@
 
 use std::env::temp_dir;
 use std::fs::File;
-use std::os::fd::AsRawFd;
-use std::path::PathBuf;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -17,11 +18,12 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{Reply, Request, Upload};
 use tidewater_format::{Open, Paths, ResultWriter, cut, encode_schema, pin, scan};
-use tidewater_machine::Cancel;
+use tidewater_machine::{Cancel, ScratchFile};
 use tidewater_model::{
     ByteCount, FileId, Format, Input, InputFile, JobId, Manifest, QuorumRisk, Split, Splits, StoredFile,
     TaskError, WorkerId,
 };
+use tidewater_store::Tag;
 use tokio::time::sleep;
 
 use crate::lease::Lease;
@@ -50,13 +52,28 @@ struct Uploading {
 /// A Parquet file on this machine, whose every row has been read.
 struct Checked {
     rows: u64,
-    origin: Origin,
+    origin: Arc<Origin>,
 }
 
 enum Origin {
-    Given(InputFile),
-    /// It has no name, so it goes with this process however that ends.
-    Rewritten(File),
+    Given(InputFile, File),
+    Rewritten(ScratchFile),
+}
+
+impl Origin {
+    fn size(&self) -> ByteCount {
+        match self {
+            Self::Given(pinned, _) => pinned.size,
+            Self::Rewritten(file) => ByteCount(file.size()),
+        }
+    }
+
+    fn read_exact_at(&self, out: &mut [u8], offset: u64) -> io::Result<()> {
+        match self {
+            Self::Given(_, file) => file.read_exact_at(out, offset),
+            Self::Rewritten(file) => file.read_exact_at(out, offset),
+        }
+    }
 }
 
 /// Stops the threads that decode when the upload fails or is dropped.
@@ -142,32 +159,33 @@ impl Uploading {
         let origin = match whole {
             Some(file) => {
                 batches.try_for_each(|batch| batch.map(drop))?;
-                Origin::Given(file)
+                let name = file.name();
+                Origin::Given(file, File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?)
             }
             None => {
-                let file = tempfile::tempfile().map_err(|error| Error::local(&temp_dir(), error))?;
+                let file =
+                    ScratchFile::create_in(&temp_dir()).map_err(|error| Error::local(&temp_dir(), error))?;
                 let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
                 batches.try_for_each(|batch| writer.write(&batch?))?;
                 Origin::Rewritten(writer.finish()?)
             }
         };
         drop(batches);
-        Ok(Checked { rows, origin })
+        Ok(Checked { rows, origin: Arc::new(origin) })
     }
 
     /// Each try has a copyset and a file id of its own. What a failed try left is in no manifest, so
     /// the workers remove it.
     async fn store(&self, checked: &Checked) -> Result<StoredFile> {
-        let path = PathBuf::from(match &checked.origin {
-            Origin::Given(file) => file.name(),
-            Origin::Rewritten(file) => format!("/proc/self/fd/{}", file.as_raw_fd()),
-        });
+        let size = checked.origin.size();
         let mut tries = 1;
         loop {
             let (id, holders) = (FileId(rand::random()), self.copyset().await?);
-            match self.client.remote.upload(&path, self.terms.id, id, &holders).await {
-                Ok(size) => {
-                    if let Origin::Given(file) = &checked.origin {
+            let origin = checked.origin.clone();
+            let read_at = move |out: &mut [u8], offset| origin.read_exact_at(out, offset);
+            match self.client.remote.upload(Tag { id, owner: self.terms.id, size }, read_at, &holders).await {
+                Ok(()) => {
+                    if let Origin::Given(file, _) = &*checked.origin {
                         // This fails if what was sent may differ from what was checked.
                         Paths.open(file)?;
                     }

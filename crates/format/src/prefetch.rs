@@ -3,7 +3,8 @@
 //! Each request to S3 waits tens of milliseconds, so requests must be large and many at once. A lane can
 //! afford neither. So the bytes that a slice's lanes will want are cut into large *pieces*, a few threads
 //! pour the next pieces into a file on this machine, and lanes read that. A piece's place in the file is
-//! used again once all of it has been read.
+//! used again once all of it has been read. Each page of the file is verified against a checksum that stays in
+//! memory, and a mismatch fails the attempt, so that the task is retried.
 //!
 //! Bytes that are in no piece come straight from the object, so none of this can change what is read.
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::{Condvar, Mutex};
-use tidewater_machine::{DirectFile, Pages, align_down, align_up};
+use tidewater_machine::{ALIGN, BlockChecksums, DirectFile, Pages, align_down, align_up};
 use tidewater_model::TaskError;
 use tidewater_s3::Object;
 
@@ -48,6 +49,7 @@ pub(crate) struct Prefetch(Arc<Shared>);
 struct Shared {
     object: Object,
     file: DirectFile,
+    checksums: BlockChecksums,
     appetite: Appetite,
     state: Mutex<State>,
     arrival: Condvar,
@@ -72,12 +74,12 @@ struct Piece {
     whereabouts: Whereabouts,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 enum Whereabouts {
     Far,
     Coming,
-    /// At this place in the file.
-    Here(u64),
+    /// At this place in the file, with the checksum of each page.
+    Here(u64, Arc<[u64]>),
     Read,
 }
 
@@ -91,7 +93,8 @@ impl Prefetch {
         let share = wanted.iter().map(|range| range.end - range.start).sum::<u64>() / THREADS as u64;
         let pieces = cut(wanted, object.size, align_up(share).clamp(SMALLEST_PIECE, appetite.piece_bytes));
         let state = Mutex::new(State { pieces, ..State::default() });
-        Ok(Self(Arc::new(Shared { object, file, appetite, state, arrival: Condvar::new() })))
+        let checksums = BlockChecksums::for_new_file();
+        Ok(Self(Arc::new(Shared { object, file, checksums, appetite, state, arrival: Condvar::new() })))
     }
 
     /// Reads the first of these bytes, as far as one piece has them, and says where that was. `buffer`
@@ -107,19 +110,17 @@ impl Prefetch {
         };
         self.ask_for(index, &mut state)?;
         // A fetch ends within its deadline, and this piece is the next to start.
-        let place = loop {
-            match (&state.failure, state.pieces[index].whereabouts) {
+        let (place, checksums) = loop {
+            match (&state.failure, &state.pieces[index].whereabouts) {
                 (Some(failure), _) => return Err(failure.clone()),
-                (None, Whereabouts::Here(place)) => break place,
+                (None, Whereabouts::Here(place, checksums)) => break (*place, checksums.clone()),
                 (None, _) => self.0.arrival.wait(&mut state),
             }
         };
         drop(state);
         let end = bytes.end.min(piece.end);
-        self.0
-            .file
-            .read(place + bytes.start - piece.start..place + end - piece.start, buffer)
-            .map_err(no_disk)?;
+        let pages = align_down(bytes.start) - piece.start..align_up(end) - piece.start;
+        self.0.read_verified(place, pages, &checksums, buffer).map_err(no_disk)?;
         let mut state = self.0.state.lock();
         let piece = &mut state.pieces[index];
         piece.unread = piece.unread.saturating_sub(end - bytes.start);
@@ -179,7 +180,7 @@ impl Shared {
             state.file_size = state.file_size.max(place + self.appetite.piece_bytes);
             let bytes = state.pieces[index].bytes.clone();
             match parking_lot::MutexGuard::unlocked(&mut state, || self.fetch(bytes, place, &mut buffer)) {
-                Ok(()) => state.pieces[index].whereabouts = Whereabouts::Here(place),
+                Ok(checksums) => state.pieces[index].whereabouts = Whereabouts::Here(place, checksums),
                 Err(failure) => _ = state.failure.get_or_insert(failure),
             }
             self.arrival.notify_all();
@@ -187,7 +188,33 @@ impl Shared {
         state.threads -= 1;
     }
 
-    fn fetch(&self, bytes: Range<u64>, mut place: u64, buffer: &mut [u8]) -> Result<(), TaskError> {
+    /// Reads whole pages of the piece at `place`. Their range is relative to the piece's start.
+    fn read_verified(
+        &self,
+        place: u64,
+        pages: Range<u64>,
+        checksums: &[u64],
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        let filled = self.file.read(place + pages.start..place + pages.end, buffer)?;
+        for (offset, page) in pages.step_by(ALIGN).zip(buffer[filled].chunks(ALIGN)) {
+            self.checksums.verify(place + offset, page, checksums[offset as usize / ALIGN])?;
+        }
+        Ok(())
+    }
+
+    /// Copies a piece to its place in the file, and returns the checksums of its pages.
+    fn fetch(&self, bytes: Range<u64>, mut place: u64, buffer: &mut [u8]) -> Result<Arc<[u64]>, TaskError> {
+        let mut checksums = Vec::new();
+        let mut write = |pages: &[u8]| {
+            let positions = (place..).step_by(ALIGN);
+            checksums.extend(
+                positions.zip(pages.chunks(ALIGN)).map(|(at, page)| self.checksums.compute(at, page)),
+            );
+            self.file.write(place, pages).map_err(no_disk)?;
+            place += pages.len() as u64;
+            Ok::<_, TaskError>(())
+        };
         let mut filled = 0;
         self.object.pour(bytes, |mut more| {
             while let Some(part) =
@@ -196,13 +223,14 @@ impl Shared {
                 buffer[filled..][..part.len()].copy_from_slice(part);
                 filled += part.len();
                 if filled == buffer.len() {
-                    self.file.write(place, buffer).map_err(no_disk)?;
-                    (place, filled) = (place + filled as u64, 0);
+                    write(buffer)?;
+                    filled = 0;
                 }
             }
             self.state.lock().failure.clone().map_or(Ok(()), Err)
         })?;
-        self.file.write(place, &buffer[..align_up(filled as u64) as usize]).map_err(no_disk)
+        write(&buffer[..align_up(filled as u64) as usize])?;
+        Ok(checksums.into())
     }
 }
 

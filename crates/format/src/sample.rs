@@ -12,7 +12,7 @@ use crate::open::Open;
 use crate::parallel::{THREADS, in_parallel};
 use crate::scan::{Density, Slices};
 use crate::source::Source;
-use crate::trouble::for_good;
+use crate::trouble::{for_good, retry_local};
 
 /// A sample stops at about this size, however few rows it has.
 const MOST_BYTES: usize = 48 << 20;
@@ -40,6 +40,15 @@ pub struct Sample {
 /// About `rows` rows, from up to 16 even stretches of the input: the same ones every time.
 /// A Parquet file can be entered only at a row group, and a CSV file only at its start.
 pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open) -> Result<Sample, Failure> {
+    retry_local(|| take_sample(source, columns, rows, open)).map_err(for_good)
+}
+
+fn take_sample(
+    source: &Source,
+    columns: &SchemaRef,
+    rows: usize,
+    open: &dyn Open,
+) -> Result<Sample, TaskError> {
     let total: u64 = source.files.iter().map(|file| file.size.0).sum();
     let count = (MOST_OPEN_COLUMNS / columns.fields().len().max(1)).clamp(1, THREADS);
     let bound = |place: usize| (u128::from(total) * place as u128 / count as u128) as u64;
@@ -64,7 +73,7 @@ pub fn sample(source: &Source, columns: &SchemaRef, rows: usize, open: &dyn Open
         }
         let read =
             |place: &mut Place| place.read(rows_left.div_ceil(going), bytes_left.div_ceil(going), open);
-        in_parallel(places.iter_mut().filter(|place| place.has_more), read).map_err(for_good)?;
+        in_parallel(places.iter_mut().filter(|place| place.has_more), read)?;
     }
     let seen = places.iter().map(|place| place.slices.density()).fold(Density::default(), Density::plus);
     let scale =

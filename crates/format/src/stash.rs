@@ -1,18 +1,14 @@
 //! Bytes that are written once and then read at random: in memory if they fit, or else in a file.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
-use tidewater_machine::Reservation;
+use tidewater_machine::{Reservation, ScratchFile};
 use tidewater_model::TaskError;
 
 use crate::budget::{Budget, Granted};
 use crate::trouble::{Result, Trouble, corrupt};
 
-/// A small read from the file takes this much, since the next tends to follow it.
-const NEARBY_BYTES: usize = 512;
 /// Copying a gap of this size costs about as much as one more read.
 const WIDEST_GAP: usize = 8 << 10;
 const LONGEST_GATHER: usize = 64 << 10;
@@ -28,10 +24,9 @@ pub(crate) enum Stash {
     Disk(Spill),
 }
 
-/// A file with no name, so not even a crash leaves it behind.
 pub(crate) struct Spill {
-    file: BufWriter<File>,
-    size: usize,
+    file: ScratchFile,
+    /// The blocks around the last small read, since the next tends to follow it.
     nearby: Vec<u8>,
     nearby_offset: usize,
 }
@@ -42,16 +37,14 @@ impl Stash {
         if let Some(granted) = budget.ask_to_stash(size) {
             return Ok(Self::Memory { bytes: Vec::with_capacity(size), _granted: granted });
         }
-        let file = BufWriter::new(tempfile::tempfile_in(&budget.spill_folder).map_err(no_disk)?);
-        Ok(Self::Disk(Spill { file, size: 0, nearby: Vec::new(), nearby_offset: 0 }))
+        let file = ScratchFile::create_in(&budget.spill_folder).map_err(no_disk)?;
+        Ok(Self::Disk(Spill { file, nearby: Vec::new(), nearby_offset: 0 }))
     }
 
     pub fn append(&mut self, more: &[u8]) -> Result<()> {
         match self {
             Self::Memory { bytes, .. } => bytes.extend_from_slice(more),
-            Self::Disk(spill) => {
-                spill.size += spill.file.write_all(more).map(|()| more.len()).map_err(no_disk)?
-            }
+            Self::Disk(spill) => spill.file.write_all(more).map_err(no_disk)?,
         }
         Ok(())
     }
@@ -62,7 +55,9 @@ impl Stash {
                 out.copy_from_slice(&bytes[offset..offset + out.len()]);
                 Ok(())
             }
-            Self::Disk(spill) if offset + out.len() <= spill.size => spill.read(offset, out).map_err(no_disk),
+            Self::Disk(spill) if offset + out.len() <= spill.file.size() as usize => {
+                spill.read(offset, out).map_err(no_disk)
+            }
             _ => Err(corrupt("a page is shorter than it says")),
         }
     }
@@ -96,13 +91,18 @@ impl Stash {
 impl Spill {
     fn read(&mut self, offset: usize, out: &mut [u8]) -> io::Result<()> {
         if offset < self.nearby_offset || offset + out.len() > self.nearby_offset + self.nearby.len() {
-            self.file.flush()?;
-            if out.len() > NEARBY_BYTES {
-                return self.file.get_ref().read_exact_at(out, offset as u64);
+            const UNIT: usize = ScratchFile::READ_UNIT;
+            if out.len() > UNIT {
+                return self.file.read_exact_at(out, offset as u64);
             }
-            self.nearby.resize(NEARBY_BYTES.min(self.size - offset), 0);
-            self.nearby_offset = offset;
-            self.file.get_ref().read_exact_at(&mut self.nearby, offset as u64)?;
+            let start = offset / UNIT * UNIT;
+            let end = (offset + out.len()).next_multiple_of(UNIT).min(self.file.size() as usize);
+            // A read that fails leaves nothing cached.
+            let mut blocks = std::mem::take(&mut self.nearby);
+            blocks.resize(end - start, 0);
+            self.file.read_exact_at(&mut blocks, start as u64)?;
+            self.nearby = blocks;
+            self.nearby_offset = start;
         }
         out.copy_from_slice(&self.nearby[offset - self.nearby_offset..][..out.len()]);
         Ok(())
@@ -110,5 +110,5 @@ impl Spill {
 }
 
 fn no_disk(error: io::Error) -> Trouble {
-    TaskError::Local(format!("cannot spill a large page of input: {error}")).into()
+    TaskError::Local(format!("cannot keep a large page of input on this worker's disk: {error}")).into()
 }

@@ -75,3 +75,11 @@ pub(crate) fn for_good(error: TaskError) -> Failure {
         other => Failure::new(FailureKind::Faults, other.to_string()),
     }
 }
+
+/// The client has no scheduler to retry for it, so it repeats once what its own disk has failed.
+pub(crate) fn retry_local<T>(mut attempt: impl FnMut() -> Result<T, TaskError>) -> Result<T, TaskError> {
+    match attempt() {
+        Err(TaskError::Local(_)) => attempt(),
+        outcome => outcome,
+    }
+}

@@ -13,6 +13,7 @@ mod file;
 mod pages;
 pub mod process;
 mod ring;
+mod scratch;
 mod shared;
 mod spare;
 
@@ -22,5 +23,6 @@ pub use disk_meter::{DISK_METER_BYTES, DiskUse};
 pub use file::{ALIGN, DirectFile, Disk, align_down, align_up, measure_disk};
 pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
 pub use ring::{Read, check_io_uring, read_together};
+pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
 pub use spare::{keep_spare_pages, release_spare_pages};

@@ -5,8 +5,7 @@
 use std::io;
 use std::path::Path;
 
-use tidewater_machine::{DirectFile, Pages};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tidewater_machine::{BlockChecksums, DirectFile, Pages};
 
 use crate::row::{HEADER_BYTES, OwnedRow, Row, lengths};
 
@@ -14,13 +13,9 @@ const CHECKSUM_BYTES: usize = 8;
 
 pub struct Spill {
     file: DirectFile,
+    checksums: BlockChecksums,
     block_bytes: usize,
     rows: u64,
-}
-
-/// Seeded with the block's place, so that a sound block in the wrong place is caught.
-fn checksum(data: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
-    xxh3_64_with_seed(data, offset).to_le_bytes()
 }
 
 pub struct SpillWriter {
@@ -34,7 +29,12 @@ impl SpillWriter {
     pub fn new(folder: &Path, block_bytes: usize) -> io::Result<Self> {
         let name = tempfile::Builder::new().prefix("sort-").tempfile_in(folder)?.into_temp_path();
         let block = Pages::new(block_bytes);
-        let spill = Spill { file: DirectFile::create(&name)?, block_bytes: block.len(), rows: 0 };
+        let spill = Spill {
+            file: DirectFile::create(&name)?,
+            checksums: BlockChecksums::for_new_file(),
+            block_bytes: block.len(),
+            rows: 0,
+        };
         name.close()?;
         Ok(Self { spill, block, filled: 0, offset: 0 })
     }
@@ -67,7 +67,7 @@ impl SpillWriter {
 
     fn write_block(&mut self) -> io::Result<()> {
         let (data, trailer) = self.block.split_last_chunk_mut().expect("a block is at least a page");
-        *trailer = checksum(data, self.offset);
+        *trailer = self.spill.checksums.compute(self.offset, data).to_le_bytes();
         self.spill.file.write(self.offset, &self.block)?;
         self.offset += self.block.len() as u64;
         self.filled = 0;
@@ -125,9 +125,7 @@ impl SpillReader {
         let end = self.offset + self.block.len() as u64;
         self.spill.file.read(self.offset..end, &mut self.block)?;
         let (data, trailer) = self.block.split_last_chunk().expect("a block is at least a page");
-        if *trailer != checksum(data, self.offset) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a block fails its checksum"));
-        }
+        self.spill.checksums.verify(self.offset, data, u64::from_le_bytes(*trailer))?;
         (self.offset, self.taken) = (end, 0);
         Ok(())
     }

@@ -6,9 +6,9 @@
 
 use std::collections::HashMap;
 use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_format::{Open, Paths, ReadAt};
 use tidewater_machine::align_down;
-use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
+use tidewater_model::{FileId, InputFile, Location, StoredFile, TaskError, WorkerId};
 use tidewater_net::{Connection, Dialer, PATIENCE, Service};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
@@ -92,28 +92,25 @@ impl Remote {
         Ok(())
     }
 
-    /// Stores a local file on all the holders at once, and gives its size when each has fsynced it.
+    /// Stores a file on all the holders at once, and returns when each has fsynced it. `read_at` fills a
+    /// buffer with the file's bytes from an offset, and may block.
     pub async fn upload(
         &self,
-        path: &Path,
-        owner: JobId,
-        id: FileId,
+        tag: Tag,
+        read_at: impl Fn(&mut [u8], u64) -> io::Result<()> + Send + Sync + 'static,
         holders: &[WorkerId],
-    ) -> Result<ByteCount, TaskError> {
-        let failed = |error| TaskError::Local(format!("could not read {}: {error}", path.display()));
-        let file = File::open(path).map_err(failed)?;
-        let size = ByteCount(file.metadata().map_err(failed)?.len());
+    ) -> Result<(), TaskError> {
         let source: Source = Arc::new(move |bytes: Range<u64>, buffer: &mut [u8]| {
             let count = (bytes.end - bytes.start) as usize;
-            file.read_exact_at(&mut buffer[..count], bytes.start).map(|()| 0..count)
+            read_at(&mut buffer[..count], bytes.start).map(|()| 0..count)
         });
         let buffers = Buffers::within(UPLOAD_BUFFER_BYTES);
         let puts = holders.iter().map(async |&peer| {
-            let mut put = Put::open(&self.dialer, peer, Tag { id, owner, size }).await?;
-            put.send_all(source.clone(), size.0, &buffers).await?;
+            let mut put = Put::open(&self.dialer, peer, tag).await?;
+            put.send_all(source.clone(), tag.size.0, &buffers).await?;
             put.confirm(&self.dialer).await
         });
-        try_join_all(puts.collect::<Vec<_>>()).await.map(|_| size)
+        try_join_all(puts.collect::<Vec<_>>()).await.map(drop)
     }
 
     /// Fills the buffer with the file's bytes from `offset` on.

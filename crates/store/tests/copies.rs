@@ -1,7 +1,7 @@
 //! Several stores in one process, talking over loopback.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
@@ -12,7 +12,7 @@ use tidewater_format::Open;
 use tidewater_machine::{Cancel, DirectFile, Pages};
 use tidewater_model::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
 use tidewater_net::{ClusterId, Dialer, Identity, Listener, Service};
-use tidewater_store::{Change, FileWriter, Remote, Store, StoreConfig};
+use tidewater_store::{Change, FileWriter, Remote, Store, StoreConfig, Tag};
 use tokio::runtime::Runtime;
 
 const JOB: JobId = JobId(5);
@@ -140,10 +140,12 @@ fn files_of_any_size_read_back_near_and_far() {
 #[test]
 fn an_upload_is_found_after_a_restart_and_a_draft_is_not() {
     let cluster = Cluster::new(2);
-    let path = cluster.folder.path().join("upload");
-    fs::write(&path, content(1_000_001)).unwrap();
+    let bytes = content(1_000_001);
+    let size = ByteCount(bytes.len() as u64);
+    let read_at = move |out: &mut [u8], offset: u64| (&bytes[offset as usize..]).read_exact(out);
     let (remote, holders) = (cluster.remote(), workers(&[1, 2]));
-    let size = cluster.runtime.block_on(remote.upload(&path, JOB, FileId(3), &holders)).unwrap();
+    let tag = Tag { id: FileId(3), owner: JOB, size };
+    cluster.runtime.block_on(remote.upload(tag, read_at, &holders)).unwrap();
     std::mem::forget(create(&cluster.stores[1], &[]));
     let restarted = Store::new(StoreConfig {
         folder: cluster.folder.path().join("w2"),

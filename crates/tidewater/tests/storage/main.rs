@@ -8,6 +8,7 @@ mod output;
 mod proxy;
 mod reading;
 mod refusals;
+mod scratch;
 mod server;
 mod spark;
 
