@@ -139,7 +139,10 @@ impl Column {
         }
         let array = self.as_logical(array)?;
         check_precision(&array)?;
-        Ok(array)
+        match self.leaf.rebase {
+            Some(rebase) => rebase.apply(array),
+            None => Ok(array),
+        }
     }
 
     /// Cuts what was just read to `count` rows, and keeps the rest for the next batch.

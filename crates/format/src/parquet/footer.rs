@@ -12,6 +12,7 @@ use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::ColumnDescriptor;
 use tidewater_machine::Reservation;
 
+use super::calendar::{Calendar, Rebase};
 use super::created_by::CreatedBy;
 use super::inflate::Codec;
 use super::statistics::{Statistics, read_created_by, read_known_orders};
@@ -48,6 +49,8 @@ pub(super) struct Leaf {
     pub is_half_float: bool,
     /// Whether the format defines how its values compare, without which its bounds mean nothing.
     pub has_sort_order: bool,
+    /// Set once the whole footer has been read, if the values are in a legacy calendar.
+    pub rebase: Option<Rebase>,
 }
 
 #[derive(Clone)]
@@ -72,6 +75,7 @@ pub(super) struct Layout {
     pub file_row_groups: u64,
     pub wanted_bytes: u64,
     pub created_by: CreatedBy,
+    pub calendar: Calendar,
     /// The indices of the wanted leaves whose statistics must not be used.
     pub unreliable_leaves: Vec<usize>,
 }
@@ -160,6 +164,7 @@ impl Footer {
                         }
                     }
                 }
+                (5, Kind::LIST) => layout.calendar = Calendar::read(&mut self.lane)?,
                 (6, Kind::BINARY) => layout.created_by = read_created_by(&mut self.lane)?,
                 (7, Kind::LIST) if is_needed.is_some() => {
                     known_orders = read_known_orders(&mut self.lane, wanted)?
@@ -331,6 +336,7 @@ fn decode_schema(encoded: &[u8]) -> Result<(Vec<FileColumn>, usize)> {
             is_optional: leaf.max_def_level() > 0,
             is_half_float: *field.data_type() == DataType::Float16,
             has_sort_order: leaf.physical_type() != Type::INT96 && leaf.sort_order() != SortOrder::UNDEFINED,
+            rebase: None,
         });
         FileColumn { name: field.name().clone(), logical, leaf }
     });

@@ -8,6 +8,7 @@
 //! Left out: lists, maps and structures (a file may have them, if the query does not), intervals,
 //! decimals of over 38 digits, encryption and LZO.
 
+mod calendar;
 mod column;
 mod convert;
 mod created_by;
@@ -252,23 +253,31 @@ fn locate(
     let footer = Footer::read(file, budget)?;
     let find =
         |field: &Field| find_leaf(&footer.columns, field).map_err(|error| error.in_column(field.name()));
-    let leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
+    let mut leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
     let present: Vec<Leaf> = leaves.iter().flatten().copied().collect();
-    let prune = |footer: Footer, unreliable_leaves: &[usize]| {
+    let prune = |footer: Footer, leaves: &[Option<Leaf>], unreliable_leaves: &[usize]| {
         let may_be_wanted = |statistics: &[Statistics], rows: u64| {
             let extents = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
                 Some(leaf) if unreliable_leaves.contains(&leaf.index) => None,
-                Some(leaf) => statistics[leaf.index].extent(leaf, field.data_type(), rows),
+                Some(leaf) => statistics[leaf.index]
+                    .extent(leaf, field.data_type(), rows)
+                    .filter(|extent| leaf.rebase.is_none_or(|rebase| rebase.keeps(extent))),
                 None => Some(new_null_array(field.data_type(), 1)),
             });
             sieve.is_none_or(|sieve| sieve(extents.collect()))
         };
         footer.layout(&present, slice, sieve.and(Some(&may_be_wanted)), budget)
     };
-    let mut layout = prune(footer, &[])?;
+    let mut layout = prune(footer, &leaves, &[])?;
+    for (leaf, field) in leaves.iter_mut().zip(wanted.fields()) {
+        if let Some(leaf) = leaf {
+            leaf.rebase = layout.calendar.rebase_for(leaf.physical, field.data_type());
+        }
+    }
+    let is_rebased = leaves.iter().flatten().any(|leaf| leaf.rebase.is_some());
     // Only the footer's end tells whether its statistics can be believed.
-    if layout.pruned_row_groups > 0 && !layout.unreliable_leaves.is_empty() {
-        layout = prune(Footer::read(file, budget)?, &layout.unreliable_leaves)?;
+    if layout.pruned_row_groups > 0 && (is_rebased || !layout.unreliable_leaves.is_empty()) {
+        layout = prune(Footer::read(file, budget)?, &leaves, &layout.unreliable_leaves)?;
     }
     Ok((leaves, layout))
 }

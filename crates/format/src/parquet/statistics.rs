@@ -139,7 +139,8 @@ fn whole_number(bound: &[u8], leaf: &Leaf, kind: &DataType) -> Option<i128> {
     matches!(number >> bits, 0 | -1).then_some(number)
 }
 
-fn short_bytes(lane: &mut Lane) -> Result<Option<Vec<u8>>> {
+/// A string or a bound, unless it is long.
+pub(super) fn short_bytes(lane: &mut Lane) -> Result<Option<Vec<u8>>> {
     let (length, mut bytes) = (lane.varint()? as usize, Vec::new());
     if length > LONGEST_BOUND {
         return lane.skip(length).map(|()| None);

@@ -72,6 +72,33 @@ for table, settings in WRITERS.items():
     check_rows(back, rows)
     check_rows(tidewater(TOTALS, table), spark.sql(TOTALS))
 
+# The legacy calendar. Statistics are in it too: the first of these dates is stored as a later day than the filter's.
+OLD = """
+SELECT date_add(DATE '0001-01-01', CAST(id * 997 AS INT)) AS born,
+    timestamp_micros(-62135596800000000 + id * 86140812345678) AS instant,
+    timestampadd(DAY, id * 997, TIMESTAMP_NTZ '0001-01-01 02:30:00') AS wall
+FROM range(0, 750, 1, 1) UNION ALL SELECT DATE '1000-01-01', TIMESTAMP '1000-01-01 00:00:00Z', NULL
+"""
+for mode in ["datetime", "int96"]:
+    spark.conf.set(f"spark.sql.parquet.{mode}RebaseModeInWrite", "LEGACY")
+for zone, stored in itertools.product(["UTC", "Europe/Oslo"], ["INT96", "TIMESTAMP_MICROS", "TIMESTAMP_MILLIS"]):
+    spark.conf.set("spark.sql.session.timeZone", zone)
+    spark.conf.set("spark.sql.parquet.outputTimestampType", stored)
+    table = next(outputs)
+    spark.sql(OLD).write.parquet(table)
+    spark.read.parquet(table).createOrReplaceTempView("t")
+    columns = "born, wall, instant" if zone == "UTC" else "born, wall"
+    for sql in [f"SELECT DISTINCT {columns} FROM t", "SELECT DISTINCT born FROM t WHERE born = DATE '1000-01-01'"]:
+        check_rows(tidewater(sql, table), spark.sql(sql))
+    if zone != "UTC":
+        try:
+            tidewater("SELECT min(instant) FROM t", table)
+        except AssertionError as error:
+            assert "legacy calendar" in str(error), error
+        else:
+            raise AssertionError(f"{stored}: timestamps of an ambiguous calendar were read")
+spark.conf.set("spark.sql.session.timeZone", SETTINGS["spark.sql.session.timeZone"])
+
 # What Spark never writes, and times that functions make, must still come out as something that it reads.
 pq.write_table(pa.table({"huge": pa.array([2**64 - 1], pa.uint64()), "nanos": pa.array([1_000_001_999], pa.timestamp("ns"))}), "odd")
 MADE = {
