@@ -15,7 +15,7 @@ use crate::open::{Open, Paths};
 use crate::parallel::{THREADS, in_parallel};
 use crate::parquet::Footer;
 use crate::scan::Sieve;
-use crate::trouble::{Result, Trouble, for_good};
+use crate::trouble::{Result, Trouble, for_good, retry_local};
 
 /// CSV types are inferred from about this many rows, shared among the files.
 const INFERENCE_ROWS: usize = 40_960;
@@ -35,15 +35,18 @@ pub struct Source {
 /// Lists a file, a folder with all below it, or a glob, on this machine or in S3, and makes sure that
 /// the files agree on their columns.
 pub fn pin(path: &str) -> Result<Source, Failure> {
-    pin_for(path, &Paths, |_| Ok(())).map(|(source, ())| source)
+    pin_for(path, &Paths, |source| Ok(((), source.schema.clone()))).map(|(source, ())| source)
 }
 
 /// As [`pin`], but through `open`, and `plan` may [`Source::prune`] first.
 /// Parquet files that it rules out are never opened.
+///
+/// `plan` also returns the columns that it uses. If one of them is a CSV column whose sampled rows are all NULL,
+/// the files are read further for its type, and `plan` is called again.
 pub fn pin_for<T>(
     path: &str,
     open: &dyn Open,
-    plan: impl FnOnce(&mut Source) -> Result<T, Failure>,
+    plan: impl Fn(&mut Source) -> Result<(T, SchemaRef), Failure>,
 ) -> Result<(Source, T), Failure> {
     let found = list(path)?;
     let format = found.first().map_or(Format::Parquet, |found| found.format);
@@ -57,8 +60,15 @@ pub fn pin_for<T>(
     let files: Vec<InputFile> = found.into_iter().map(|found| found.file).collect();
     // Types never depend on the filter: if the first file does not settle them, all are read.
     let mut first = Vec::from_iter(files.first().cloned());
-    let mut columns =
-        if format == Format::Parquet { parquet_columns(&first, open)? } else { csv_columns(&files, open)? };
+    let mut untyped = Vec::new();
+    let mut columns = if format == Format::Parquet {
+        parquet_columns(&first, open)?
+    } else {
+        let columns = csv_evidence(&files, open, csv::glance)?;
+        untyped
+            .extend(columns.iter().filter(|(_, evidence)| evidence.is_empty()).map(|(name, _)| name.clone()));
+        columns.into_iter().map(|(name, evidence)| (name, evidence.data_type())).collect()
+    };
     if format == Format::Csv {
         first.clear();
     } else if columns.iter().any(|(_, kind)| kind.is_null()) {
@@ -72,15 +82,38 @@ pub fn pin_for<T>(
     };
     let fields = columns.into_iter().map(|(name, kind)| Field::new(name, kind, true)).chain(in_folders);
     let mut source = Source { format, files, schema: Arc::new(Schema::new(Vec::from_iter(fields))), folders };
+    if !untyped.is_empty() {
+        // A plan that fails may do so because it takes one of these columns for text.
+        if let Ok((_, used)) = plan(&mut source.clone()) {
+            untyped.retain(|name| used.index_of(name).is_ok());
+        }
+        source.infer_from_later_rows(&untyped, open)?;
+    }
     let planned = plan(&mut source);
     if let Some(first) = first.pop() {
         let others = source.files.iter().filter(|file| **file != first).cloned();
         parquet_columns(&[first.clone()].into_iter().chain(others).collect::<Vec<_>>(), open)?;
     }
-    Ok((source, planned?))
+    Ok((source, planned?.0))
 }
 
 impl Source {
+    fn infer_from_later_rows(&mut self, columns: &[String], open: &dyn Open) -> Result<(), Failure> {
+        if columns.is_empty() {
+            return Ok(());
+        }
+        let find = |file: &OpenFile, values, budget: &Budget| csv::find_values(file, columns, values, budget);
+        let found = csv_evidence(&self.files, open, find)?;
+        let fields = self.schema.fields().iter().map(|field| {
+            match found.iter().find(|(name, _)| name == field.name()) {
+                Some((name, evidence)) => Arc::new(Field::new(name, evidence.data_type(), true)),
+                None => field.clone(),
+            }
+        });
+        self.schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+        Ok(())
+    }
+
     /// Leaves out the files whose folders the sieve rules out. Its extents are of the `wanted` columns.
     pub fn prune(&mut self, wanted: &Schema, sieve: &Sieve) {
         let Folders { columns, pruned_files, pruned_bytes } = &mut self.folders;
@@ -135,14 +168,18 @@ fn parquet_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, 
     })
 }
 
-fn csv_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, DataType)>, Failure> {
+/// Adds up what `read` finds in each file, given that file's share of the rows to sample.
+fn csv_evidence(
+    files: &[InputFile],
+    open: &dyn Open,
+    read: impl Fn(&OpenFile, usize, &Budget) -> Result<Vec<(String, Evidence)>> + Sync,
+) -> Result<Vec<(String, Evidence)>, Failure> {
     let rows = (INFERENCE_ROWS / files.len()).max(256);
-    let read = |file: OpenFile, budget: &Budget| csv::glance(&file, rows, budget);
-    let columns = agree(files, open, read, |known: &mut Evidence, other| {
+    let read = |file: OpenFile, budget: &Budget| read(&file, rows, budget);
+    agree(files, open, read, |known: &mut Evidence, other| {
         known.add(other);
         None
-    })?;
-    Ok(columns.into_iter().map(|(name, evidence)| (name, evidence.data_type())).collect())
+    })
 }
 
 /// The columns that all the files have, in any order. `merge` names the two types if they clash.
@@ -191,7 +228,9 @@ fn each_file<T: Send>(
     let shares = in_parallel(files.chunks(files.len().div_ceil(THREADS).max(1)), |share| {
         let (read_ahead, budget) = (ReadAhead::start()?, Budget::for_a_glance());
         let one = |file: &InputFile| {
-            read(read_ahead.open(file, open)?, &budget).map_err(|error| error.in_file(&file.name()))
+            retry_local(|| {
+                read(read_ahead.open(file, open)?, &budget).map_err(|error| error.in_file(&file.name()))
+            })
         };
         share.iter().map(one).collect::<Result<Vec<T>, _>>()
     });

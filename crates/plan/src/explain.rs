@@ -1,5 +1,6 @@
 //! A plan in words: its stages, its memory, and the reason for each choice.
 
+use arrow::datatypes::{DataType, TimeUnit};
 use tidewater_model::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Speeds, Splits};
 use tidewater_sql::Sieve;
 
@@ -59,8 +60,9 @@ pub fn explain(
             .into(),
     ];
     lines.extend(
-        pruning(&plan.input, program)
+        inferred_types(&plan.input, program)
             .into_iter()
+            .chain(pruning(&plan.input, program))
             .chain(groups(program, sample))
             .chain(strategy.reasons.iter().cloned())
             .map(|line| format!("  {line}")),
@@ -97,6 +99,35 @@ fn speeds(speeds: Speeds) -> String {
         rate(speeds.link_bytes_per_s),
         rate(speeds.disk_bytes_per_s)
     )
+}
+
+/// The types of the columns that the query reads from CSV or from the names of folders.
+fn inferred_types(input: &Input, program: &Program) -> Option<String> {
+    let columns = program.query.columns();
+    let inferred = columns
+        .fields()
+        .iter()
+        .filter(|field| input.format == Format::Csv || input.folders.columns.contains(field.name()));
+    let types =
+        Vec::from_iter(inferred.map(|field| format!("{} {}", field.name(), sql_name(field.data_type()))));
+    (!types.is_empty()).then(|| format!("Inferred types: {}.", types.join(", ")))
+}
+
+/// The name in SQL of a type that can be inferred from text.
+fn sql_name(data_type: &DataType) -> String {
+    let digits = |unit: &TimeUnit| if *unit == TimeUnit::Nanosecond { "(9)" } else { "" };
+    match data_type {
+        DataType::Boolean => "BOOLEAN".into(),
+        DataType::Int64 => "BIGINT".into(),
+        DataType::Float64 => "DOUBLE".into(),
+        DataType::Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
+        DataType::Date32 => "DATE".into(),
+        DataType::Time64(unit) => format!("TIME{}", digits(unit)),
+        DataType::Timestamp(unit, None) => format!("TIMESTAMP{}", digits(unit)),
+        DataType::Timestamp(unit, Some(_)) => format!("TIMESTAMP{} WITH TIME ZONE", digits(unit)),
+        DataType::Utf8 => "VARCHAR".into(),
+        other => other.to_string(),
+    }
 }
 
 fn pruning(input: &Input, program: &Program) -> Vec<String> {

@@ -77,7 +77,8 @@ fn run(step: Step, parent: &Arc<Parent>) -> Vec<u8> {
             reply(decode_schema(&schema).and_then(|schema| tidewater_sql::plan_reading(&sql, &schema)))
         }
         Step::Pin { path, allowed } => {
-            let pinned = pin_for(&path, &*allowed.guard(Arc::new(Paths)), |_| Ok(()));
+            let pinned =
+                pin_for(&path, &*allowed.guard(Arc::new(Paths)), |source| Ok(((), source.schema.clone())));
             reply(pinned.map(|(source, ())| PinnedSource::from(source)))
         }
         Step::BindPath { sql, path, allowed } => {
@@ -98,7 +99,8 @@ fn bind_path(
         if let Some(sieve) = Sieve::new(&statement.query) {
             source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
         }
-        Ok((statement, listed))
+        let used = statement.query.columns();
+        Ok(((statement, listed), used))
     })?;
     let state = match source.files.len() as u64 + source.folders.pruned_files {
         0 => InputState::Absent,

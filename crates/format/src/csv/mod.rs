@@ -39,16 +39,48 @@ pub(crate) fn glance(file: &OpenFile, rows: usize, budget: &Budget) -> Result<Ve
     let mut first_line = evidence.clone();
     first_line.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
     for _ in 0..rows {
-        match next_row(&mut records, names.len()) {
-            Ok(true) => {}
-            // Whether a line is too long is for the workers to say, who may have more memory.
-            Err(trouble) if !trouble.is_too_large() => return Err(trouble),
-            _ => break,
+        if !next_sampled_row(&mut records, names.len())? {
+            break;
         }
         evidence.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
     }
     sniff::check_header(&first_line, &evidence)?;
     Ok(names.into_iter().zip(evidence).collect())
+}
+
+/// Evidence of the types of columns whose first rows are all NULL. It reads on until each has shown this many
+/// values, which may be to the end of the file.
+pub(crate) fn find_values(
+    file: &OpenFile,
+    columns: &[String],
+    values: usize,
+    budget: &Budget,
+) -> Result<Vec<(String, Evidence)>> {
+    let mut budget = budget.clone();
+    budget.reads_on = true;
+    let all = 0..file.size;
+    let mut records =
+        Records::open(&file.expecting([[all.clone()]], &budget)?, all, budget.read_ahead, &budget)?;
+    let names = names(&mut records)?;
+    let positions = (0..names.len()).filter(|&position| columns.contains(&names[position]));
+    let mut found = Vec::from_iter(positions.map(|position| (position, Evidence::default())));
+    while found.iter().any(|(_, evidence)| !evidence.is_conclusive(values))
+        && next_sampled_row(&mut records, names.len())?
+    {
+        for (position, evidence) in found.iter_mut().filter(|(_, evidence)| !evidence.is_conclusive(values)) {
+            evidence.see(records.field(*position));
+        }
+    }
+    Ok(found.into_iter().map(|(position, evidence)| (names[position].clone(), evidence)).collect())
+}
+
+/// A line that is too long ends the sample. Whether it fails the job is for the workers to say, who may have
+/// more memory.
+fn next_sampled_row(records: &mut Records, columns: usize) -> Result<bool> {
+    match next_row(records, columns) {
+        Err(trouble) if trouble.is_too_large() => Ok(false),
+        outcome => outcome,
+    }
 }
 
 /// The column names, and the records after them.
@@ -158,10 +190,15 @@ impl SliceReader for CsvSlice {
                 let value = String::from_utf8_lossy(&text.value(row)[..text.value(row).len().min(80)]);
                 let unfit = match kind {
                     DataType::Utf8 => format!("{value:?} is not text in UTF-8"),
+                    _ if !types::has_lossless_type(text.value(row)) => format!(
+                        "{value:?} is a number that neither DOUBLE nor a DECIMAL of 38 digits holds exactly. \
+                         Round it or, if the column is an identifier, give its first value a letter"
+                    ),
                     _ => format!(
                         "{value:?} is not a value of type {kind}, which the first rows gave the column, \
                          or would change if it were read as one. Correct it, or move its line to just \
-                         after the header so that the column gets a type that holds it"
+                         after the header so that the column gets a type that holds it. If it is there already, \
+                         no type holds all of the column's values exactly"
                     ),
                 };
                 self.records.blame(starts[row], Trouble::Unfit(unfit).in_column(field.name()))

@@ -1,6 +1,8 @@
 //! The types of CSV columns: which one a column has, and its text as values of it.
 //!
 //! A column gets the first candidate type that preserves every sampled value, and is otherwise text.
+//! A column of numerals is never text, because it would then compare and sort wrongly with no error. If no
+//! numeric type preserves it, it gets one all the same, and a scan that reads it fails at the first misfit.
 
 use std::sync::Arc;
 
@@ -21,6 +23,8 @@ enum Candidate {
     WideInteger,
     Double,
     Decimal,
+    /// Numbers that none of the types above preserves.
+    AnyNumber,
     Time(TimeUnit),
     Date,
     Timestamp(TimeUnit),
@@ -29,12 +33,13 @@ enum Candidate {
 }
 
 /// In the order of preference.
-const CANDIDATES: [Candidate; 12] = [
+const CANDIDATES: [Candidate; 13] = [
     Candidate::Boolean,
     Candidate::Integer,
     Candidate::WideInteger,
     Candidate::Double,
     Candidate::Decimal,
+    Candidate::AnyNumber,
     Candidate::Time(Microsecond),
     Candidate::Time(Nanosecond),
     Candidate::Date,
@@ -51,7 +56,8 @@ impl Candidate {
             Self::Integer => values::integer(text).is_some(),
             Self::WideInteger => numeral.is_some_and(Numeral::is_integer),
             Self::Double => values::double(text).is_some(),
-            Self::Decimal => numeral.is_some_and(|numeral| !numeral.has_exponent()),
+            Self::Decimal => numeral.is_some(),
+            Self::AnyNumber => numeral.is_some() || values::double(text).is_some(),
             Self::Time(unit) => values::time(text, unit).is_some(),
             Self::Date => values::date(text).is_some(),
             Self::Timestamp(unit) => values::timestamp(text, unit, false).is_some(),
@@ -65,11 +71,14 @@ impl Candidate {
             Self::Boolean => DataType::Boolean,
             Self::Integer => DataType::Int64,
             Self::WideInteger | Self::Decimal => {
-                let fits = evidence.max_whole_digits + evidence.max_scale <= MAX_DECIMAL_DIGITS;
-                fits.then_some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, evidence.max_scale as i8))?
+                // Trailing zeros give way to digits before the point.
+                let scale =
+                    evidence.max_scale.min(MAX_DECIMAL_DIGITS.checked_sub(evidence.max_whole_digits)?);
+                let fits = scale >= evidence.max_significant_scale;
+                fits.then_some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale as i8))?
             }
             // Without any finite number, `Nan` and `INF` are more likely to be names.
-            Self::Double => evidence.has_numerals.then_some(DataType::Float64)?,
+            Self::Double | Self::AnyNumber => evidence.has_numerals.then_some(DataType::Float64)?,
             Self::Time(unit) => DataType::Time64(unit),
             Self::Date => DataType::Date32,
             Self::Timestamp(unit) => DataType::Timestamp(unit, None),
@@ -81,10 +90,11 @@ impl Candidate {
 /// What a column's values have shown of its type.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Evidence {
-    has_values: bool,
+    values: usize,
     has_numerals: bool,
     max_whole_digits: usize,
     max_scale: usize,
+    max_significant_scale: usize,
     ruled_out: [bool; CANDIDATES.len()],
 }
 
@@ -93,13 +103,14 @@ impl Evidence {
         if field.is_empty() {
             return;
         }
-        self.has_values = true;
+        self.values += 1;
         let text = str::from_utf8(field).map(str::trim_ascii);
         let numeral = text.ok().and_then(Numeral::parse);
         if let Some(numeral) = &numeral {
             self.has_numerals = true;
             self.max_whole_digits = self.max_whole_digits.max(numeral.whole_digits());
             self.max_scale = self.max_scale.max(numeral.scale());
+            self.max_significant_scale = self.max_significant_scale.max(numeral.significant_scale());
         }
         for (ruled_out, candidate) in self.ruled_out.iter_mut().zip(CANDIDATES) {
             *ruled_out = *ruled_out || !text.is_ok_and(|text| candidate.admits(text, numeral.as_ref()));
@@ -107,23 +118,41 @@ impl Evidence {
     }
 
     pub fn add(&mut self, other: &Self) {
-        self.has_values |= other.has_values;
+        self.values += other.values;
         self.has_numerals |= other.has_numerals;
         self.max_whole_digits = self.max_whole_digits.max(other.max_whole_digits);
         self.max_scale = self.max_scale.max(other.max_scale);
+        self.max_significant_scale = self.max_significant_scale.max(other.max_significant_scale);
         self.ruled_out = std::array::from_fn(|index| self.ruled_out[index] || other.ruled_out[index]);
     }
 
     pub fn data_type(&self) -> DataType {
         let candidates = CANDIDATES.into_iter().zip(self.ruled_out);
-        let mut remaining = candidates.filter(|&(_, ruled_out)| self.has_values && !ruled_out);
+        let mut remaining = candidates.filter(|&(_, ruled_out)| self.values > 0 && !ruled_out);
         remaining.find_map(|(candidate, _)| candidate.data_type(self)).unwrap_or(DataType::Utf8)
+    }
+
+    /// Whether it has seen only NULLs.
+    pub fn is_empty(&self) -> bool {
+        self.values == 0
+    }
+
+    /// Whether it has seen this many values, or one that only text can hold.
+    pub fn is_conclusive(&self, values: usize) -> bool {
+        self.values >= values || self.ruled_out.iter().all(|&ruled_out| ruled_out)
     }
 
     /// Whether the values have a type other than text.
     pub fn is_typed(&self) -> bool {
         self.data_type() != DataType::Utf8
     }
+}
+
+/// Whether some type preserves this field. Text does, unless the field is a numeral.
+pub(super) fn has_lossless_type(field: &[u8]) -> bool {
+    let mut evidence = Evidence::default();
+    evidence.see(field);
+    parse(BinaryArray::from_iter_values([field]), &evidence.data_type()).is_ok()
 }
 
 /// A column's fields as values of its type, or the first row whose field is not one.

@@ -48,21 +48,34 @@ impl<'a> Numeral<'a> {
         Some(Self { is_negative: unsigned.len() < text.len(), whole, fraction, exponent })
     }
 
+    /// The number of digits before the point when it is written without an exponent.
     pub fn whole_digits(&self) -> usize {
-        self.whole.len()
+        (self.precision() as i64 + self.last_digit_power()).max(0) as usize
     }
 
-    /// The number of digits after the point, including trailing zeros.
+    /// The number of digits after the point when it is written without an exponent, including trailing zeros.
     pub fn scale(&self) -> usize {
-        self.fraction.map_or(0, str::len)
+        (self.fraction.map_or(0, str::len) as i64 - i64::from(self.exponent.unwrap_or(0))).max(0) as usize
+    }
+
+    /// As [`Numeral::scale`], without the trailing zeros.
+    pub fn significant_scale(&self) -> usize {
+        (-self.last_digit_power()).max(0) as usize
+    }
+
+    /// The power of ten that the last significant digit stands for. It is zero for the number zero.
+    fn last_digit_power(&self) -> i64 {
+        let exponent = i64::from(self.exponent.unwrap_or(0));
+        let fraction = self.fraction.unwrap_or_default().trim_end_matches('0');
+        match (self.whole, fraction) {
+            ("", "") => 0,
+            (whole, "") => exponent + (whole.len() - whole.trim_end_matches('0').len()) as i64,
+            (_, fraction) => exponent - fraction.len() as i64,
+        }
     }
 
     pub fn is_integer(&self) -> bool {
-        self.fraction.is_none() && !self.has_exponent()
-    }
-
-    pub fn has_exponent(&self) -> bool {
-        self.exponent.is_some()
+        self.fraction.is_none() && self.exponent.is_none()
     }
 
     /// The digits from the first to the last that is not zero, in two parts: before and after the point.
@@ -115,12 +128,11 @@ pub(super) fn integer(text: &str) -> Option<i64> {
 /// The unscaled value of a DECIMAL(38, `scale`).
 pub(super) fn decimal(text: &str, scale: usize) -> Option<i128> {
     let numeral = Numeral::parse(text)?;
-    let fraction = numeral.fraction.unwrap_or_default().trim_end_matches('0');
-    let padding = scale.checked_sub(fraction.len())?;
-    if numeral.has_exponent() || numeral.whole_digits() + scale > MAX_DECIMAL_DIGITS {
+    let padding = usize::try_from(numeral.last_digit_power() + scale as i64).ok()?;
+    if numeral.whole_digits() + scale > MAX_DECIMAL_DIGITS {
         return None;
     }
-    let digits = numeral.whole.bytes().chain(fraction.bytes()).chain(iter::repeat_n(b'0', padding));
+    let digits = numeral.significant_digits().chain(iter::repeat_n(b'0', padding));
     let magnitude = digits.fold(0, |value, digit| value * 10 + i128::from(digit - b'0'));
     Some(if numeral.is_negative { -magnitude } else { magnitude })
 }

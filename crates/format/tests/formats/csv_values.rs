@@ -32,6 +32,55 @@ fn numbers_that_a_double_would_round_are_decimals() {
 }
 
 #[test]
+fn decimals_may_have_exponents() {
+    check_column(
+        &["99.857142857142857", "0E-15", "142.714285714285714", "-1.25E-13", "1E+3"],
+        "Decimal128(38, 15)",
+        &[
+            "99.857142857142857",
+            "0.000000000000000",
+            "142.714285714285714",
+            "-0.000000000000125",
+            "1000.000000000000000",
+        ],
+    );
+    check_column(&["1.2345678901234567890123e5"], "Decimal128(38, 17)", &["123456.78901234567890123"]);
+    let wide = "1234567890123456789012345678901234567";
+    check_column(
+        &[wide, "0E-50", "0e999", "0.500"],
+        "Decimal128(38, 1)",
+        &[&format!("{wide}.0"), "0.0", "0.0", "0.5"],
+    );
+}
+
+#[test]
+fn numerals_that_no_type_preserves_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.csv");
+    for (values, words) in [
+        (&["1e400"][..], "neither DOUBLE nor"),
+        (&["1e-400"], "neither DOUBLE nor"),
+        (&[&"1".repeat(39)], "neither DOUBLE nor"),
+        (&[&"1".repeat(20), "0.1234567890123456789012"], "no type holds all"),
+        (&["NaN", "99.857142857142857123"], "no type holds all"),
+    ] {
+        fs::write(&path, format!("v\n{}\n", values.join("\n"))).unwrap();
+        check_refused(&path, &["column \"v\"", words]);
+    }
+}
+
+#[test]
+fn a_column_whose_first_rows_are_null_is_typed_by_later_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.csv");
+    let start = "1,,,\n".repeat(SAMPLED_ROWS);
+    fs::write(&path, format!("id,number,word,nothing\n{start}2,99.5,7,\n3,142,x,\n")).unwrap();
+    let schema = read(&path, 1 << 20).schema();
+    let types = Vec::from_iter(schema.fields().iter().map(|field| field.data_type().to_string()));
+    assert_eq!(types, ["Int64", "Float64", "Utf8", "Utf8"]);
+}
+
+#[test]
 fn nanoseconds_and_distant_years_are_kept() {
     check_unchanged(&["2027-01-01T00:00:00.123456789", "1969-12-31T23:59:59.999999999"], "Timestamp(ns)");
     check_unchanged(&["01:02:03.123456789", "01:02:03"], "Time64(ns)");
@@ -47,8 +96,6 @@ fn nanoseconds_and_distant_years_are_kept() {
 
 #[test]
 fn values_that_no_type_preserves_are_text() {
-    let too_long = "1".repeat(39);
-    let too_wide = [&"1".repeat(20), "0.1234567890123456789012"];
     for values in [
         &["007", "7"][..],
         &["-007", "-7"],
@@ -57,13 +104,8 @@ fn values_that_no_type_preserves_are_text() {
         &["+1.5"],
         &["0x1F"],
         &["1_000"],
-        &["1e400"],
-        &["1e-400"],
         &["1e99999999999999999999"],
-        &["1.2345678901234567890123e5"],
         &["-", "."],
-        &[&too_long],
-        &too_wide,
         &["Nan", "INF"],
         &["NO"],
         &["F", "T"],

@@ -143,3 +143,25 @@ fn the_rollups_disk_estimate_is_close_to_what_it_writes() {
     let written = runs + number(&report["output"]["bytes"]) * number(&report["output"]["copies"]);
     assert!((0.85..1.3).contains(&(estimate.0 as f64 / written)), "{estimate} against {written} bytes");
 }
+
+#[test]
+fn csv_numerals_are_numbers_and_explain_shows_their_types() {
+    let cluster = Cluster::start(1);
+    let path = cluster.path("t.csv");
+    let start = "a,0E-15,,1e400\n".repeat(50_000);
+    let end = "a,99.857142857142857,99,1\na,142.714285714285714,142,1\n";
+    std::fs::write(&path, format!("k,price,late,unused\n{start}{end}")).unwrap();
+    let table = format!("t={path}");
+    let run = |sql: &str| cluster.run(&["run", sql, "--table", &table, "--format", "csv"]);
+    assert_eq!(run("SELECT max(late) AS m FROM t").succeeded().stdout, "m\n142\n");
+    assert_eq!(run("SELECT sum(late) AS m FROM t").succeeded().stdout, "m\n241\n");
+    run("SELECT max(unused) FROM t").ended_with(1, "neither DOUBLE nor");
+    // The sample has only zeros, which a double holds, so the longer decimals after it are refused.
+    run("SELECT max(price) FROM t").ended_with(1, "would change");
+
+    std::fs::write(&path, format!("k,price,late,unused\n{end}{start}")).unwrap();
+    assert_eq!(run("SELECT max(price) AS m FROM t").succeeded().stdout, "m\n142.714285714285714\n");
+    let plan = cluster.run(&["run", "EXPLAIN SELECT k, max(price) FROM t GROUP BY k", "--table", &table]);
+    let plan = plan.succeeded().stdout;
+    assert!(plan.contains("Inferred types: k VARCHAR, price DECIMAL(38, 15)."), "{plan}");
+}
