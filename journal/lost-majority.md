@@ -21,8 +21,11 @@ its next write, so even with two workers the survivor could not tell that entry 
 leader therefore appends an empty barrier entry after the commit, and waits for that. Any disk that has the barrier also
 has the commit index.
 
-Where no label has half of the voters, the cluster outlives any one machine. The leader then appends the barrier but
-answers at once, so such a save costs one more round trip and waits for no more fsyncs.
+Where no label has half of the voters, the cluster outlives any one machine, and at first the leader appended the barrier
+but answered at once. That was wrong. If every worker then stopped and the leader's disk was lost, no survivor recorded the
+commit, so recovery exported the previous version and said that it had every confirmed save. Now every confirmation waits
+for the barrier, which costs one more round of fsyncs. Treating an entry that two labels hold as committed was only
+reasoned about: Raft can still overwrite such an entry.
 
 The price: while `b` is down, repeating `job wait` for a save that was confirmed long ago also ends with exit code 4.
 

@@ -4,7 +4,8 @@
 //! single machine, whose loss would leave the table's files without a name. To make every commit wait for
 //! a second label would stop all jobs whenever that label is down. So only the confirmation of a save
 //! waits, until a barrier entry that follows the commit is fsynced under two labels. The barrier also makes
-//! those disks record the commit index, which tells recovery that the table was committed.
+//! those disks record the commit index, which tells recovery that the table was committed. So it is awaited
+//! in every cluster: until then, the leader may be the only worker that knows of the commit.
 
 use std::collections::BTreeSet;
 
@@ -15,14 +16,9 @@ use crate::context::Context;
 use crate::protocol::Reply;
 
 pub(super) fn begin(cx: &mut Context) -> Step {
-    let Ok(barrier) = cx.consensus.propose_barrier(cx.now) else { return Step::Busy };
-    let roster = cx.consensus.roster();
-    let voters = roster.members().filter(|member| roster.is_voter(member.id));
-    if roster.is_settled() && QuorumRisk::of(voters).is_none() {
-        // The cluster outlives any one machine, so the barrier only serves recovery from a larger loss.
-        Step::Reply(reply(cx))
-    } else {
-        Step::Wait(Wait::Barrier(barrier))
+    match cx.consensus.propose_barrier(cx.now) {
+        Ok(barrier) => Step::Wait(Wait::Barrier(barrier)),
+        Err(_) => Step::Busy,
     }
 }
 
