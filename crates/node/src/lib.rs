@@ -60,7 +60,7 @@ pub use crate::folder::{Layout, departure_mark, mark_departure};
 use crate::hands::{Events, Hands, tell};
 use crate::load::Prober;
 pub use crate::log_file::LogContents;
-pub use crate::salvage::{copy_log, salvage_log};
+pub use crate::salvage::LogImage;
 pub use crate::stderr::QueuedStderr;
 
 /// One data thread moves about as much as this many tasks make and read.

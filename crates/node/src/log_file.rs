@@ -48,6 +48,9 @@ impl LogContents {
             file => file?,
         };
         let length = file.metadata()?.len();
+        if length >= WATERMARK_BYTES && !path.with_file_name(FORMAT_MARK).try_exists()? {
+            return Err(other_version(path));
+        }
         Self::parse(BufReader::new(file), length, path)
     }
 
@@ -55,9 +58,6 @@ impl LogContents {
     pub(crate) fn parse(mut reader: impl Read, length: u64, path: &Path) -> io::Result<Self> {
         if length < WATERMARK_BYTES {
             return Ok(Self { is_damaged: true, ..Self::default() });
-        }
-        if !path.with_file_name(FORMAT_MARK).try_exists()? {
-            return Err(other_version(path));
         }
         let mut first_bytes = [0; WATERMARK_BYTES as usize];
         reader.read_exact(&mut first_bytes)?;
@@ -175,6 +175,15 @@ impl LogFile {
 /// Says that the logs in this folder are in this version's format.
 pub(crate) fn mark_format(folder: &Path) -> io::Result<()> {
     File::create(folder.join(FORMAT_MARK)).map(drop)
+}
+
+/// Whether the log's folder is marked with another format and not with this one. A mark that is merely
+/// missing, or cannot be listed, is taken for damage.
+pub(crate) fn is_marked_as_other_format(log: &Path) -> bool {
+    let entries = log.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
+    let names = Vec::from_iter(entries.map(|entry| entry.file_name()));
+    names.iter().any(|name| name.as_encoded_bytes().starts_with(b"format-"))
+        && !names.iter().any(|name| name == FORMAT_MARK)
 }
 
 fn encode_watermark(end: u64) -> [u8; WATERMARK_BYTES as usize] {
@@ -309,7 +318,7 @@ mod tests {
             let mut flipped = whole.clone();
             flipped[at] ^= 1 << (at % 8);
             fs::write(layout.log(), flipped).unwrap();
-            let contents = crate::salvage_log(&layout.log()).unwrap();
+            let contents = crate::LogImage::read(&layout.log()).unwrap().salvage().unwrap();
             assert!(!contents.is_damaged && contents.saved == latest, "at byte {at}");
         }
     }

@@ -1,37 +1,59 @@
 //! Copying a log, and reading as much of it as possible. Neither changes the original.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::Path;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::log_file::{HEADER_BYTES, LogContents, mark_format};
+use crate::log_file::{HEADER_BYTES, LogContents, is_marked_as_other_format, mark_format, other_version};
 
 /// The search for a flipped bit hashes a record once for each of its bits, which takes quadratic time:
 /// this size means 550 GB of hashing.
 const MAX_SEARCHED_RECORD_BYTES: usize = 256 << 10;
 
-/// Durably copies a log into `folder`, under a name made of `prefix` and a hash of its bytes.
-pub fn copy_log(log: &Path, folder: &Path, prefix: &str) -> io::Result<()> {
-    let bytes = fs::read(log)?;
-    let draft = folder.join("draft");
-    let mut file = File::create(&draft)?;
-    file.write_all(&bytes)?;
-    file.sync_all()?;
-    mark_format(folder)?;
-    fs::rename(draft, folder.join(format!("{prefix}{:016x}", xxh3_64(&bytes))))?;
-    File::open(folder)?.sync_all()
+/// The bytes of a log file. They are read only once, because a failing disk may not give them twice.
+pub struct LogImage {
+    path: PathBuf,
+    bytes: Vec<u8>,
+    /// The error that ended the read before the end of the file.
+    pub read_error: Option<io::Error>,
 }
 
-/// Reads a log, and corrects in memory each record in which a single bit has flipped. A correction is
-/// accepted only if the record's 64-bit checksum then matches.
-pub fn salvage_log(path: &Path) -> io::Result<LogContents> {
-    let mut bytes = fs::read(path)?;
-    loop {
-        let contents = LogContents::parse(&bytes[..], bytes.len() as u64, path)?;
-        if !contents.is_damaged || !correct_one_bit(&mut bytes[contents.end as usize..]) {
-            return Ok(contents);
+impl LogImage {
+    /// Reads as much as the disk gives. It fails if that is nothing, or if the log is of another format.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        if is_marked_as_other_format(path) {
+            return Err(other_version(path));
+        }
+        let mut bytes = Vec::new();
+        match File::open(path)?.read_to_end(&mut bytes) {
+            Err(error) if bytes.is_empty() => Err(error),
+            outcome => Ok(Self { path: path.into(), bytes, read_error: outcome.err() }),
+        }
+    }
+
+    /// Durably writes the log into `folder`, under a name made of `prefix` and a hash of its bytes.
+    pub fn copy_to(&self, folder: &Path, prefix: &str) -> io::Result<()> {
+        let draft = folder.join("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&self.bytes)?;
+        file.sync_all()?;
+        mark_format(folder)?;
+        fs::rename(draft, folder.join(format!("{prefix}{:016x}", xxh3_64(&self.bytes))))?;
+        File::open(folder)?.sync_all()
+    }
+
+    /// Decodes the log, and corrects in memory each record in which a single bit has flipped. A correction
+    /// is accepted only if the record's 64-bit checksum then matches.
+    pub fn salvage(&self) -> io::Result<LogContents> {
+        let mut bytes = self.bytes.clone();
+        loop {
+            let mut contents = LogContents::parse(&bytes[..], bytes.len() as u64, &self.path)?;
+            if !contents.is_damaged || !correct_one_bit(&mut bytes[contents.end as usize..]) {
+                contents.is_damaged |= self.read_error.is_some();
+                return Ok(contents);
+            }
         }
     }
 }

@@ -22,7 +22,7 @@ use tidewater_store::{CopyName, list_copies};
 
 use crate::folder::{Layout, QUARANTINED_LOG_PREFIX, make_durably};
 use crate::log_file::{LogContents, LogFile};
-use crate::salvage::copy_log;
+use crate::salvage::LogImage;
 
 /// Opens the log, and restricts `config` to what is safe with the state in which it was found.
 pub(crate) fn open_log(layout: &Layout, config: &mut Config) -> io::Result<(LogFile, Option<Saved>)> {
@@ -95,7 +95,7 @@ fn quarantine(layout: &Layout, contents: &LogContents, copies: &[(CopyName, Path
     }
     File::open(layout.quarantined_files())?.sync_all()?;
     if contents.is_damaged {
-        copy_log(&layout.log(), &folder, QUARANTINED_LOG_PREFIX)?;
+        LogImage::read(&layout.log())?.copy_to(&folder, QUARANTINED_LOG_PREFIX)?;
     }
     tracing::error!(
         files = copies.len(),

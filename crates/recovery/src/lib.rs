@@ -34,11 +34,12 @@ pub fn recover(
     output: &Path,
     progress: impl Fn(ByteCount, ByteCount),
 ) -> Result<Report, Failure> {
-    let sources: Vec<_> = data_folders.iter().map(|path| DataFolder::read(path)).collect::<Result<_, _>>()?;
+    let mut warnings = Vec::new();
+    let sources = DataFolder::read_all(data_folders, &mut warnings)?;
     let mut folder = OutputFolder::open(output, &sources)?;
     let failed =
         |error: io::Error| Failure::new(FailureKind::Faults, format!("{}: {error}", output.display()));
-    let warnings = collect(&sources, &mut folder, progress).map_err(failed)?;
+    warnings.extend(collect(&sources, &mut folder, progress).map_err(failed)?);
     assemble(&mut folder, warnings).map_err(failed)
 }
 
@@ -71,7 +72,7 @@ fn collect(
 }
 
 fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<Report> {
-    let logs = Logs::new(output.logs()?);
+    let logs = Logs::new(output.logs(&mut warnings)?);
     let committed = logs.committed_catalog();
     let latest = logs.latest_catalog();
     output.clear_tables()?;

@@ -19,7 +19,7 @@ use std::path::{self, Path, PathBuf};
 use tidewater_format::{ResultWriter, decode_schema};
 use tidewater_model::{Failure, FileId, JobId, Manifest};
 use tidewater_net::ClusterId;
-use tidewater_node::{LogContents, copy_log, salvage_log};
+use tidewater_node::{LogContents, LogImage};
 use tidewater_store::Tag;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -107,17 +107,23 @@ impl OutputFolder {
         self.cluster
     }
 
-    pub fn add_log(&self, log: &Path, is_suspect: bool) -> io::Result<()> {
-        copy_log(log, &self.root.join("logs"), if is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
+    pub fn add_log(&self, log: &LogImage, is_suspect: bool) -> io::Result<()> {
+        log.copy_to(&self.root.join("logs"), if is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
     }
 
-    pub fn logs(&self) -> io::Result<Vec<LogContents>> {
+    /// One that cannot be read is left out, with a warning.
+    pub fn logs(&self, warnings: &mut Vec<String>) -> io::Result<Vec<LogContents>> {
         let folder = self.root.join("logs");
         let mut logs = Vec::new();
         for name in names_in(&folder)?.iter().filter(|name| name.starts_with(LOG_PREFIX)) {
-            let mut log = salvage_log(&folder.join(name))?;
-            log.is_damaged |= name.starts_with(SUSPECT_LOG_PREFIX);
-            logs.push(log);
+            let path = folder.join(name);
+            match LogImage::read(&path).and_then(|image| image.salvage()) {
+                Ok(mut log) => {
+                    log.is_damaged |= name.starts_with(SUSPECT_LOG_PREFIX);
+                    logs.push(log);
+                }
+                Err(error) => warnings.push(format!("{} was left out: {error}", path.display())),
+            }
         }
         Ok(logs)
     }

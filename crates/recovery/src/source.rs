@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use tidewater_machine::{ALIGN, Pages};
 use tidewater_model::Failure;
 use tidewater_net::ClusterId;
-use tidewater_node::{Layout, salvage_log};
+use tidewater_node::{Layout, LogImage};
 use tidewater_store::{CopyName, OfflineCopy, list_copies};
 
 const BLOCK_BYTES: usize = 4 << 20;
@@ -17,36 +17,65 @@ pub(crate) struct DataFolder {
     pub path: PathBuf,
     /// The cluster of each log and table file in it.
     pub clusters: Vec<ClusterId>,
-    pub logs: Vec<PathBuf>,
+    pub logs: Vec<LogImage>,
     /// Its worker has restarted from part of a damaged log, so the present log may look intact but be old.
+    /// A log that could be read only in part counts too.
     pub has_lost_a_log: bool,
     pub copies: Vec<(CopyName, PathBuf)>,
 }
 
 impl DataFolder {
-    pub fn read(path: &Path) -> Result<Self, Failure> {
-        let refuse = |why: String| Failure::invalid(format!("the data folder {}: {why}", path.display()));
-        let folder = Self::list(path).map_err(|error| refuse(error.to_string()))?;
-        if folder.logs.is_empty() && folder.copies.is_empty() {
-            return Err(refuse("it has no log and no table files. Name what a worker had as --data".into()));
+    /// Reads what can be read of each folder, with a warning for every part that cannot. Damage in one never
+    /// keeps the others from being used. It fails only if no folder has anything to offer.
+    pub fn read_all(paths: &[PathBuf], warnings: &mut Vec<String>) -> Result<Vec<Self>, Failure> {
+        let folders = Vec::from_iter(paths.iter().map(|path| Self::read(path, warnings)));
+        if !folders.is_empty() && folders.iter().all(Self::is_empty) {
+            return Err(Failure::invalid(warnings.join("; ")));
         }
-        Ok(folder)
+        Ok(folders)
     }
 
-    fn list(path: &Path) -> io::Result<Self> {
-        let path = path.canonicalize()?;
+    fn is_empty(&self) -> bool {
+        self.logs.is_empty() && self.copies.is_empty()
+    }
+
+    fn read(path: &Path, warnings: &mut Vec<String>) -> Self {
+        let mut warn = |what: &Path, error: &io::Error| {
+            warnings.push(format!("{} could not be read: {error}", what.display()))
+        };
+        let path = path.canonicalize().inspect_err(|error| warn(path, error)).unwrap_or_else(|_| path.into());
         let layout = Layout::new(&path);
-        let mut logs = layout.quarantined_logs()?;
-        let has_lost_a_log = !logs.is_empty();
-        if layout.log().try_exists()? {
-            logs.push(layout.log());
+        let quarantined = layout.quarantined_logs().inspect_err(|error| warn(&path, error));
+        let has_lost_a_log = !quarantined.as_ref().is_ok_and(Vec::is_empty);
+        let mut folder =
+            Self { path, clusters: Vec::new(), logs: Vec::new(), has_lost_a_log, copies: Vec::new() };
+        for files in [layout.files(), layout.quarantined_files()] {
+            folder
+                .copies
+                .extend(list_copies(&files).inspect_err(|error| warn(&files, error)).unwrap_or_default());
         }
-        let copies = [list_copies(&layout.files())?, list_copies(&layout.quarantined_files())?].concat();
-        let mut clusters: Vec<_> = copies.iter().map(|(name, _)| name.cluster).collect();
-        for log in &logs {
-            clusters.extend(salvage_log(log)?.saved.map(|saved| ClusterId(saved.cluster())));
+        folder.clusters.extend(folder.copies.iter().map(|(name, _)| name.cluster));
+        for log in quarantined.unwrap_or_default().into_iter().chain([layout.log()]) {
+            match LogImage::read(&log).and_then(|image| Ok((image.salvage()?, image))) {
+                Ok((contents, image)) => {
+                    if let Some(error) = &image.read_error {
+                        warn(&log, error);
+                        folder.has_lost_a_log = true;
+                    }
+                    folder.clusters.extend(contents.saved.map(|saved| ClusterId(saved.cluster())));
+                    folder.logs.push(image);
+                }
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => warn(&log, &error),
+            }
         }
-        Ok(Self { path, clusters, logs, has_lost_a_log, copies })
+        if folder.is_empty() {
+            warnings.push(format!(
+                "the data folder {}: it has no log and no table files that can be read. Name what a worker had as --data",
+                folder.path.display()
+            ));
+        }
+        folder
     }
 }
 

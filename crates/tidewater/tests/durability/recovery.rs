@@ -123,6 +123,60 @@ fn a_save_is_not_confirmed_while_its_log_entry_is_on_one_machine() {
     }
 }
 
+/// The leader is alone in knowing of a commit until its followers have written their next entry.
+#[test]
+fn a_confirmed_save_is_recovered_without_any_one_of_three_machines() {
+    let mut machines = Machines::start(&["a", "b", "c"]);
+    machines.put("t", 10);
+    let status = machines.run(&["cluster", "status", "--json"]).json();
+    let is_follower = |worker: &usize| {
+        let mut workers = status["workers"].as_array().unwrap().iter();
+        workers.any(|it| it["address"] == machines.addresses[*worker] && it["leader"] == false)
+    };
+    for follower in Vec::from_iter((0..3).filter(is_follower)) {
+        machines.restart_with_slow_log(follower);
+        machines.await_ready(follower);
+        machines.await_all_up();
+    }
+    save(&machines, "t", 20).succeeded();
+    stop_all(&mut machines);
+    for (survivors, output) in [([0, 1], "ab"), ([0, 2], "ac"), ([1, 2], "bc")] {
+        assert_eq!(recover(&machines, &survivors, output).json()["has_every_confirmed_save"], true);
+        assert_eq!(rows_in(&machines.path(&format!("{output}/tables/t"))), 20);
+    }
+}
+
+#[test]
+fn damage_to_one_folder_does_not_keep_the_others_from_being_used() {
+    let mut machines = Machines::start(&["a", "b", "c"]);
+    machines.put("t", 10);
+    stop_all(&mut machines);
+    let check = |workers: &[usize], output: &str, words: &str| {
+        recover(&machines, workers, output).ended_with(0, words);
+        assert_eq!(rows_in(&machines.path(&format!("{output}/tables/t"))), 10);
+    };
+    for worker in 0..3 {
+        let folder = machines.data(worker).join("log");
+        let mark = contents(&folder).into_keys().find(|name| name.to_string_lossy().starts_with("format-"));
+        fs::remove_file(folder.join(mark.unwrap())).unwrap();
+    }
+    check(&[0, 1, 2], "unmarked", "Every confirmed save");
+
+    let log = machines.data(0).join("log/log");
+    fs::write(log.with_file_name("format-1"), "").unwrap();
+    check(&[0, 1, 2], "other-format", "another format");
+
+    // Reading a folder as a file fails for any user, as a bad sector would.
+    fs::remove_file(log.with_file_name("format-1")).unwrap();
+    fs::remove_file(&log).unwrap();
+    fs::create_dir(&log).unwrap();
+    check(&[0, 1, 2], "unreadable", "log/log could not be read");
+
+    fs::remove_dir_all(machines.data(0)).unwrap();
+    fs::create_dir(machines.data(0)).unwrap();
+    check(&[0, 1, 2], "emptied", "has no log");
+}
+
 #[test]
 fn a_save_that_cannot_reach_a_second_machine_has_an_unknown_outcome_until_it_can() {
     let machines = Machines::start(&["a", "a", "b"]);
