@@ -26,7 +26,8 @@ const LEAST_ROWS_TO_PRUNE: usize = 1024;
 /// The largest row's share of memory. A merge holds two, beside the bar and the batch that it fills.
 const ROW_SHARE: usize = 5;
 
-pub struct Sorter {
+pub struct Sorter<'a> {
+    report_progress: Box<dyn Fn() + 'a>,
     limit: usize,
     memory: usize,
     folder: PathBuf,
@@ -39,11 +40,13 @@ pub struct Sorter {
     spilled_bytes: u64,
 }
 
-impl Sorter {
+impl<'a> Sorter<'a> {
     /// Keeps the first `limit` rows, which is a query's offset plus its limit. Spills go in `folder`.
-    pub fn new(limit: Option<u64>, memory: usize, folder: &Path) -> Self {
+    /// A merge takes a time that grows with all rows so far, so it calls `report_progress` for each block.
+    pub fn new(limit: Option<u64>, memory: usize, folder: &Path, report_progress: impl Fn() + 'a) -> Self {
         let memory = memory.max(LEAST_MEMORY);
         Self {
+            report_progress: Box::new(report_progress),
             limit: limit.map_or(usize::MAX, |limit| limit as usize),
             memory,
             folder: folder.into(),
@@ -125,6 +128,7 @@ impl Sorter {
         // A new buffer takes no memory until it is used, which leaves all of it to the merges.
         self.buffer = new_buffer(self.memory);
         self.add_spill(0, writer)?;
+        (self.report_progress)();
         let fan_in = self.fan_in();
         while let Some(first) = self.spills.len().checked_sub(fan_in)
             && self.spills[first].0 == self.spills[first + fan_in - 1].0
@@ -148,8 +152,14 @@ impl Sorter {
         let merges = self.spills[first].0 + 1;
         let mut merge = Merge::new(self.spills.drain(first..).map(|(_, spill)| spill))?;
         let mut writer = SpillWriter::new(&self.folder, block_bytes(self.memory))?;
+        let mut unreported_bytes = 0;
         for _ in 0..self.limit {
             let Some(row) = merge.first() else { break };
+            unreported_bytes += row.bytes();
+            if unreported_bytes >= block_bytes(self.memory) {
+                (self.report_progress)();
+                unreported_bytes = 0;
+            }
             writer.push(row)?;
             merge.advance()?;
         }
@@ -247,7 +257,7 @@ mod tests {
     /// Sorts in the least memory, compares with a plain sort, and gives the bytes spilled.
     fn check(mut rows: Vec<Pair>, limit: Option<u64>) -> u64 {
         let folder = tempfile::tempdir().unwrap();
-        let mut sorter = Sorter::new(limit, LEAST_MEMORY, folder.path());
+        let mut sorter = Sorter::new(limit, LEAST_MEMORY, folder.path(), || {});
         for batch in rows.chunks(100) {
             let keys = BinaryArray::from_iter_values(batch.iter().map(|row| &row.0));
             sorter.push(&keys, &BinaryArray::from_iter_values(batch.iter().map(|row| &row.1))).unwrap();
@@ -297,8 +307,20 @@ mod tests {
     }
 
     #[test]
+    fn every_merge_pass_reports_progress() {
+        let folder = tempfile::tempdir().unwrap();
+        let reports = std::cell::Cell::new(0);
+        let mut sorter = Sorter::new(None, LEAST_MEMORY, folder.path(), || reports.set(reports.get() + 1));
+        let keys = BinaryArray::from_iter_values((0..400_000u32).map(u32::to_le_bytes));
+        sorter.push(&keys, &keys).unwrap();
+        let spilled_bytes = sorter.finish().unwrap().spilled_bytes() as usize;
+        // All but the first pass are merges, and there are at least two of them.
+        assert!(reports.get() > spilled_bytes / 2 / block_bytes(LEAST_MEMORY), "{}", reports.get());
+    }
+
+    #[test]
     fn a_row_too_large_fails_the_job() {
-        let mut sorter = Sorter::new(None, LEAST_MEMORY, Path::new("unused"));
+        let mut sorter = Sorter::new(None, LEAST_MEMORY, Path::new("unused"), || {});
         let large = BinaryArray::from_iter_values([vec![0; LEAST_MEMORY / 4]]);
         let error = sorter.push(&large, &large).unwrap_err();
         assert!(matches!(error, TaskError::Fatal(failure) if failure.message.contains("--memory")));

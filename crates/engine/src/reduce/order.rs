@@ -14,9 +14,11 @@ use crate::attempt::OutputSink;
 use crate::outlet::Spool;
 
 /// Keeps the rows that OFFSET and LIMIT reach.
-fn sorter(reduce: Reduce, memory: usize) -> Sorter {
+fn sorter(reduce: Reduce<'_>, memory: usize) -> Sorter<'_> {
     let query = &reduce.attempt.job.program.query;
-    Sorter::new(query.limit().map(|limit| limit + query.offset()), memory, reduce.attempt.scratch)
+    let attempt = reduce.attempt;
+    let limit = query.limit().map(|limit| limit + query.offset());
+    Sorter::new(limit, memory, attempt.scratch, || attempt.report_progress())
 }
 
 /// Visits a sorter's rows in order.
@@ -39,7 +41,7 @@ fn drain(
 pub struct Contenders<'a> {
     reduce: Reduce<'a>,
     /// Without a limit every row is one, and sorting them here would gain nothing.
-    first: Option<Sorter>,
+    first: Option<Sorter<'a>>,
     spool: Spool<'a, OutputSink<'a>>,
 }
 
