@@ -22,3 +22,23 @@
 changed. With the old fixture two tests fail, and neither for a bug. One file is read whole before it can be changed.
 The other has two row groups, and a sample can begin only at one. So a saved table that packs very well is sampled in
 few places, which can cost a good plan but not a right answer.
+
+## Wrong answers that the second audit found
+
+| What happened | Cause | Test |
+|---|---|---|
+| One flipped bit in input staged from S3, or in a spilled dictionary, changed a sum | Neither file had checksums. A search for other files that are read back found the one that an upload rewrites, which had none either, and sort spills, whose checksums did not tell one file from another | `storage::scratch` |
+| `max` over Spark's decimals in CSV compared text | `0E-15` ruled out DECIMAL, and the long values ruled out DOUBLE. The same silent fallback hid in numerals of 39 digits, and in a column whose first 40,000 rows are NULL | `csv_numerals_are_numbers_and_explain_shows_their_types` |
+| Dates before 1582 from Spark's `LEGACY` mode were up to ten days off | The footer's mark was never read | `spark_gets_its_own_answers_and_types_back` |
+
+A spilled dictionary is read a few bytes at a time, so its file has a checksum in every 512 bytes. Staged input is read in
+aligned pages by direct I/O, so its checksums stay in memory, at 8 bytes a page. The first version of the test failed in an
+unexpected place: the client samples through the same code, and had nobody to retry for it. It now tries twice.
+
+For a CSV column that starts with NULLs, three options were reasoned about and only the last was built. A refusal at the
+first value would break sparse text columns that work today. Reading on for a fixed number of bytes leaves the same bug
+further down the file. Reading to the end is always right, and is done only for the columns that the query uses, because
+an empty last column is common.
+
+Spark rebases timestamps with a table for each time zone. We do not carry those tables, so timestamps before 1900 are
+rebased only for UTC, and are otherwise refused.
