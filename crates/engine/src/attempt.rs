@@ -5,7 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_aggregate::{CommonWords, Grouping, StreamId};
-use tidewater_model::{ByteCount, JobPlan, MemoryPlan, Ranges, Splits, Task, TaskError};
+use tidewater_model::{
+    ByteCount, Fragment, JobPlan, MemoryPlan, Partitioning, Ranges, Splits, Task, TaskError,
+};
 use tidewater_plan::{Program, Purpose, Shares};
 use tidewater_run::{Buckets, Codebook, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
 
@@ -52,7 +54,16 @@ impl Job {
         Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
     }
 
-    /// Into how many sub-buckets each of those is sorted.
+    /// The new buckets of a range that is split. Those that spread its values divide a hash space of their own.
+    pub fn split_buckets(&self, exchange: usize, range: Ranges, partitioning: Partitioning) -> Buckets {
+        let whole = match partitioning.spreads_values {
+            true => Buckets::all(1),
+            false => Buckets { span: range.iter(), of: self.plan.exchanges[exchange].ranges },
+        };
+        whole.subdivided(partitioning.buckets)
+    }
+
+    /// Into how many sub-buckets each bucket of a level is sorted.
     pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
         let is_reduce = level == self.plan.exchanges[exchange].merges.len();
         if is_reduce { self.program.exchanges[exchange].sub_buckets } else { 1 }
@@ -116,12 +127,26 @@ impl<'a> Attempt<'a> {
         self.services.report_progress();
     }
 
+    /// The buckets that the attempt reads at one level of an exchange, and into how many each is sorted.
+    pub fn input_buckets(&self, exchange: usize, level: usize) -> (Buckets, u32) {
+        let Some(Fragment::Reduce(partitioning, own)) = &self.task.fragment else {
+            let buckets = self.job.buckets(exchange, level, Some(self.task.ranges));
+            return (buckets, self.job.sub_buckets(exchange, level));
+        };
+        let Buckets { span, of } = self.job.split_buckets(exchange, self.task.ranges, *partitioning);
+        (Buckets { span: span.start + own.start..span.start + own.end, of }, 1)
+    }
+
     /// Asks a reduce task's sources what they hold for it.
     pub fn input_stats(&self, exchange: usize) -> Result<InputStats, TaskError> {
         /// About as many ranges as a worker reduces one after another.
         const RANGES_AHEAD: u32 = 32;
         let ranges = self.task.ranges;
         let shape = &self.job.plan.exchanges[exchange];
+        if self.task.fragment.is_some() {
+            let (Buckets { span, .. }, _) = self.input_buckets(exchange, shape.merges.len());
+            return self.services.input_stats(span.clone(), span.end);
+        }
         // The runs that a reduce reads hold all of one part of the last level.
         let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
         let ahead =

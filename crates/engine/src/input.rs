@@ -27,7 +27,7 @@ impl<'a> ExchangeReader<'a> {
         memory: usize,
     ) -> Result<Self, TaskError> {
         let transfers = attempt.services.fetch(spans, memory)?;
-        let sub_buckets = attempt.job.sub_buckets(exchange, level);
+        let (_, sub_buckets) = attempt.input_buckets(exchange, level);
         Ok(Self {
             attempt,
             exchange,

@@ -17,13 +17,14 @@ mod map;
 mod merge;
 mod outlet;
 mod reduce;
+mod repartition;
 mod scans;
 mod services;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_model::{ByteCount, JobPlan, MemoryPlan, Stage, Task, TaskError, TaskStats};
+use tidewater_model::{ByteCount, Fragment, JobPlan, MemoryPlan, Stage, Task, TaskError, TaskStats};
 use tidewater_plan::Work;
 use tidewater_scans::Night;
 
@@ -64,7 +65,12 @@ impl PreparedJob {
         let stats = match job.plan.stage(task.stage) {
             Stage::Map => map::run(&attempt),
             Stage::Merge { exchange, level } => merge::run(&attempt, exchange, level),
-            Stage::Reduce { exchange } => reduce::run(&attempt, exchange),
+            Stage::Reduce { exchange } => match task.fragment {
+                Some(Fragment::Repartition(partitioning)) => {
+                    repartition::run(&attempt, exchange, partitioning)
+                }
+                _ => reduce::run(&attempt, exchange),
+            },
         }?;
         Ok(TaskStats { spilled_bytes: attempt.spilled(), ..stats })
     }

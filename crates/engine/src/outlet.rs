@@ -1,11 +1,14 @@
 //! The way from records to a run.
 
 use tidewater_aggregate::{Batch, Combiner, Lane, Stream, StreamId, hash_lanes};
-use tidewater_model::{Ranges, TaskError};
+use tidewater_model::{Partitioning, Ranges, TaskError};
 use tidewater_plan::Shares;
 use tidewater_run::{Block, Buckets, Partitioner, Run, RunBuilder, RunWriter, SpillSink};
 
 use crate::attempt::{Attempt, OutputSink};
+
+/// Selects the hash that spreads the values of a split range. No reduce task sorts this many times.
+const SPREAD_DEPTH: u32 = 255;
 
 /// Hashes records, sorts them into buckets, and spills when its buffer is full.
 pub struct Spool<'a, S> {
@@ -36,6 +39,24 @@ impl<'a> Spool<'a, OutputSink<'a>> {
             writer = writer.compressing(&job.codes[exchange]);
         }
         Ok(Self { attempt, buffer, writer, exchange, depth: 0, hashes: Vec::new() })
+    }
+
+    /// For the run of a fragment that repartitions a range of `exchange`.
+    pub fn repartitioned(
+        attempt: &'a Attempt,
+        exchange: usize,
+        partitioning: Partitioning,
+        memory: usize,
+    ) -> Result<Self, TaskError> {
+        let job = attempt.job;
+        let buckets = job.split_buckets(exchange, attempt.task.ranges, partitioning);
+        let buffer = Partitioner::new(buckets.clone(), memory);
+        let mut writer = attempt.start_output_run(buckets)?;
+        if job.compresses(exchange, 0) && !partitioning.spreads_values {
+            writer = writer.compressing(&job.codes[exchange]);
+        }
+        let depth = if partitioning.spreads_values { SPREAD_DEPTH } else { 0 };
+        Ok(Self { attempt, buffer, writer, exchange, depth, hashes: Vec::new() })
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {

@@ -64,9 +64,8 @@ impl Cluster {
                 None
             }
             Action::Write(_) => Some((at, Event::Written)),
-            Action::Start { task: Task { job, attempt, stage, ranges, covers, .. }, .. } => {
-                let sealed =
-                    Sealed { attempt, stage, ranges, covers, files: Vec::new(), stats: TaskStats::default() };
+            Action::Start { task: task @ Task { job, attempt, .. }, .. } => {
+                let sealed = Sealed::new(&task, task.covers.clone(), Vec::new(), TaskStats::default());
                 Some((at, Event::AttemptEnded { job, attempt, result: Ok(sealed) }))
             }
             _ => None,
@@ -118,8 +117,13 @@ pub fn conversations() -> Vec<Vec<u8>> {
 
 fn submit(id: u64, reads: Option<Version>, files: Vec<InputFile>) -> Request {
     let grid = vec![Level { parts: 2, fan_in: 2, batch_pieces: 3 }];
-    let exchange =
-        |ranges, merges| Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false };
+    let exchange = |ranges, merges| Exchange {
+        name: "group".into(),
+        ranges,
+        merges,
+        merges_on_reducers: false,
+        is_splittable: false,
+    };
     let plan = JobPlan {
         sql: "SELECT".into(),
         input: Input {

@@ -5,16 +5,29 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Partitioning;
+
 /// A set of *pieces*: splits in a job's first exchange, and the ranges of the exchange before in a
 /// later one.
 ///
 /// Once values are summed nothing can be taken out again, so sets are only ever joined when they are
-/// disjoint.
+/// disjoint. A range that was split is covered bucket by bucket, and counts as a piece once it has them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Coverage {
     /// Half-open, in order, and never touching, so that equal sets are equal values.
     #[serde(with = "delta_coded")]
     spans: Vec<(u32, u32)>,
+    /// In order, and never touching or whole.
+    partial: Box<[PartialPiece]>,
+}
+
+/// Some of the buckets into which a piece was split.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct PartialPiece {
+    piece: u32,
+    partitioning: Partitioning,
+    start: u32,
+    end: u32,
 }
 
 /// Writes each span as its distance from the last and its length, which mostly take a byte each.
@@ -61,14 +74,37 @@ impl Coverage {
     }
 
     pub fn span(pieces: Range<u32>) -> Self {
-        Self { spans: if pieces.is_empty() { vec![] } else { vec![(pieces.start, pieces.end)] } }
+        let spans = if pieces.is_empty() { vec![] } else { vec![(pieces.start, pieces.end)] };
+        Self { spans, ..Self::default() }
     }
 
-    /// Joins sets that must have no piece in common.
+    /// Some buckets of a piece that was split.
+    pub fn partial(piece: u32, partitioning: Partitioning, buckets: Range<u32>) -> Self {
+        if buckets == (0..partitioning.buckets) {
+            return Self::one(piece);
+        }
+        let partial = PartialPiece { piece, partitioning, start: buckets.start, end: buckets.end };
+        Self { spans: Vec::new(), partial: [partial].into() }
+    }
+
+    /// Joins sets that must have nothing in common. Buckets from two partitionings of a piece may hold the
+    /// same records, so they overlap whatever their numbers are.
     pub fn disjoint_union<'a>(sets: impl IntoIterator<Item = &'a Coverage>) -> Result<Self, Overlap> {
-        let mut all: Vec<_> = sets.into_iter().flat_map(|set| set.spans.iter().copied()).collect();
-        all.sort_unstable();
-        Self::join(all)
+        let mut spans = Vec::new();
+        let mut partial = Vec::new();
+        for set in sets {
+            spans.extend_from_slice(&set.spans);
+            partial.extend_from_slice(&set.partial);
+        }
+        let mut partial = join_partial(partial)?;
+        let completed = partial.extract_if(.., |it| it.start == 0 && it.end == it.partitioning.buckets);
+        spans.extend(completed.map(|it| (it.piece, it.piece.saturating_add(1))));
+        spans.sort_unstable();
+        let whole = Self::join(spans)?;
+        match partial.iter().find(|it| whole.contains(it.piece)) {
+            Some(repeated) => Err(Overlap { piece: repeated.piece }),
+            None => Ok(Self { partial: partial.into(), ..whole }),
+        }
     }
 
     /// No piece may be given twice.
@@ -86,9 +122,10 @@ impl Coverage {
                 _ => spans.push((start, end)),
             }
         }
-        Ok(Self { spans })
+        Ok(Self { spans, ..Self::default() })
     }
 
+    /// Like [`Coverage::contains`] and [`Coverage::iter`], it sees only whole pieces.
     pub fn count(&self) -> u32 {
         self.spans.iter().map(|(start, end)| end - start).sum()
     }
@@ -99,7 +136,7 @@ impl Coverage {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.spans.is_empty()
+        self.spans.is_empty() && self.partial.is_empty()
     }
 
     pub fn contains(&self, piece: u32) -> bool {
@@ -112,13 +149,31 @@ impl Coverage {
     }
 }
 
+fn join_partial(mut parts: Vec<PartialPiece>) -> Result<Vec<PartialPiece>, Overlap> {
+    parts.sort_unstable();
+    let mut joined: Vec<PartialPiece> = Vec::new();
+    for part in parts {
+        match joined.last_mut().filter(|last| last.piece == part.piece) {
+            Some(last) if last.partitioning != part.partitioning || part.start < last.end => {
+                return Err(Overlap { piece: part.piece });
+            }
+            Some(last) if part.start == last.end => last.end = part.end,
+            _ => joined.push(part),
+        }
+    }
+    Ok(joined)
+}
+
 impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let spans = self.spans.iter().map(|&(start, end)| match end - start {
             1 => start.to_string(),
             _ => format!("{start}..{end}"),
         });
-        write!(f, "{{{}}}", spans.collect::<Vec<_>>().join(", "))
+        let partial = self.partial.iter().map(|PartialPiece { piece, partitioning, start, end }| {
+            format!("buckets {start}..{end} of {} of {piece}", partitioning.buckets)
+        });
+        write!(f, "{{{}}}", spans.chain(partial).collect::<Vec<_>>().join(", "))
     }
 }
 
@@ -129,6 +184,21 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn a_split_piece_is_covered_by_all_the_buckets_of_one_partitioning() {
+        let partitioning = Partitioning { buckets: 8, spreads_values: true };
+        let part = |buckets| Coverage::partial(1, partitioning, buckets);
+        let union = |sets: &[Coverage]| Coverage::disjoint_union(sets);
+        let with_gap = union(&[part(5..8), Coverage::one(0), part(0..3)]).unwrap();
+        assert_ne!(with_gap, Coverage::all(2));
+        assert_eq!(union(&[with_gap.clone(), part(3..5)]), Ok(Coverage::all(2)));
+
+        let of_another = Coverage::partial(1, Partitioning { spreads_values: false, ..partitioning }, 3..5);
+        for overlapping in [part(2..5), Coverage::one(1), of_another] {
+            assert_eq!(union(&[with_gap.clone(), overlapping]), Err(Overlap { piece: 1 }));
+        }
+    }
 
     proptest! {
         #[test]

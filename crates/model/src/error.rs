@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, FileId, WorkerId};
+use crate::{AttemptId, ByteCount, FileId, WorkerId};
 
 /// Why a job did not succeed, in words for the user: the cause, and the file, column or worker.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -74,6 +74,9 @@ pub enum TaskError {
     /// S3 gave no sound answer in time. That is likely to be so for every worker, and to pass.
     #[error("{0}")]
     Outage(String),
+    /// The task is handed back to be split, which is no fault. It had `received` some of its input by then.
+    #[error("the task's input is larger than its limit")]
+    Oversize { bytes_by_holder: Vec<(WorkerId, ByteCount)>, received: ByteCount },
     /// The task's process died. That is the task's fault if it happens on other machines too.
     #[error(transparent)]
     Crashed(Failure),

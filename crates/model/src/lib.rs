@@ -10,6 +10,7 @@
 mod coverage;
 mod error;
 mod file_list;
+mod fragment;
 mod function;
 mod hottest;
 mod ids;
@@ -30,6 +31,7 @@ mod untrusted;
 pub use coverage::{Coverage, Overlap};
 pub use error::{Failure, FailureKind, TaskError, require};
 pub use file_list::FileList;
+pub use fragment::{Fragment, Partitioning};
 pub use function::{Aggregate, Function};
 pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};

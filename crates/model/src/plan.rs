@@ -55,6 +55,8 @@ pub struct Exchange {
     pub merges: Vec<Level>,
     /// Whether it is a reduce-side merge. It then has one merge level, and a record crosses the network once.
     pub merges_on_reducers: bool,
+    /// Whether its tasks can be split into [`crate::Fragment`]s. They can if its records go by a hash.
+    pub is_splittable: bool,
 }
 
 /// A level of merge tasks. Each reads one part of a batch of runs, and seals one run.

@@ -5,12 +5,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ByteCount, Coverage, Hottest, JobId, Ranges, RunSet, StageId, StoredFile, WorkerId};
+use crate::{
+    AttemptId, ByteCount, Coverage, Fragment, Hottest, JobId, Ranges, RunSet, Stage, StageId, StoredFile,
+    WorkerId,
+};
 
 /// One attempt at one task.
 ///
-/// What a task computes is a pure function of the plan, `stage`, `ranges` and `covers`. Any attempt
-/// can therefore stand in for any other, even for a reader that has already used part of the other.
+/// What a task computes is a pure function of the plan, `stage`, `ranges`, `fragment` and `covers`. Any
+/// attempt can therefore stand in for any other, even for a reader that has already used part of the other.
 ///
 /// | Stage  | `ranges`              | `covers`     | Its run covers, for its readers |
 /// |--------|-----------------------|--------------|---------------------------------|
@@ -23,16 +26,39 @@ pub struct Task {
     pub attempt: AttemptId,
     pub stage: StageId,
     pub ranges: Ranges,
+    /// Present if this is only part of a task that has been split.
+    pub fragment: Option<Fragment>,
     pub covers: Coverage,
     /// The runs to read. Together they must cover `covers`, each piece once.
     pub sources: SourceList,
     /// An estimate of what the sources hold for this task.
     pub input_bytes: ByteCount,
+    /// If they hold more than this, the attempt ends with [`crate::TaskError::Oversize`].
+    pub max_input_bytes: Option<ByteCount>,
     /// In the last stage, the other workers that must each have fsynced a copy of the result's files.
     pub copies: Vec<WorkerId>,
 }
 
 impl Task {
+    /// The stage that sealed its sources. A map task has none.
+    pub fn input_stage(&self) -> StageId {
+        match self.fragment {
+            Some(Fragment::Reduce(..)) => self.stage,
+            _ => StageId(self.stage.0 - 1),
+        }
+    }
+
+    /// What its run covers for its readers, if it has read `covers`. `kind` is its stage in the plan.
+    pub fn output_coverage(&self, kind: Stage, covers: &Coverage) -> Coverage {
+        match (&self.fragment, kind) {
+            (Some(Fragment::Reduce(partitioning, buckets)), _) => {
+                Coverage::partial(self.ranges.start, *partitioning, buckets.clone())
+            }
+            (None, Stage::Reduce { .. }) => Coverage::span(self.ranges.iter()),
+            _ => covers.clone(),
+        }
+    }
+
     pub fn key(&self) -> TaskKey {
         let split = self.covers.iter().next().filter(|_| self.stage == StageId(0));
         TaskKey { stage: self.stage, position: split.unwrap_or(self.ranges.start) }
@@ -77,16 +103,17 @@ impl SourceList {
         (0..self.len()).map(|position| self.get(position))
     }
 
-    /// The same input, with each run that has moved replaced by its new one.
+    /// The same input, with each run that has moved replaced by its new ones.
     pub fn redirected(&self, moves: &[RunMove]) -> Self {
-        let moves: BTreeMap<AttemptId, &RunMove> = moves.iter().map(|moved| (moved.old, moved)).collect();
+        let mut by_old_run = BTreeMap::<AttemptId, Vec<&RunMove>>::new();
+        moves.iter().for_each(|moved| by_old_run.entry(moved.old).or_default().push(moved));
         let mut new_runs = BTreeMap::<WorkerId, Vec<AttemptId>>::new();
         let mut list = Vec::new();
         for source in self.iter() {
-            for moved in source.runs.iter().filter_map(|run| moves.get(&run)) {
+            for moved in source.runs.iter().filter_map(|run| by_old_run.get(&run)).flatten() {
                 new_runs.entry(moved.holder).or_default().push(moved.new);
             }
-            let runs: RunSet = source.runs.iter().filter(|run| !moves.contains_key(run)).collect();
+            let runs: RunSet = source.runs.iter().filter(|run| !by_old_run.contains_key(run)).collect();
             list.extend((!runs.is_empty()).then_some(Source { holder: source.holder, runs }));
         }
         list.extend(
@@ -96,7 +123,8 @@ impl SourceList {
     }
 }
 
-/// A lost run has been recomputed, as the run `new` on `holder`.
+/// A lost run has been recomputed, as the run `new` on `holder`. A task that was split meanwhile has one
+/// move for each of its fragments, all in the same list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunMove {
     pub old: AttemptId,
@@ -117,11 +145,20 @@ pub struct Sealed {
     pub attempt: AttemptId,
     pub stage: StageId,
     pub ranges: Ranges,
+    pub fragment: Option<Fragment>,
     /// What was in fact read, by the runs' own word and not the task's.
     pub covers: Coverage,
     /// Empty but for the last stage, where a task with no rows may also have none.
     pub files: Vec<StoredFile>,
     pub stats: TaskStats,
+}
+
+impl Sealed {
+    /// The report of an attempt at `task` that has read `covers`.
+    pub fn new(task: &Task, covers: Coverage, files: Vec<StoredFile>, stats: TaskStats) -> Self {
+        let Task { attempt, stage, ranges, .. } = *task;
+        Self { attempt, stage, ranges, fragment: task.fragment.clone(), covers, files, stats }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

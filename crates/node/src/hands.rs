@@ -160,6 +160,7 @@ impl Shared {
                     tracing::debug!(%job, %attempt, stage = task.stage.0, took = ?started.elapsed(), "sealed")
                 }
                 Err(TaskError::Cancelled) => tracing::debug!(%job, %attempt, "an attempt was called off"),
+                Err(TaskError::Oversize { .. }) => tracing::debug!(%job, %attempt, "a task is handed back"),
                 Err(error) => tracing::warn!(%job, %attempt, %error, "an attempt failed"),
             }
             self.running.lock().remove(&(job, attempt));

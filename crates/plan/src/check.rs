@@ -20,7 +20,8 @@ impl Work {
         match &work {
             Self::Query(program) => program.check(plan, task_memory)?,
             Self::Scans(night) => {
-                let is_direct = matches!(&plan.exchanges[..], [only] if only.merges.is_empty());
+                let is_direct =
+                    matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
                 let has_files =
                     night.rows_per_file > 0 && night.files() == u64::from(plan.exchanges[0].ranges);
                 require(is_direct && has_files, "its tasks are not its files")?;
@@ -63,6 +64,7 @@ impl Program {
             let is_divided =
                 shape.ranges as usize == self.dividers.len() + 1 && per_range == 1 && shape.merges.is_empty();
             require(purpose != Purpose::Order || is_divided, "the tasks that sort do not fit its dividers")?;
+            require(purpose != Purpose::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
             let buckets = shape
                 .ranges
                 .checked_mul(per_range)

@@ -101,11 +101,16 @@ impl Shares {
     }
 
     pub fn merge(program: &Program, purpose: Purpose) -> Self {
+        Self::merge_of(program, purpose == Purpose::Distinct && program.sends_only_rows())
+    }
+
+    /// For a merge that writes mostly rows, which are not combined, or mostly pairs and partials.
+    pub fn merge_of(program: &Program, writes_rows: bool) -> Self {
         let (usable, part) = Self::usable(program.task_memory);
         // Expanding compressed blocks and tracking many buckets take more than other tasks' working memory.
         let slack = part(9);
         let input = part(16).min(AMPLE_READ_AHEAD);
-        let combiner = part(if purpose == Purpose::Distinct && program.sends_only_rows() { 6 } else { 45 });
+        let combiner = part(if writes_rows { 6 } else { 45 });
         Self {
             input,
             combiner,
@@ -115,6 +120,11 @@ impl Shares {
     }
 
     pub fn reduce(program: &Program, purpose: Purpose) -> Self {
+        Self::reduce_of(program, purpose, program.routes_by_value())
+    }
+
+    /// For a reduce whose input may have rows, or has only pairs and partials.
+    pub fn reduce_of(program: &Program, purpose: Purpose, has_rows: bool) -> Self {
         let (_, part) = Self::usable(program.task_memory);
         let (input, buffer) =
             (part(10).min(AMPLE_READ_AHEAD), |percent| Self::buffer(program, part(percent)));
@@ -123,7 +133,7 @@ impl Shares {
         let wide_result = if is_wide { part(25) } else { 0 };
         match purpose {
             // Short of the whole, since sorting a range again stages a second spill, beside the run's.
-            Purpose::Distinct if program.routes_by_value() => Self {
+            Purpose::Distinct if has_rows => Self {
                 rows: buffer(39),
                 table: part(5),
                 overflow: buffer(5),

@@ -31,6 +31,7 @@ pub fn plan_scans(night: Night, destination: Destination) -> Result<Planned, Fai
             ranges: night.files() as u32,
             merges: Vec::new(),
             merges_on_reducers: false,
+            is_splittable: false,
         }],
         program: Work::Scans(night).to_bytes().into(),
         result_schema: tidewater_format::encode_schema(&Night::schema()),

@@ -353,8 +353,13 @@ impl<'a> Planner<'a> {
         let task_share = |ranges: u32| (slots / f64::from(ranges)).min(1.0);
         let longer_by = task_share(ranges) - task_share(self.ranges_for(least_bytes, 1.0));
         seconds += last_hop.seconds() * longer_by.max(0.0);
-        let exchange =
-            Exchange { name: flow.purpose.name().into(), ranges, merges, merges_on_reducers: false };
+        let exchange = Exchange {
+            name: flow.purpose.name().into(),
+            ranges,
+            merges,
+            merges_on_reducers: false,
+            is_splittable: flow.purpose != Purpose::Order,
+        };
         let program = ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets: 1 };
         let considered = Vec::new();
         Shaped {
@@ -421,6 +426,7 @@ impl<'a> Planner<'a> {
                 ranges,
                 merges: vec![level],
                 merges_on_reducers: true,
+                is_splittable: flow.purpose != Purpose::Order,
             },
             program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
             is_one_pass,

@@ -201,7 +201,7 @@ impl Schedule {
             TaskError::Crashed(_) => {
                 self.retry_after_local_error(task, failure(FailureCause::Crashed), &error, now)
             }
-            TaskError::Local(_) => {
+            TaskError::Local(_) | TaskError::Oversize { .. } => {
                 self.retry_after_local_error(task, failure(FailureCause::Other), &error, now)
             }
             TaskError::RunLost { holder, run, .. } => match self.find_input(task, *holder, *run) {

@@ -383,9 +383,11 @@ impl Schedule {
             attempt: execution.start_attempt(task, worker, copies.clone(), is_queued, now),
             stage: StageId(task.stage as u8),
             ranges: execution.graph[task.stage].ranges_of(task.index),
+            fragment: None,
             covers: inputs.covers.clone(),
             sources: inputs.sources_for(worker),
             input_bytes: ByteCount(input_bytes),
+            max_input_bytes: None,
             copies,
         }
     }

@@ -7,7 +7,8 @@
 //!
 //! A task that reads all its buckets as one span has no use for their sizes, and asking for them would
 //! double its requests. So it offers each source a buffer of an estimated size. A source that holds more
-//! answers with its size instead, and is asked again.
+//! answers with its size instead, and is asked again. Only if the answers suggest that the task is over its
+//! limit does it ask for all the sizes.
 //!
 //! When a source is lost, the task keeps what it has read. The leader has the source's runs recomputed, and
 //! *redirects* the attempt to them. A run's content for a span is the same in every attempt, so the fetcher
@@ -26,6 +27,7 @@ use tokio::task::JoinSet;
 use crate::buffers::{Buffer, BufferPool};
 use crate::protocol::{Extent, Header, Piece};
 use crate::sources::{Input, Target};
+use crate::stats::SizeProjection;
 use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, MapOutputStats, Shuffle};
 
 const MAX_TRANSFER_BYTES: usize = 4 << 20;
@@ -93,6 +95,8 @@ pub struct Fetcher {
     is_coverage_checked: bool,
     /// For a fetcher that does not ask for sizes first.
     estimated_bytes_per_run: Option<f64>,
+    /// For such a fetcher, if its task has a limit that has not been checked.
+    projection: Option<SizeProjection>,
     spans: Vec<Range<u32>>,
     max_transfer_bytes: u64,
     pool: BufferPool,
@@ -141,6 +145,7 @@ impl Shuffle {
         let inputs = task.sources.iter().cloned().map(Input::new).collect();
         let mut fetcher = Fetcher::new(self, task, inputs, vec![buckets], memory, attempt);
         fetcher.estimated_bytes_per_run = Some(task.input_bytes.0 as f64 / runs.max(1) as f64);
+        fetcher.projection = task.max_input_bytes.map(|limit| SizeProjection::new(limit, runs));
         fetcher.request_more();
         fetcher
     }
@@ -164,6 +169,7 @@ impl Fetcher {
             covers: task.covers.clone(),
             is_coverage_checked: false,
             estimated_bytes_per_run: None,
+            projection: None,
             spans,
             max_transfer_bytes: (memory.len() / MIN_TRANSFERS_IN_MEMORY).clamp(1, MAX_TRANSFER_BYTES) as u64,
             pool: BufferPool::new(memory),
@@ -188,6 +194,7 @@ impl Fetcher {
             while let Some(response) = self.in_flight.try_join_next() {
                 self.record(response.ok(), stats)?;
             }
+            self.check_size(stats)?;
             self.request_more();
             if let Some((id, transfer)) = self.take_deliverable() {
                 let offset = id.offset + transfer.pieces.iter().map(|piece| piece.bytes).sum::<u64>();
@@ -223,6 +230,22 @@ impl Fetcher {
             self.is_coverage_checked = true;
         }
         Ok(())
+    }
+
+    fn check_size(&mut self, stats: &TaskStats) -> Result<(), TaskError> {
+        let Some(SizeProjection { limit, .. }) = self.projection.take_if(|it| it.is_over_limit()) else {
+            return Ok(());
+        };
+        let sources = SourceList::new(self.inputs.iter().map(|input| input.source.clone()).collect(), 0);
+        let buckets = &self.spans[0];
+        let sizes = self.shuffle.ask_sources(
+            self.target,
+            sources,
+            buckets.clone(),
+            &self.attempt,
+            self.redirects_seen,
+        )?;
+        sizes.map_or(Ok(()), |sizes| sizes.check_limit(buckets, Some(limit), stats.received_bytes))
     }
 
     fn check_failures(&mut self) -> Result<(), TaskError> {
@@ -303,6 +326,9 @@ impl Fetcher {
         }
         if matches!(extent, Extent::AllIfAtMost(_)) {
             self.inputs[id.source].covers = Some(Arc::new(self.target.join(&header.covers)?));
+            if let Some(projection) = &mut self.projection {
+                projection.add_source(header.covers.len(), header.selection_bytes);
+            }
             data.truncate(body_bytes as usize);
             if body_bytes == 0 {
                 self.requested.remove(&id);

@@ -19,7 +19,7 @@ pub(crate) struct Target {
 
 impl Target {
     pub fn of(task: &Task) -> Self {
-        Self { job: task.job, stage: StageId(task.stage.0 - 1), ranges: task.ranges }
+        Self { job: task.job, stage: task.input_stage(), ranges: task.ranges }
     }
 
     pub fn select(self, source: &Source, buckets: Range<u32>) -> Selection {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt};
-use tidewater_model::{Coverage, JobId, SourceList, Task, TaskError, WorkerId};
+use tidewater_model::{ByteCount, Coverage, JobId, SourceList, Task, TaskError, WorkerId};
 use tidewater_net::Service;
 use tokio::task::JoinSet;
 
@@ -25,6 +25,33 @@ pub struct MapOutputStats {
     /// About what each bucket's rows take, over all sources, when they are packed and not compressed.
     pub packed_sizes: Vec<u64>,
     pub estimated_rows: u64,
+}
+
+/// Tells a task that has not asked for its input's size when that seems to be over its limit.
+pub(crate) struct SizeProjection {
+    pub limit: ByteCount,
+    runs: usize,
+    runs_seen: usize,
+    bytes_seen: u64,
+}
+
+impl SizeProjection {
+    /// Runs differ in size, so the sources that have answered count as at least this share of them.
+    const MIN_SHARE_SEEN: f64 = 0.25;
+
+    pub fn new(limit: ByteCount, runs: usize) -> Self {
+        Self { limit, runs, runs_seen: 0, bytes_seen: 0 }
+    }
+
+    pub fn add_source(&mut self, runs: usize, bytes: u64) {
+        self.runs_seen += runs;
+        self.bytes_seen = self.bytes_seen.saturating_add(bytes);
+    }
+
+    pub fn is_over_limit(&self) -> bool {
+        let share_seen = (self.runs_seen as f64 / self.runs.max(1) as f64).clamp(Self::MIN_SHARE_SEEN, 1.0);
+        self.bytes_seen as f64 > self.limit.0 as f64 * share_seen
+    }
 }
 
 /// What some sources said about some buckets. Runs never change, so it stays true.
@@ -67,6 +94,7 @@ impl Shuffle {
             }
             if let Some(sizes) = sizes {
                 target.check(&sizes.covers, &task.covers)?;
+                sizes.check_limit(&buckets, task.max_input_bytes, ByteCount(0))?;
                 return Ok(MapOutputStats::new(sizes, moves.len(), buckets));
             }
         }
@@ -134,6 +162,24 @@ impl SourceSizes {
 
     fn of_source(&self, source: usize, span: &Range<u32>) -> &[u64] {
         &self.descriptions[source].0.sizes[(span.start - self.buckets.start) as usize..][..span.len()]
+    }
+
+    /// Hands the task back if its sources hold more than `limit` of its buckets.
+    pub fn check_limit(
+        &self,
+        buckets: &Range<u32>,
+        limit: Option<ByteCount>,
+        received: ByteCount,
+    ) -> Result<(), TaskError> {
+        let bytes_by_holder = self.sources.iter().enumerate().map(|(position, source)| {
+            (source.holder, self.of_source(position, buckets).iter().copied().map(ByteCount).sum())
+        });
+        let bytes_by_holder: Vec<(WorkerId, ByteCount)> = bytes_by_holder.collect();
+        let total: ByteCount = bytes_by_holder.iter().map(|&(_, bytes)| bytes).sum();
+        match limit {
+            Some(limit) if total > limit => Err(TaskError::Oversize { bytes_by_holder, received }),
+            _ => Ok(()),
+        }
     }
 
     /// Each source, with exactly what it will send of each span.

@@ -88,6 +88,8 @@ impl Cluster {
             job: JOB,
             attempt: AttemptId { term: 2, serial: 1 },
             stage: StageId(1),
+            fragment: None,
+            max_input_bytes: None,
             ranges: Ranges { start: 0, end: 1 },
             covers: Coverage::all(splits),
             sources: SourceList::new(self.sources.clone().into(), 1),

@@ -203,7 +203,7 @@ impl Hand {
         } else {
             self.sim.world().process(self.pid).runs.insert((task.job, task.attempt), run);
         }
-        Ok(Sealed { attempt: task.attempt, stage: task.stage, ranges: task.ranges, covers, files, stats })
+        Ok(Sealed::new(task, covers, files, stats))
     }
 
     async fn scan(&self, plan: &JobPlan, task: &Task) -> Result<Content, TaskError> {

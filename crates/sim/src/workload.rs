@@ -123,7 +123,7 @@ fn exchange(random: &mut SmallRng, workers: u32) -> Exchange {
         2 => (2 * side, vec![level(2), level(2 * side)]),
         _ => (side * side, vec![level(side)]),
     };
-    Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false }
+    Exchange { name: "group".into(), ranges, merges, merges_on_reducers: false, is_splittable: false }
 }
 
 /// It may be planned for one worker fewer than there are, as when the leader takes no tasks.
@@ -136,5 +136,6 @@ pub fn reduce_side_merge(random: &mut SmallRng, workers: u32) -> Exchange {
         ranges: parts * random.random_range(1..=3),
         merges,
         merges_on_reducers: true,
+        is_splittable: false,
     }
 }

@@ -34,6 +34,7 @@ pub fn plan(splits: u64, task_ms: u32, table: Option<&str>) -> JobPlan {
             ranges: splits.min(4) as u32,
             merges: Vec::new(),
             merges_on_reducers: false,
+            is_splittable: false,
         }],
         program: Bytes::new(),
         result_schema: Bytes::new(),

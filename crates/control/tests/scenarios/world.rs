@@ -263,8 +263,7 @@ impl World {
             files.push(StoredFile { id, size: ByteCount(100), rows: 1, holders });
         }
         self.machines[at].runs.insert((task.job, task.attempt));
-        let Task { attempt, stage, ranges, .. } = *task;
-        Ok(Sealed { attempt, stage, ranges, covers: task.covers.clone(), files, stats })
+        Ok(Sealed::new(task, task.covers.clone(), files, stats))
     }
 
     fn act(&mut self, at: usize, action: Action) {

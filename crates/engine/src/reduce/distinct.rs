@@ -88,9 +88,8 @@ fn sheaves_for(bytes: u64, Reduce { input, shares, .. }: Reduce) -> Buckets {
 fn presorted_sheaves(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
     let Reduce { attempt, exchange, input, shares } = reduce;
     let level = attempt.job.plan.exchanges[exchange].merges.len();
-    let sub_buckets = attempt.job.sub_buckets(exchange, level);
-    let sheaves =
-        Buckets { span: span.clone(), ..attempt.job.buckets(exchange, level, None) }.subdivided(sub_buckets);
+    let (buckets, sub_buckets) = attempt.input_buckets(exchange, level);
+    let sheaves = Buckets { span: span.clone(), ..buckets }.subdivided(sub_buckets);
     let count = sheaves.span.len() as u64;
     let bytes = input.bytes_in(span);
     let are_small =

@@ -8,7 +8,7 @@ mod result;
 
 use std::ops::Range;
 
-use tidewater_model::{TaskError, TaskStats};
+use tidewater_model::{Fragment, TaskError, TaskStats};
 use tidewater_plan::{Purpose, Shares};
 
 use crate::attempt::Attempt;
@@ -19,7 +19,13 @@ pub fn run(attempt: &Attempt, exchange: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
     let purpose = job.program.exchanges[exchange].purpose;
     let input = attempt.input_stats(exchange)?;
-    let reduce = Reduce { attempt, exchange, shares: Shares::reduce(&job.program, purpose), input: &input };
+    let shares = match attempt.task.fragment {
+        Some(Fragment::Reduce(partitioning, _)) if partitioning.spreads_values => {
+            Shares::reduce_of(&job.program, purpose, false)
+        }
+        _ => Shares::reduce(&job.program, purpose),
+    };
+    let reduce = Reduce { attempt, exchange, shares, input: &input };
     let mut stats = TaskStats::default();
     match purpose {
         Purpose::Distinct => distinct::run(reduce),

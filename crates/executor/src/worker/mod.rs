@@ -13,9 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_format::Allowed;
 use tidewater_machine::Cancel;
-use tidewater_model::{
-    AttemptId, ByteCount, Coverage, Failure, JobId, JobPlan, MemoryPlan, Sealed, Stage, Task, TaskError,
-};
+use tidewater_model::{AttemptId, ByteCount, Failure, JobId, JobPlan, MemoryPlan, Sealed, Task, TaskError};
 use tidewater_net::{Connection, Dialer};
 use tidewater_run::RunMemory;
 use tidewater_shuffle::{AttemptHandle, HeldRun, RunStore, Shuffle};
@@ -204,8 +202,7 @@ impl Slot {
         let Output { covers, run, files, mut stats } = output;
         if let Some(run) = run {
             stats.run_bytes = ByteCount(run.bytes());
-            let is_reduce = matches!(plan.stage(task.stage), Stage::Reduce { .. });
-            let covers = if is_reduce { Coverage::span(task.ranges.iter()) } else { covers.clone() };
+            let covers = task.output_coverage(plan.stage(task.stage), &covers);
             let _sealing = self.worker.sealing.lock();
             if cancel.is_cancelled() {
                 return Err(TaskError::Cancelled);
@@ -216,7 +213,7 @@ impl Slot {
                 HeldRun { run, stage: task.stage, covers },
             );
         }
-        Ok(Sealed { attempt: task.attempt, stage: task.stage, ranges: task.ranges, covers, files, stats })
+        Ok(Sealed::new(task, covers, files, stats))
     }
 }
 

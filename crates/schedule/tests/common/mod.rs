@@ -39,6 +39,7 @@ pub fn exchange(ranges: u32, levels: &[(u32, u32, u32)]) -> Exchange {
         ranges,
         merges: levels.iter().map(level).collect(),
         merges_on_reducers: false,
+        is_splittable: false,
     }
 }
 
@@ -62,12 +63,5 @@ pub fn seal(worker: WorkerId, task: Task, stats: TaskStats) -> Sealed {
     let holders = [worker].into_iter().chain(task.copies.iter().copied()).collect();
     let file = StoredFile { id: FileId(task.attempt.serial.into()), size: ByteCount(1), rows: 1, holders };
     let files = if task.copies.is_empty() { Vec::new() } else { vec![file] };
-    Sealed {
-        attempt: task.attempt,
-        stage: task.stage,
-        ranges: task.ranges,
-        covers: task.covers,
-        files,
-        stats,
-    }
+    Sealed::new(&task, task.covers.clone(), files, stats)
 }

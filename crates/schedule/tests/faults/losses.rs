@@ -51,6 +51,7 @@ impl Script {
             attempt: task.attempt,
             stage: task.stage,
             ranges: task.ranges,
+            fragment: None,
             covers: task.covers.clone(),
             files: Vec::new(),
             stats: TaskStats::default(),

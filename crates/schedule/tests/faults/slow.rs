@@ -43,8 +43,7 @@ impl Script {
 
     fn seal(&mut self, worker: WorkerId, task: &Task) {
         let stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
-        let Task { attempt, stage, ranges, .. } = *task;
-        let sealed = Sealed { attempt, stage, ranges, covers: task.covers.clone(), files: Vec::new(), stats };
+        let sealed = Sealed::new(task, task.covers.clone(), Vec::new(), stats);
         self.schedule.sealed(worker, sealed, self.now);
     }
 

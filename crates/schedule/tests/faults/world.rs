@@ -393,10 +393,7 @@ impl World {
         let holders = [WorkerId(worker as u64)].into_iter().chain(task.copies.iter().copied()).collect();
         let file = StoredFile { id: FileId(value), size: ByteCount(1), rows: 1, holders };
         let files = if self.plan.is_last(stage) { vec![file] } else { Vec::new() };
-        Ok((
-            Sealed { attempt: task.attempt, stage: task.stage, ranges: task.ranges, covers, files, stats },
-            value,
-        ))
+        Ok((Sealed::new(task, covers, files, stats), value))
     }
 
     fn map(&self, task: &Task, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {

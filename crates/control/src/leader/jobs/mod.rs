@@ -159,7 +159,7 @@ impl Jobs {
         match result {
             Ok(sealed) => job.tell(|schedule| schedule.sealed(worker, sealed, cx.awake)),
             Err(error) => {
-                if error != TaskError::Cancelled {
+                if !matches!(error, TaskError::Cancelled | TaskError::Oversize { .. }) {
                     tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
                 }
                 job.tell(|schedule| schedule.failed(worker, attempt, error, cx.awake));
