@@ -10,10 +10,7 @@ use std::sync::Arc;
 use tidewater_model::TaskError;
 
 use crate::table::{Shape, Table};
-use crate::{Batch, Grouping, StreamId};
-
-/// Where records go next.
-pub type Emit<'a> = &'a mut dyn FnMut(StreamId, Batch) -> Result<(), TaskError>;
+use crate::{Batch, Emit, Grouping, StreamId};
 
 /// A table must have room for every record of a step to be new, so steps are short.
 const STEP_ROWS: usize = 1024;

@@ -13,7 +13,7 @@ use crate::ordinal::{self, Class};
 use crate::state::States;
 use crate::sum::Sum;
 use crate::table::Shape;
-use crate::{BATCH_BYTES, Batch, CommonWords, Lane};
+use crate::{BATCH_BYTES, Batch, CommonWords, Lane, StreamId};
 
 /// A kind of record. `column` counts among the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,20 +25,6 @@ pub enum Stream {
     Pairs { column: usize, set: usize },
     /// Input rows with the keys of all sets and perhaps their measures, routed by their value alone.
     Rows { column: usize },
-}
-
-/// A stream's number among those of its query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StreamId(pub u32);
-
-impl StreamId {
-    pub fn at(index: usize) -> Self {
-        Self(index as u32)
-    }
-
-    pub fn index(self) -> usize {
-        self.0 as usize
-    }
 }
 
 #[derive(Debug)]

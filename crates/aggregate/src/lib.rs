@@ -12,30 +12,25 @@
 //! keys in a fixed amount of memory. [`DistinctCounter`] counts distinct values with no set per group.
 
 mod combiner;
-mod common;
 mod distinct;
 mod duplicates;
 mod extremes;
 mod grouping;
-mod hash;
 mod hottest;
 mod key;
-mod lane;
 mod ordinal;
-mod short_strings;
 mod state;
 mod sum;
 mod table;
 mod template;
 mod value_text;
 
-pub use combiner::{Combiner, Emit};
-pub use common::CommonWords;
+pub use combiner::Combiner;
 pub use distinct::DistinctCounter;
-pub use grouping::{Encoded, Encoder, Grouping, Stream, StreamId};
-pub use hash::{hash_lanes, inverse, random_seed, unhash, word_hasher};
+pub use grouping::{Encoded, Encoder, Grouping, Stream};
 pub use key::Dictionary;
-pub use lane::{BATCH_BYTES, BATCH_ROWS, Batch, Lane};
-pub use short_strings::copy_string;
 pub use state::state_lanes;
+pub use tidewater_record::{
+    BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Emit, Lane, StreamId, hash_lanes, random_seed,
+};
 pub use value_text::ValueFormatter;

@@ -5,11 +5,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use tidewater_aggregate::{
-    BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Lane, StreamId, hash_lanes, word_hasher,
-};
 use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, JobId, TaskError};
+use tidewater_record::{
+    BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Lane, StreamId, hash_lanes, word_hasher,
+};
 use tidewater_run::{BlockReader, Buckets, Codebook, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tidewater_aggregate::StreamId;
 use tidewater_model::{AttemptId, JobId, TaskError};
+use tidewater_record::StreamId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::layout::Layout;

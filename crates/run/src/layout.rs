@@ -8,7 +8,7 @@
 //! lane. The layout is guessed from the first batch, and widened when a later one does not fit.
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{Batch, Lane};
+use tidewater_record::{Batch, Lane};
 
 /// A block that claims more lanes than this is corrupt.
 pub const MAX_LANES: usize = 1 << 16;

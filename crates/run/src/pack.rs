@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use tidewater_aggregate::{Batch, Lane, inverse};
+use tidewater_record::{Batch, Lane, inverse};
 
 use crate::layout::{Field, Layout, Spread, fit};
 

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{Batch, Lane, StreamId, copy_string};
 use tidewater_machine::{Pages, prefetch};
+use tidewater_record::{Batch, Lane, StreamId, copy_string};
 
 use crate::block::{Block, CHECKSUM_BYTES};
 use crate::layout::Layout;

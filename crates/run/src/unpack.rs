@@ -2,8 +2,8 @@
 
 use arrow::array::BinaryArray;
 use arrow::buffer::OffsetBuffer;
-use tidewater_aggregate::{Batch, Emit, Lane, StreamId, copy_string};
 use tidewater_model::TaskError;
+use tidewater_record::{Batch, Emit, Lane, StreamId, copy_string};
 
 use crate::block::{Block, Corrupt};
 use crate::layout::{Field, Layout};

@@ -3,9 +3,9 @@
 use std::io;
 use std::path::PathBuf;
 
-use tidewater_aggregate::{BATCH_ROWS, Batch, StreamId};
 use tidewater_machine::{ALIGN, DirectFile, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_model::{ByteCount, Failure, TaskError};
+use tidewater_record::{BATCH_ROWS, Batch, StreamId};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
 use crate::builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};

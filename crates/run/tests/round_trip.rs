@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use proptest::prelude::*;
-use tidewater_aggregate::{BATCH_BYTES, Batch, CommonWords, Lane, StreamId, hash_lanes};
 use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, JobId, TaskError};
+use tidewater_record::{BATCH_BYTES, Batch, CommonWords, Lane, StreamId, hash_lanes};
 use tidewater_run::{
     Block, BlockReader, Buckets, Codebook, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker,
 };

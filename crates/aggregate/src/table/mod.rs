@@ -11,9 +11,10 @@ mod update;
 use std::sync::Arc;
 
 use tidewater_machine::{Pages, prefetch};
+use tidewater_record::copy_string;
 
 use crate::state::Op;
-use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, copy_string, random_seed};
+use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, random_seed};
 use shortcut::Shortcut;
 
 /// A slot of the index has 24 bits for a group's number.

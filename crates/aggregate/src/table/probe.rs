@@ -2,9 +2,9 @@
 
 use arrow::buffer::ScalarBuffer;
 use tidewater_machine::prefetch;
+use tidewater_record::are_equal;
 
 use super::{Heap, Place, SLOTS_PER_GROUP, Table};
-use crate::short_strings::are_equal;
 use crate::{Batch, Lane, hash_lanes};
 
 const GROUP_MASK: u32 = (1 << 24) - 1;

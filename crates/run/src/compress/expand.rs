@@ -1,6 +1,6 @@
 //! From columns to a batch.
 
-use tidewater_aggregate::{Batch, CommonWords, Lane, unhash};
+use tidewater_record::{Batch, CommonWords, Lane, unhash};
 
 use super::bits::{self, BitReader, MAX_NARROW_WIDTH};
 use super::{CLASS_BITS, CLASSES, CLASSES_PER_WORD, Codebook, Column, Contents, EliasFano, Frame, max_rows};

@@ -20,7 +20,7 @@ mod scheme;
 mod shrink;
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{BATCH_BYTES, CommonWords, StreamId};
+use tidewater_record::{BATCH_BYTES, CommonWords, StreamId};
 
 pub(crate) use shrink::Compressor;
 

@@ -1,6 +1,6 @@
 //! Reading one lane out of packed rows, which may have several layouts.
 
-use tidewater_aggregate::word_hasher;
+use tidewater_record::word_hasher;
 
 use super::{Column, Frame, bits};
 use crate::block::Block;

@@ -3,7 +3,7 @@
 //! A scheme suits the later blocks of the spill because hashing deals rows to buckets at random. Any scheme
 //! can code any block, so a poor one costs only bytes.
 
-use tidewater_aggregate::CommonWords;
+use tidewater_record::CommonWords;
 
 use super::bits::width_of;
 use super::numbers::{Numbers, column_without_bits};

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hint::select_unpredictable;
 
-use tidewater_aggregate::CommonWords;
+use tidewater_record::CommonWords;
 
 use super::bits::{self, BitWriter, MAX_NARROW_WIDTH, mask};
 use super::numbers::{Numbers, column_without_bits};

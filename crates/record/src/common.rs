@@ -25,7 +25,7 @@ impl CommonWords {
     pub const NO_RANK: u16 = u16::MAX;
 
     /// The words of a sample that are worth a rank, the commonest first.
-    pub(crate) fn learn(sample: &[i64], max_words: usize) -> Vec<i64> {
+    pub fn learn(sample: &[i64], max_words: usize) -> Vec<i64> {
         let (Some(min), Some(max)) = (sample.iter().min(), sample.iter().max()) else { return Vec::new() };
         let mut counts: HashMap<i64, usize> = HashMap::new();
         sample.iter().for_each(|&word| *counts.entry(word).or_default() += 1);

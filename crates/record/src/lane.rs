@@ -2,11 +2,29 @@
 
 use arrow::array::{Array, BinaryArray};
 use arrow::buffer::ScalarBuffer;
+use tidewater_model::TaskError;
 
 /// A batch is cut at about this many rows, so that its lanes stay in the processor's cache...
 pub const BATCH_ROWS: usize = 2048;
 /// ...or at about this many bytes of words or of strings.
 pub const BATCH_BYTES: usize = 256 << 10;
+
+/// A stream's number among those of its query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamId(pub u32);
+
+impl StreamId {
+    pub fn at(index: usize) -> Self {
+        Self(index as u32)
+    }
+
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Where records go next.
+pub type Emit<'a> = &'a mut dyn FnMut(StreamId, Batch) -> Result<(), TaskError>;
 
 /// One column of a batch. There are no NULLs here: those that matter have a lane of their own.
 #[derive(Clone, Debug)]
@@ -62,7 +80,7 @@ impl Lane {
         }
     }
 
-    pub(crate) fn take(&self, rows: &[u32]) -> Self {
+    pub fn take(&self, rows: &[u32]) -> Self {
         match self {
             Self::Constant(word) => Self::Constant(*word),
             Self::Words(words) => rows.iter().map(|&row| words[row as usize]).collect(),
