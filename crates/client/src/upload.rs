@@ -191,7 +191,9 @@ impl Uploading {
                     }
                     return Ok(StoredFile { id, size, rows: checked.rows, holders });
                 }
-                Err(TaskError::Peer { .. }) if tries < MOST_TRIES => tries += 1,
+                Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if tries < MOST_TRIES => {
+                    tries += 1
+                }
                 Err(error) => return Err(error.into()),
             }
             sleep(RETRY_GAP).await;

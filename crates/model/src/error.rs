@@ -60,7 +60,8 @@ pub enum TaskError {
     /// The holder answered, but the run is gone or corrupt. It has to be made again.
     #[error("run {run} on {holder} is lost: {detail}")]
     RunLost { holder: WorkerId, run: AttemptId, detail: String },
-    /// A peer did not answer in time, or could not take a copy. The fault may lie at either end.
+    /// A peer refused or broke a connection, or could not take a copy. The fault may lie at either end, and
+    /// may have passed.
     #[error("{peer} could not be reached: {detail}")]
     Peer { peer: WorkerId, detail: String },
     /// No holder of a table's file gave a sound copy.
@@ -80,4 +81,7 @@ pub enum TaskError {
     /// The task's process died. That is the task's fault if it happens on other machines too.
     #[error(transparent)]
     Crashed(Failure),
+    /// A peer answered neither a request nor a ping, or said that its disk hangs. No queue explains that.
+    #[error("{peer} does not respond: {detail}")]
+    Unresponsive { peer: WorkerId, detail: String },
 }

@@ -10,17 +10,24 @@ use serde::de::DeserializeOwned;
 use tidewater_machine::Pages;
 use tidewater_model::WorkerId;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::crowd::{Activity, outstayed};
+use crate::dialer::Pinger;
 use crate::directory::{Directory, death};
 use crate::pace::Meter;
 use crate::socket::Stream;
 use crate::{NetError, Service, Trouble};
 
 /// How long a call waits for progress, unless told otherwise. A dead worker is declared so sooner,
-/// so this runs out only for a link that is cut between two living workers, or for a hung disk.
+/// so this runs out only for a link that is cut between two living workers.
 pub const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A data connection may be silent only because its peer has a long queue. So the peer is pinged this long
+/// before the deadline, and an answer counts as progress.
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Pings do not prove that the connection itself works, so they extend a wait only up to this long.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
 
 /// How long a server keeps a connection on which nothing is asked.
 pub(crate) const IDLE: Duration = Duration::from_secs(120);
@@ -64,15 +71,23 @@ impl AsRef<[u8]> for Mapped {
 struct Watchdog {
     peer: WorkerId,
     directory: Option<watch::Receiver<Directory>>,
+    /// Only data connections have one.
+    pinger: Option<Pinger>,
     patience: Duration,
     deadline: Instant,
+    /// Until then a ping may extend the deadline.
+    queue_deadline: Instant,
     moved: usize,
     activity: Activity,
 }
 
 impl Watchdog {
     fn rewind(&mut self) {
-        (self.deadline, self.moved) = (Instant::now() + self.patience, 0);
+        let now = Instant::now();
+        self.deadline = now + self.patience;
+        // A caller that has asked for a short timeout has somewhere else to turn.
+        self.queue_deadline = if self.patience < PATIENCE { now } else { now + MAX_QUEUE_TIME };
+        self.moved = 0;
         self.activity.note();
     }
 
@@ -84,11 +99,22 @@ impl Watchdog {
     }
 
     async fn guard<T>(&mut self, io: impl Future<Output = io::Result<T>>) -> Result<T, NetError> {
+        let silence = async {
+            while let Some(pinger) = self.pinger.as_ref().filter(|_| self.deadline < self.queue_deadline) {
+                sleep_until(self.deadline - PING_TIMEOUT).await;
+                if timeout_at(self.deadline, pinger.ping(self.peer)).await.is_err() {
+                    break;
+                }
+                self.deadline = Instant::now() + self.patience;
+                self.activity.note();
+            }
+            sleep_until(self.deadline).await;
+        };
         let outcome = tokio::select! {
             biased;
             outcome = io => outcome.map_err(Trouble::from),
             () = death(&mut self.directory, self.peer) => Err(Trouble::Dead),
-            () = sleep_until(self.deadline) => Err(Trouble::Silent(self.patience)),
+            () = silence => Err(Trouble::Silent(self.patience)),
         };
         outcome.map_err(|trouble| trouble.with(self.peer))
     }
@@ -119,11 +145,21 @@ impl Connection {
         service: Service,
         peer: WorkerId,
         directory: Option<watch::Receiver<Directory>>,
+        pinger: Option<Pinger>,
         [sent, received]: [Meter; 2],
     ) -> Self {
         let (deadline, activity) = (Instant::now(), Activity::default());
         activity.note();
-        let watchdog = Watchdog { peer, directory, patience: PATIENCE, deadline, moved: 0, activity };
+        let watchdog = Watchdog {
+            peer,
+            directory,
+            pinger,
+            patience: PATIENCE,
+            deadline,
+            queue_deadline: deadline,
+            moved: 0,
+            activity,
+        };
         let ahead = [0; AHEAD_BYTES];
         Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, torn: false }
     }
@@ -238,6 +274,7 @@ impl Connection {
     /// The first step of [`Connection::next_request`], for a server that makes room in its own way.
     pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
         self.watchdog.deadline = Instant::now() + IDLE;
+        self.watchdog.queue_deadline = self.watchdog.deadline;
         if self.read_ahead().await.is_err() {
             return Ok(None);
         }

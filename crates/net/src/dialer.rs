@@ -1,8 +1,9 @@
 //! Making connections, and keeping some for the next call.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::sync::Arc;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ const POOLED: usize = 1280;
 
 /// Shorter than a server's wait, so that a pooled connection is seldom found closed.
 const POOLED_FOR: Duration = Duration::from_secs(IDLE.as_secs() / 2);
+
+const PING_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// This process's end of the network. Clones share everything.
 ///
@@ -195,12 +198,30 @@ impl Dialer {
             true => Meter::new(self.0.paces[direction].clone(), Some(self.0.totals[direction].clone())),
             false => Meter::new(None, None),
         });
-        Connection::new(stream, service, peer, self.watch_for(service), meters)
+        let pinger = (service.is_data() && peer != NOBODY).then(|| Pinger(Arc::downgrade(&self.0), service));
+        Connection::new(stream, service, peer, self.watch_for(service), pinger, meters)
     }
 
     /// Control traffic still goes to the dead, because that is how they come back.
     fn watch_for(&self, service: Service) -> Option<watch::Receiver<Directory>> {
         service.is_data().then(|| self.0.directory.subscribe())
+    }
+}
+
+/// Tells a busy peer from an unreachable one. It is weak because the dialer's pool holds connections.
+#[derive(Debug)]
+pub(crate) struct Pinger(Weak<Shared>, Service);
+
+impl Pinger {
+    /// Ends once the peer has answered the greeting on a new connection, which waits for no buffer, disk or
+    /// rate limit. It is boxed, so that connections do not carry its state.
+    pub fn ping(&self, peer: WorkerId) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(async move {
+            let Some(dialer) = self.0.upgrade().map(Dialer) else { return std::future::pending().await };
+            while dialer.connect(peer, self.1).await.is_err() {
+                sleep(PING_RETRY_DELAY).await;
+            }
+        })
     }
 }
 

@@ -97,6 +97,11 @@ impl std::fmt::Display for NetError {
 
 impl From<NetError> for TaskError {
     fn from(error: NetError) -> Self {
-        Self::Peer { peer: error.peer, detail: error.trouble.to_string() }
+        let peer = error.peer;
+        let detail = error.trouble.to_string();
+        match error.trouble {
+            Trouble::Silent(_) => Self::Unresponsive { peer, detail },
+            _ => Self::Peer { peer, detail },
+        }
     }
 }

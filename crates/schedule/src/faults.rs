@@ -222,16 +222,18 @@ impl Schedule {
                 }
                 None => self.retry(task, failure(FailureCause::Other), &error, now),
             },
-            TaskError::Peer { peer, .. } if self.is_explained_by_a_loss(task, *peer) => {
+            TaskError::Peer { peer, .. } | TaskError::Unresponsive { peer, .. }
+                if self.is_explained_by_a_loss(task, *peer) =>
+            {
                 self.execution.requeue_if_stopped(task, now)
             }
-            TaskError::Peer { peer, .. } => {
+            TaskError::Peer { peer, .. } | TaskError::Unresponsive { peer, .. } => {
                 let peer = self.execution.workers.find(*peer);
                 let cause = peer.map_or(FailureCause::Other, FailureCause::Unreachable);
                 self.execution.workers[worker].back_off(now);
                 self.retry(task, failure(cause), &error, now);
                 let link = WorkerFailure { worker, peer: peer.filter(|&peer| peer != worker) };
-                self.count_failure(link, has_timed_out, now);
+                self.count_failure(link, matches!(error, TaskError::Unresponsive { .. }), now);
             }
             TaskError::FileUnreadable { .. } | TaskError::Outage(_) => {
                 self.execution.workers[worker].back_off(now);

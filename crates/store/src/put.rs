@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_model::{FileId, TaskError, WorkerId};
-use tidewater_net::{Connection, Dialer, PATIENCE, Service};
+use tidewater_net::{Connection, Dialer, NetError, PATIENCE, Service, Trouble};
 
 use crate::buffers::Buffers;
 use crate::shelf::Tag;
@@ -18,6 +18,7 @@ pub(crate) struct Put {
 fn failure(peer: WorkerId, file: FileId, error: TransferError) -> TaskError {
     match error {
         TransferError::Disk(error) => TaskError::Local(format!("could not read file {file}: {error}")),
+        TransferError::Net(error @ NetError { trouble: Trouble::Silent(_), .. }) => error.into(),
         error => TaskError::Peer { peer, detail: format!("it took no copy of file {file}: {error}") },
     }
 }
@@ -38,7 +39,8 @@ impl Put {
         let sending = async {
             connection.send_message(&Section { bytes: bytes.len() as u64, is_last }).await?;
             if connection.send_some(bytes, PATIENCE).await? < bytes.len() {
-                return Err(TransferError::Peer(format!("it took nothing for {PATIENCE:?}")));
+                let trouble = Trouble::Silent(PATIENCE);
+                return Err(NetError { peer: connection.peer(), trouble }.into());
             }
             Ok(connection.send_message(&crc32fast::hash(bytes)).await?)
         };

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_model::{ByteCount, WorkerId};
-use tidewater_net::{ClusterId, Connection, Dialer, Identity, Listener, NetError, Seats, Service, Trouble};
+use tidewater_net::{
+    ClusterId, Connection, Dialer, Identity, Listener, NetError, PATIENCE, Seats, Service, Trouble,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -133,6 +135,29 @@ async fn a_byte_at_a_time_is_not_progress() {
     let mut connection = caller.connect(SERVER, Service::Client).await.unwrap();
     connection.set_patience(Duration::from_millis(200));
     assert!(matches!(trouble(connection.receive(LIMIT).await), Trouble::Silent(_)));
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_waited_for_only_while_it_answers_pings() {
+    let answer_late = async |mut connection: Connection| {
+        if connection.receive(LIMIT).await.is_ok() {
+            tokio::time::sleep(PATIENCE + Duration::from_secs(2)).await;
+            let _ = connection.send(&[]).await;
+        }
+    };
+    let wait = async |answers_pings: bool| {
+        let (caller, _) = start(dialer(7, 1, None), answer_late);
+        let mut connection = caller.connect(SERVER, Service::Shuffle).await.unwrap();
+        let unanswered = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        if !answers_pings {
+            caller.set_address(SERVER, &unanswered.local_addr().unwrap().to_string());
+        }
+        connection.send(&[]).await.unwrap();
+        connection.receive(0).await
+    };
+    let (busy, unreachable) = tokio::join!(wait(true), wait(false));
+    busy.unwrap();
+    assert!(matches!(trouble(unreachable), Trouble::Silent(_)));
 }
 
 #[tokio::test]

@@ -283,6 +283,7 @@ impl World {
                         self.after(1, Event::Report(worker, attempt, Err(TaskError::Cancelled)));
                     }
                 }
+                SchedulerAction::Redirect(.., moves) if moves.is_empty() => {}
                 SchedulerAction::Redirect(worker, attempt, moves) => {
                     let worker = worker.0 as usize;
                     let tasks = &mut self.machines[worker].tasks;
@@ -377,7 +378,11 @@ impl World {
             return Err(TaskError::Local("the disk is full".into()));
         }
         if let Some(peer) = self.unreachable(worker, task) {
-            return Err(TaskError::Peer { peer: WorkerId(peer as u64), detail: "no answer".into() });
+            let id = WorkerId(peer as u64);
+            return Err(match self.machines[peer].refuses {
+                true => TaskError::Peer { peer: id, detail: "connection refused".into() },
+                false => TaskError::Unresponsive { peer: id, detail: "no answer".into() },
+            });
         }
         let stage = self.plan.stage(task.stage);
         let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
