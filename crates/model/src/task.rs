@@ -106,7 +106,10 @@ impl SourceList {
     /// The same input, with each run that has moved replaced by its new ones.
     pub fn redirected(&self, moves: &[RunMove]) -> Self {
         let mut by_old_run = BTreeMap::<AttemptId, Vec<&RunMove>>::new();
-        moves.iter().for_each(|moved| by_old_run.entry(moved.old).or_default().push(moved));
+        moves
+            .iter()
+            .filter(|moved| moved.old != moved.new)
+            .for_each(|moved| by_old_run.entry(moved.old).or_default().push(moved));
         let mut new_runs = BTreeMap::<WorkerId, Vec<AttemptId>>::new();
         let mut list = Vec::new();
         for source in self.iter() {
@@ -124,7 +127,7 @@ impl SourceList {
 }
 
 /// A lost run has been recomputed, as the run `new` on `holder`. A task that was split meanwhile has one
-/// move for each of its fragments, all in the same list.
+/// move for each of its fragments, all in the same list. If `new` is `old`, the run has been found again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunMove {
     pub old: AttemptId,

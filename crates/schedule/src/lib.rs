@@ -80,7 +80,8 @@ pub enum SchedulerAction {
     Wake(WorkerId),
     /// Stop this attempt. The schedule has already forgotten it, and its end need not be reported.
     Cancel(WorkerId, AttemptId),
-    /// Tell this attempt that some of the runs that it reads have been recomputed.
+    /// Tell this attempt where its lost input now is. An empty list comes first, when the input is lost, and
+    /// tells it to wait for that.
     Redirect(WorkerId, AttemptId, Arc<[RunMove]>),
     /// Delete this attempt's run, and forget that it was sealed. Never given for files of the result.
     Drop(WorkerId, AttemptId),

@@ -17,7 +17,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use tidewater_machine::SharedSlice;
 use tidewater_model::{ByteCount, Coverage, Failure, SourceList, Task, TaskError, TaskStats, WorkerId};
@@ -26,8 +25,10 @@ use tokio::task::JoinSet;
 
 use crate::buffers::{Buffer, BufferPool};
 use crate::protocol::{Extent, Header, Piece};
+use crate::retry::Retry;
 use crate::sources::{Input, Target};
 use crate::stats::SizeProjection;
+use crate::transfer::wrong_size;
 use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, MapOutputStats, Shuffle};
 
 const MAX_TRANSFER_BYTES: usize = 4 << 20;
@@ -38,10 +39,6 @@ const MAX_UNDELIVERED: usize = 4 * MAX_REQUESTS_IN_FLIGHT;
 /// Runs differ in size, so a source is offered this much more than the mean run would need.
 const ESTIMATE_MARGIN: f64 = 1.5;
 const MIN_OFFER_BYTES: u64 = 16 << 10;
-/// A failed request fails the attempt only this long after it was made, which is time for the leader to
-/// declare its source dead. The attempt then waits to be redirected instead.
-const DEATH_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
-const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Consecutive bytes of what one worker holds of a span.
 pub struct Transfer {
@@ -53,12 +50,14 @@ pub struct Transfer {
     pub is_last_of_source: bool,
 }
 
-/// A transfer that has not been requested yet.
-struct Part {
+/// What has yet to be requested of one source and span. It is cut into transfers only as they are requested,
+/// so no size that a source reports can make it take more memory.
+struct Unrequested {
     source: usize,
-    extent: Extent,
-    /// The same for all parts from one source and span, so that each can reuse the last one's buffer.
-    buffer_bytes: usize,
+    /// None if the source has not said how much it holds.
+    bytes: Option<Range<u64>>,
+    /// The same for all its transfers, so that each can reuse the last one's buffer.
+    buffer_bytes: u64,
 }
 
 /// Identifies a part.
@@ -72,16 +71,8 @@ struct PartId {
 struct Response {
     id: PartId,
     extent: Extent,
-    requested_at: Instant,
     header: Result<Header, TaskError>,
     data: Buffer,
-}
-
-/// A source that could not be reached.
-struct Unreachable {
-    holder: WorkerId,
-    error: TaskError,
-    deadline: Instant,
 }
 
 pub struct Fetcher {
@@ -100,9 +91,8 @@ pub struct Fetcher {
     spans: Vec<Range<u32>>,
     max_transfer_bytes: u64,
     pool: BufferPool,
-    failures: Vec<Unreachable>,
     /// The parts of span `listed_spans - 1` that have not been requested.
-    unrequested: VecDeque<Part>,
+    unrequested: VecDeque<Unrequested>,
     listed_spans: usize,
     permits: Arc<Semaphore>,
     in_flight: JoinSet<Response>,
@@ -173,7 +163,6 @@ impl Fetcher {
             spans,
             max_transfer_bytes: (memory.len() / MIN_TRANSFERS_IN_MEMORY).clamp(1, MAX_TRANSFER_BYTES) as u64,
             pool: BufferPool::new(memory),
-            failures: Vec::new(),
             unrequested: VecDeque::new(),
             listed_spans: 0,
             permits: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
@@ -208,9 +197,8 @@ impl Fetcher {
                 self.inputs.iter_mut().for_each(|input| input.is_read = false);
                 return Ok(None);
             }
-            self.check_failures()?;
             let waiting = next_response(&mut self.in_flight);
-            if let Some(Some(response)) = self.shuffle.unless_redirected(waiting, &self.attempt, redirects)? {
+            if let Some(response) = self.shuffle.unless_redirected(waiting, &self.attempt, redirects)? {
                 self.record(response, stats)?;
             }
         }
@@ -248,13 +236,6 @@ impl Fetcher {
         sizes.map_or(Ok(()), |sizes| sizes.check_limit(buckets, Some(limit), stats.received_bytes))
     }
 
-    fn check_failures(&mut self) -> Result<(), TaskError> {
-        let now = Instant::now();
-        let is_final =
-            |failure: &&Unreachable| now >= failure.deadline && !self.shuffle.dialer.is_dead(failure.holder);
-        self.failures.iter().find(is_final).map_or(Ok(()), |failure| Err(failure.error.clone()))
-    }
-
     /// Replaces the inputs that have moved, and starts again with all that has not been delivered. Returns
     /// how many redirects it has looked at.
     fn follow_redirects(&mut self) -> Result<usize, TaskError> {
@@ -274,7 +255,6 @@ impl Fetcher {
             self.shuffle.runtime.block_on(self.in_flight.shutdown());
             self.requested.clear();
             self.unrequested.clear();
-            self.failures.clear();
             self.listed_spans = self.current_span;
             let is_last_span = self.current_span + 1 >= self.spans.len();
             for input in std::mem::take(&mut self.inputs) {
@@ -307,17 +287,13 @@ impl Fetcher {
 
     /// `None` means that the runtime is shutting down.
     fn record(&mut self, response: Option<Response>, stats: &mut TaskStats) -> Result<(), TaskError> {
-        let Response { id, extent, requested_at, header, mut data } = response.ok_or(TaskError::Cancelled)?;
+        let Response { id, extent, header, mut data } = response.ok_or(TaskError::Cancelled)?;
         let holder = self.inputs[id.source].source.holder;
+        let is_superseded = self.attempt.redirects.count() > self.redirects_seen
+            && self.continuation.is_none_or(|it| (it.span, it.source) != (id.span, id.source));
         let header = match header {
-            Err(error @ TaskError::Peer { .. }) => {
-                self.failures.push(Unreachable {
-                    holder,
-                    error,
-                    deadline: requested_at + DEATH_NOTICE_TIMEOUT,
-                });
-                return self.check_failures();
-            }
+            // It is requested again when the redirect is followed.
+            Err(_) if is_superseded => return Ok(()),
             header => header?,
         };
         let body_bytes = header.body_bytes();
@@ -361,13 +337,19 @@ impl Fetcher {
             while self.unrequested.is_empty() && self.listed_spans < self.spans.len() {
                 self.list_next_span();
             }
-            let Some(buffer) =
-                self.unrequested.front().and_then(|part| self.pool.allocate(part.buffer_bytes))
-            else {
-                return;
+            let Some(next) = self.unrequested.front_mut() else { return };
+            let Some(buffer) = self.pool.allocate(next.buffer_bytes as usize) else { return };
+            let source = next.source;
+            let described_bytes = next.bytes.as_ref().map(|bytes| bytes.end);
+            let extent = match &mut next.bytes {
+                Some(bytes) => {
+                    let end = bytes.end.min(bytes.start.saturating_add(next.buffer_bytes));
+                    Extent::Bytes(std::mem::replace(&mut bytes.start, end)..end)
+                }
+                None => Extent::AllIfAtMost(next.buffer_bytes),
             };
-            let part = self.unrequested.pop_front().expect("its buffer was just allocated");
-            self.request(part, buffer);
+            self.unrequested.pop_front_if(|next| next.bytes.as_ref().is_none_or(Range::is_empty));
+            self.request(source, extent, described_bytes, buffer);
         }
     }
 
@@ -388,46 +370,54 @@ impl Fetcher {
             // A source that will need several transfers is only asked for its size.
             let is_hopeless = estimate > self.max_transfer_bytes as f64;
             let offer = if is_hopeless { 0 } else { offer.min(self.max_transfer_bytes) };
-            self.unrequested.push_back(Part {
-                source,
-                extent: Extent::AllIfAtMost(offer),
-                buffer_bytes: offer as usize,
-            });
+            self.unrequested.push_back(Unrequested { source, bytes: None, buffer_bytes: offer });
         }
     }
 
     fn list_parts(&mut self, source: usize, size: u64) {
-        let count = size.div_ceil(self.max_transfer_bytes);
-        self.unrequested.extend((0..count).map(|part| Part {
-            source,
-            extent: Extent::Bytes(size * part / count..size * (part + 1) / count),
-            buffer_bytes: size.div_ceil(count) as usize,
-        }));
+        if size > 0 {
+            let buffer_bytes = size.div_ceil(size.div_ceil(self.max_transfer_bytes));
+            self.unrequested.push_back(Unrequested { source, bytes: Some(0..size), buffer_bytes });
+        }
     }
 
-    fn request(&mut self, Part { source, extent, .. }: Part, mut data: Buffer) {
+    /// `described_bytes` is what the source has said that it holds of the span.
+    fn request(&mut self, source: usize, extent: Extent, described_bytes: Option<u64>, mut data: Buffer) {
         let id = PartId { span: self.listed_spans - 1, source, offset: extent.start() };
         let source = &self.inputs[source].source;
         let holder = source.holder;
         let selection = self.target.select(source, self.spans[id.span].clone());
         let shuffle = self.shuffle.clone();
         let permits = self.permits.clone();
+        let mut retry = Retry::new(self.attempt.redirects.clone());
         let request = async move {
-            let _permit = permits.acquire().await;
-            let requested_at = Instant::now();
-            let header = shuffle.transfer(holder, selection, extent.clone(), &mut data).await;
-            Response { id, extent, requested_at, header, data }
+            let header = loop {
+                let permit = permits.acquire().await;
+                let error = match shuffle.transfer(holder, selection.clone(), &extent, &mut data).await {
+                    // Otherwise the task could take a part of the source for all of it.
+                    Ok(header) if described_bytes.is_some_and(|bytes| bytes != header.selection_bytes) => {
+                        wrong_size(holder)
+                    }
+                    Ok(header) => break Ok(header),
+                    Err(error) => error,
+                };
+                drop(permit);
+                if let Err(error) = retry.after(error).await {
+                    break Err(error);
+                }
+            };
+            Response { id, extent, header, data }
         };
         self.in_flight.spawn_on(request, &self.shuffle.runtime);
         self.requested.insert(id, None);
     }
 }
 
-/// Gives up after a moment, so that the caller can check on failed requests even if no other is in flight.
-async fn next_response(in_flight: &mut JoinSet<Response>) -> Option<Option<Response>> {
-    tokio::select! {
-        Some(response) = in_flight.join_next() => Some(response.ok()),
-        () = tokio::time::sleep(FAILURE_CHECK_INTERVAL) => None,
+async fn next_response(in_flight: &mut JoinSet<Response>) -> Option<Response> {
+    match in_flight.join_next().await {
+        Some(response) => response.ok(),
+        // The last request has been superseded by a redirect.
+        None => std::future::pending().await,
     }
 }
 

@@ -14,6 +14,7 @@ mod link_meter;
 mod probe;
 mod protocol;
 mod redirect;
+mod retry;
 mod serve;
 mod sources;
 mod stats;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_machine::Cancel;
 use tidewater_model::{JobId, TaskError};
-use tidewater_net::{Dialer, PATIENCE};
+use tidewater_net::Dialer;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
@@ -106,9 +107,4 @@ impl Shuffle {
             Err(TaskError::Cancelled)
         })
     }
-}
-
-async fn with_disk_timeout<T>(reading: impl Future<Output = T>) -> Result<T, TaskError> {
-    let hung = |_| TaskError::Local(format!("this worker's disk gave no run in {PATIENCE:?}"));
-    timeout(PATIENCE, reading).await.map_err(hung)
 }

@@ -89,18 +89,22 @@ pub struct Piece {
     pub bytes: u64,
 }
 
+/// Why a holder cannot give what it was asked for.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Lost {
-    pub run: AttemptId,
-    pub detail: String,
+pub enum Lost {
+    Run { run: AttemptId, detail: String },
+    DiskHangs,
 }
 
 impl Lost {
     pub fn new(run: AttemptId, detail: impl ToString) -> Self {
-        Self { run, detail: detail.to_string() }
+        Self::Run { run, detail: detail.to_string() }
     }
 
     pub fn on(self, holder: WorkerId) -> TaskError {
-        TaskError::RunLost { holder, run: self.run, detail: self.detail }
+        match self {
+            Self::Run { run, detail } => TaskError::RunLost { holder, run, detail },
+            Self::DiskHangs => TaskError::Unresponsive { peer: holder, detail: "its disk hangs".into() },
+        }
     }
 }

@@ -7,8 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_net::{Connection, NetError, PATIENCE};
-use tokio::time::timeout;
+use tidewater_net::{Connection, NetError};
 
 use crate::RunStore;
 use crate::probe::answer_probe;
@@ -17,15 +16,6 @@ use crate::store::Unread;
 
 /// How long a buffer is kept for a reader that takes nothing.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);
-
-#[derive(Debug, thiserror::Error)]
-enum ServeError {
-    #[error(transparent)]
-    Net(#[from] NetError),
-    /// The reader has given up by then too, so it is not told.
-    #[error("the disk did not answer in time")]
-    DiskTimeout(#[from] tokio::time::error::Elapsed),
-}
 
 impl RunStore {
     /// Answers one connection's requests until it ends.
@@ -42,15 +32,11 @@ impl RunStore {
         }
     }
 
-    async fn answer(
-        self: &Arc<Self>,
-        connection: &mut Connection,
-        request: Request,
-    ) -> Result<(), ServeError> {
+    async fn answer(self: &Arc<Self>, connection: &mut Connection, request: Request) -> Result<(), NetError> {
         match request {
             Request::Describe(selection) => {
-                let description = timeout(PATIENCE, self.clone().describe(selection)).await?;
-                Ok(connection.send_message(&description).await?)
+                let description = self.clone().describe(selection).await;
+                connection.send_message(&description).await
             }
             Request::Transfer(selection, extent) => {
                 // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
@@ -59,7 +45,7 @@ impl RunStore {
                 connection.gather_packets(false);
                 sent
             }
-            Request::Probe => Ok(answer_probe(connection).await?),
+            Request::Probe => answer_probe(connection).await,
         }
     }
 
@@ -68,13 +54,13 @@ impl RunStore {
         connection: &mut Connection,
         selection: Selection,
         extent: Extent,
-    ) -> Result<(), ServeError> {
-        let located = timeout(PATIENCE, self.clone().locate(selection, extent)).await?;
+    ) -> Result<(), NetError> {
+        let located = self.clone().locate(selection, extent).await;
         connection.send_message(&located.as_ref().map(|(header, _)| header)).await?;
         let Ok((_, mut unread)) = located else { return Ok(()) };
         let outcome = self.send_bytes(connection, &mut unread).await?;
         send_padding(connection, unread.bytes()).await?;
-        Ok(connection.send_message(&outcome).await?)
+        connection.send_message(&outcome).await
     }
 
     /// Stops early only if a run cannot be read.
@@ -82,10 +68,10 @@ impl RunStore {
         self: &Arc<Self>,
         connection: &mut Connection,
         unread: &mut Unread,
-    ) -> Result<Result<(), Lost>, ServeError> {
+    ) -> Result<Result<(), Lost>, NetError> {
         while !unread.is_empty() {
             connection.writable().await?;
-            let chunk = match timeout(PATIENCE, self.read_front(unread)).await? {
+            let chunk = match self.read_front(unread).await {
                 Ok(chunk) => chunk,
                 Err(lost) => return Ok(Err(lost)),
             };

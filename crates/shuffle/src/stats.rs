@@ -10,8 +10,9 @@ use tidewater_net::Service;
 use tokio::task::JoinSet;
 
 use crate::protocol::{Description, Lost, MAX_MESSAGE_BYTES, Request, Selection};
+use crate::retry::Retry;
 use crate::sources::{Input, Target, redirected};
-use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, Shuffle, with_disk_timeout};
+use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, Shuffle};
 
 /// The most bucket sizes, over all sources, that are requested ahead of the task that needs them.
 const MAX_SIZES_AHEAD: usize = 32 << 10;
@@ -113,9 +114,21 @@ impl Shuffle {
             let shuffle = self.clone();
             let sources = sources.clone();
             let buckets = buckets.clone();
+            let redirects = attempt.redirects.clone();
             move |position| {
                 let source = sources.get(position);
-                shuffle.clone().describe(source.holder, target.select(source, buckets.clone()))
+                let holder = source.holder;
+                let selection = target.select(source, buckets.clone());
+                let shuffle = shuffle.clone();
+                let mut retry = Retry::new(redirects.clone());
+                async move {
+                    loop {
+                        match shuffle.describe(holder, selection.clone()).await {
+                            Ok(description) => return Ok::<_, TaskError>(description),
+                            Err(error) => retry.after(error).await?,
+                        }
+                    }
+                }
             }
         });
         // The set aborts the requests when it is dropped.
@@ -134,9 +147,9 @@ impl Shuffle {
         Ok(Some(SourceSizes { target, sources, buckets, covers, descriptions }))
     }
 
-    async fn describe(self, holder: WorkerId, selection: Selection) -> Result<Description, TaskError> {
+    async fn describe(&self, holder: WorkerId, selection: Selection) -> Result<Description, TaskError> {
         let answer = if holder == self.dialer.me() {
-            with_disk_timeout(self.runs.describe(selection)).await?
+            self.runs.clone().describe(selection).await
         } else {
             let _in_flight = self.link_meter.begin(holder, self.dialer.received_bytes(), Instant::now());
             let mut connection =
@@ -184,8 +197,10 @@ impl SourceSizes {
 
     /// Each source, with exactly what it will send of each span.
     pub fn inputs(&self, spans: &[Range<u32>]) -> impl Iterator<Item = Input> {
+        let total =
+            |position, span| self.of_source(position, span).iter().copied().fold(0, u64::saturating_add);
         self.sources.iter().enumerate().map(move |(position, source)| Input {
-            span_bytes: Some(spans.iter().map(|span| self.of_source(position, span).iter().sum()).collect()),
+            span_bytes: Some(spans.iter().map(|span| total(position, span)).collect()),
             covers: Some(self.descriptions[position].1.clone()),
             ..Input::new(source.clone())
         })
@@ -199,7 +214,8 @@ impl MapOutputStats {
         for (source, (description, _)) in sizes.descriptions.iter().enumerate() {
             let described = description.sizes.iter().map(|&size| size as f64).sum::<f64>().max(1.0);
             for (total, &size) in packed_sizes.iter_mut().zip(sizes.of_source(source, &buckets)) {
-                *total += (size as f64 / described * description.packed_bytes as f64).ceil() as u64;
+                let packed = (size as f64 / described * description.packed_bytes as f64).ceil() as u64;
+                *total = packed.saturating_add(*total);
                 rows += size as f64 / described * description.rows as f64;
             }
         }

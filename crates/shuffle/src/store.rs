@@ -5,10 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_machine::{Pages, Slab};
+use tidewater_machine::{DiskUse, Pages, Slab};
 use tidewater_model::{AttemptId, Coverage, JobId, StageId};
+use tidewater_net::PATIENCE;
 use tidewater_run::{Run, Stretch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 use crate::protocol::{Description, Extent, Header, Lost, MAX_MESSAGE_BYTES, Piece, Selection};
 
@@ -229,7 +231,7 @@ impl RunStore {
 
     /// Reads the next bytes of a transfer, once a buffer is free.
     pub(crate) async fn read_front(self: &Arc<Self>, unread: &Unread) -> Result<Chunk, Lost> {
-        let turn = self.turns.clone().acquire_owned().await.expect("never closed");
+        let turn = unless_disk_hangs(self.turns.clone().acquire_owned()).await?.expect("never closed");
         let buffer = self
             .spare
             .lock()
@@ -242,10 +244,28 @@ impl RunStore {
     }
 }
 
-async fn on_disk_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+async fn on_disk_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Lost> + Send + 'static,
+) -> Result<T, Lost> {
+    match unless_disk_hangs(tokio::task::spawn_blocking(work)).await? {
         Ok(outcome) => outcome,
         // A panic ends the process, so this is the runtime shutting down, and taking us with it.
         Err(_) => std::future::pending().await,
+    }
+}
+
+/// Waiting for a buffer or in the disk's queue is not a fault, however long it takes. The disk hangs only if it
+/// is busy and completes nothing at all.
+async fn unless_disk_hangs<T>(work: impl Future<Output = T>) -> Result<T, Lost> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        let before = DiskUse::of_this_process();
+        if let Ok(outcome) = timeout(PATIENCE, &mut work).await {
+            return Ok(outcome);
+        }
+        let after = DiskUse::of_this_process();
+        if after.bytes == before.bytes && after.busy >= before.busy + PATIENCE / 2 {
+            return Err(Lost::DiskHangs);
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Workers that serve and fetch runs over loopback.
 
+mod faults;
+
 use std::collections::BTreeMap;
 
 use tidewater_machine::{SharedMemory, SharedSlice};

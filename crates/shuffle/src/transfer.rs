@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use tidewater_model::{TaskError, WorkerId};
-use tidewater_net::{PATIENCE, Service};
+use tidewater_net::{NetError, PATIENCE, Service, Trouble};
 
+use crate::Shuffle;
 use crate::protocol::{Extent, Header, Lost, MAX_MESSAGE_BYTES, Request, Selection};
-use crate::{Shuffle, with_disk_timeout};
 
 impl Shuffle {
     /// Fills the start of `buffer` with the pieces that the header lists.
@@ -14,18 +14,17 @@ impl Shuffle {
         &self,
         holder: WorkerId,
         selection: Selection,
-        extent: Extent,
+        extent: &Extent,
         buffer: &mut [u8],
     ) -> Result<Header, TaskError> {
         let header = if holder == self.dialer.me() {
-            self.read_local(selection, &extent, buffer).await?
+            self.read_local(selection, extent, buffer).await
         } else {
-            self.read_remote(holder, selection, &extent, buffer).await?
+            self.read_remote(holder, selection, extent, buffer).await?
         };
         let header = header.map_err(|lost| lost.on(holder))?;
         if header.body_bytes() != extent.body_bytes(header.selection_bytes) {
-            let detail = "it sent a different number of bytes than it had described".into();
-            return Err(TaskError::Peer { peer: holder, detail });
+            return Err(wrong_size(holder));
         }
         Ok(header)
     }
@@ -35,12 +34,9 @@ impl Shuffle {
         selection: Selection,
         extent: &Extent,
         buffer: &mut [u8],
-    ) -> Result<Result<Header, Lost>, TaskError> {
-        with_disk_timeout(async {
-            let (header, unread) = self.runs.clone().locate(selection, extent.clone()).await?;
-            self.runs.read_into(unread, buffer).await.map(|()| header)
-        })
-        .await
+    ) -> Result<Header, Lost> {
+        let (header, unread) = self.runs.clone().locate(selection, extent.clone()).await?;
+        self.runs.read_into(unread, buffer).await.map(|()| header)
     }
 
     async fn read_remote(
@@ -57,15 +53,20 @@ impl Shuffle {
             Ok(header) => header,
             Err(lost) => return Ok(Err(lost)),
         };
-        let failed = |detail: String| TaskError::Peer { peer: holder, detail };
-        let body = buffer.get_mut(..header.body_bytes() as usize);
-        let body = body.ok_or_else(|| failed("it sent more than was requested".into()))?;
+        let body = buffer.get_mut(..header.body_bytes() as usize).ok_or_else(|| wrong_size(holder))?;
         if connection.receive_some(body, PATIENCE).await? < body.len() {
-            return Err(failed(format!("it made no progress in {PATIENCE:?}")));
+            return Err(NetError { peer: holder, trouble: Trouble::Silent(PATIENCE) }.into());
         }
         let outcome: Result<(), Lost> = connection.receive_message(MAX_MESSAGE_BYTES).await?;
         self.dialer.release(connection);
         in_flight.complete(header.body_bytes(), self.dialer.received_bytes(), Instant::now());
         Ok(outcome.map(|()| header))
+    }
+}
+
+pub(crate) fn wrong_size(holder: WorkerId) -> TaskError {
+    TaskError::Peer {
+        peer: holder,
+        detail: "it sent a different number of bytes than it had described".into(),
     }
 }

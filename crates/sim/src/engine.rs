@@ -24,8 +24,8 @@ use crate::{Bug, poison, slow};
 
 /// How long a connection waits without progress.
 const PATIENCE: Duration = Duration::from_secs(15);
-/// How long a reader that was refused waits to hear that its source is dead.
-const DEATH_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a reader that was refused waits to hear that its source is lost.
+const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 const POLL: Duration = Duration::from_millis(100);
 const SCRUB_EVERY_MS: u64 = 20_000;
 
@@ -84,7 +84,7 @@ impl World {
 }
 
 pub async fn run_errand(sim: Sim, pid: Pid, errand: Errand) {
-    let mut hand = Hand { sim, pid, cancel: Rc::default() };
+    let mut hand = Hand { sim, pid, cancel: Rc::default(), is_suspended: Cell::default() };
     match errand {
         Errand::WriteLog => hand.write_log().await,
         Errand::Attempt { plan, task, cancel } => {
@@ -110,6 +110,8 @@ struct Hand {
     sim: Sim,
     pid: Pid,
     cancel: Rc<Cell<bool>>,
+    /// Whether its attempt has been told to wait for a redirect.
+    is_suspended: Cell<bool>,
 }
 
 impl Hand {
@@ -252,7 +254,7 @@ impl Hand {
     }
 
     /// Takes the first of `unread`, once its holder answers. Like the engine, it follows redirects, and
-    /// waits for one if the holder has been declared dead.
+    /// waits for one while it is suspended.
     async fn next_source(
         &self,
         task: &Task,
@@ -262,9 +264,12 @@ impl Hand {
         loop {
             let redirects = self.sim.world().process(self.pid).redirects.remove(&(task.job, task.attempt));
             for moves in redirects.into_iter().flatten() {
-                self.sim.world().note("redirects followed", task.attempt);
-                *unread = unread.redirected(&moves);
-                requested_at = self.sim.now();
+                self.is_suspended.set(moves.is_empty());
+                if !moves.is_empty() {
+                    self.sim.world().note("redirects followed", task.attempt);
+                    *unread = unread.redirected(&moves);
+                    requested_at = self.sim.now();
+                }
             }
             let Some(source) = unread.iter().next().cloned() else { return Ok(None) };
             let timeout = match self.reach(source.holder) {
@@ -276,11 +281,10 @@ impl Hand {
                     std::future::pending().await
                 }
                 Reach::Silent => PATIENCE,
-                Reach::Refused => DEATH_NOTICE_TIMEOUT,
+                Reach::Refused => LOSS_NOTICE_TIMEOUT,
             };
-            let is_dead = self.sim.world().process(self.pid).dead.contains(&source.holder);
-            if !is_dead && self.sim.now() >= requested_at + timeout {
-                return Err(TaskError::Peer { peer: source.holder, detail: "no answer".into() });
+            if !self.is_suspended.get() && self.sim.now() >= requested_at + timeout {
+                return Err(self.failure_to_reach(source.holder));
             }
             self.pause(POLL).await?;
         }
@@ -331,8 +335,15 @@ impl Hand {
                     std::future::pending().await
                 }
                 Reach::Silent if self.sim.now() < deadline => self.pause(POLL).await?,
-                _ => return Err(TaskError::Peer { peer, detail: "no answer".into() }),
+                _ => return Err(self.failure_to_reach(peer)),
             }
+        }
+    }
+
+    fn failure_to_reach(&self, peer: WorkerId) -> TaskError {
+        match self.reach(peer) {
+            Reach::Silent => TaskError::Unresponsive { peer, detail: "no answer".into() },
+            _ => TaskError::Peer { peer, detail: "connection refused".into() },
         }
     }
 

@@ -54,6 +54,9 @@ impl Execution {
                 let queued: Vec<_> =
                     self.runners(task).filter(|&worker| self.attempt(task, worker).is_queued).collect();
                 queued.into_iter().for_each(|worker| self.cancel(task, worker, now));
+                for worker in self.runners(task).collect::<Vec<_>>() {
+                    self.redirect(task, worker, Arc::default());
+                }
                 if self.runners(task).next().is_some() {
                     let waiting = WaitingBatch { since: now, lost_inputs: BTreeMap::new() };
                     self.waiting.batches.entry((stage, batch)).or_insert(waiting);
@@ -72,21 +75,20 @@ impl Execution {
         let Some(waiting) = self.waiting.batches.remove(&(stage, batch)) else { return };
         let moves = waiting.lost_inputs.into_iter().filter_map(|(index, old)| {
             let (holder, new) = self.graph.accepted(TaskId { stage: stage - 1, index })?;
-            (new != old).then(|| RunMove { old, new, holder: self.workers[holder].id })
+            Some(RunMove { old, new, holder: self.workers[holder].id })
         });
         let moves: Arc<[RunMove]> = moves.collect();
         for (task, worker) in self.attempts_of_batch(stage, batch).collect::<Vec<_>>() {
             let attempt = self.attempts.get_mut(&(task, worker)).expect("it was just listed");
-            // The wait must not make it look like a straggler.
-            attempt.started = now;
-            if !moves.is_empty() {
-                self.actions.push_back(SchedulerAction::Redirect(
-                    self.workers[worker].id,
-                    attempt.id,
-                    moves.clone(),
-                ));
-            }
+            // The wait must not make it look like a straggler, or count in the stage's mean time.
+            attempt.started = now.min(attempt.started + now.saturating_sub(waiting.since));
+            self.redirect(task, worker, moves.clone());
         }
+    }
+
+    fn redirect(&mut self, task: TaskId, worker: WorkerIdx, moves: Arc<[RunMove]>) {
+        let attempt = self.attempt(task, worker).id;
+        self.actions.push_back(SchedulerAction::Redirect(self.workers[worker].id, attempt, moves));
     }
 
     fn attempts_of_batch(&self, stage: usize, batch: u32) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
