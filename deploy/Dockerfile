@@ -18,5 +18,6 @@ ENV TIDEWATER_DATA=/var/lib/tidewater
 # Workers, Flight SQL, the web page, and a worker's probes.
 EXPOSE 7440 7441 7442 7443
 # With no shell in between, SIGTERM reaches the worker. Give it time: docker stop --timeout 35
+# A worker that crashes must be restarted: docker run --restart on-failure
 ENTRYPOINT ["tidewater"]
 CMD ["--help"]

@@ -73,7 +73,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
 | [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when waiting costs more | `55cfb5b` |
 | [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
-| [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, restart in place, and retry the suspect alone | `29f5685` |
+| [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker | `29f5685` |
 | [The leader at a thousand workers](a-thousand-workers.md) | Small entries, and patience while it is behind | `bc223c1` |
 | [Long lists of files](long-lists.md) | Packed, and sent in paced instalments | `8412629` |
 | [Never running a job twice](running-once.md) | Remember by count, and refuse what may have been forgotten | `8d7be58` |

@@ -61,3 +61,41 @@ first row was 27,620, 45 and 1.
 | A suspect can go back into its queue | With every task at fault, 418 of 1,606 jobs crashed each worker more than three times, since other tasks came first | The job starts nothing new until its suspects have ended. None of 30,989 did |
 | Cancelling the other jobs is as good as waiting for them | A cancelled attempt crashed a worker 1 ms after an isolated one had started there, and the wrong job failed | An isolated attempt is held until the others have ended |
 | An ended job's held attempts go away by themselves | They blocked their workers' queues for good | They are released with the isolation |
+
+## Later: one rule, no pause and no `execve`
+
+The sections above, after the first, describe a design that has been removed. It had three
+counters (an executor's crashes, a worker's crashes, and workers that vanished), and none of its heavy parts had shown a gain
+once tasks ran in executors. The restart in place had no backoff, and the new worker inherited the crashed thread's priority.
+
+| Part | Was | Is |
+|---|---|---|
+| The rule | Three counters in two crates | One list of crashes for each task, in the scheduler. The log only replays into it |
+| The restart | `execve` in the signal handler | The handler writes two bytes and dies. The launcher restarts the worker, with backoff |
+| A suspect's retry | Every other job in the cluster is cancelled and waits | Its own worker runs no other job beside it |
+| Workers that vanish | The task waits 5 s, doubling | Nothing. That wait also hit a second loss during recovery |
+
+**Requests that crash the worker that serves them** were the reason for pausing everything. The handler now records whether the
+thread that crashed serves other workers. Such a crash is conclusive only if no other job is open. This was chosen by reasoning,
+over calling a crash conclusive only when the worker holds no other job's runs, which beside a long job would never be true.
+
+**A local cluster has one supervisor** for all the workers that one command starts, so 1,000 workers cost one more process. It
+restarts after a fatal signal, or after a SIGKILL if the worker's note shows that the kernel's count of out-of-memory kills
+has just risen. Any other SIGKILL is how people simulate a lost machine, so that worker stays down. A supervisor for each worker
+was rejected for its cost, and restarting after every exit for that reason.
+
+The same simulations as above, 500 seeds for each row. No other job failed for a crash.
+
+| The task | Other faults | Jobs failed after at most 2 crashes | 3 or 4 | More |
+|---|---|---|---|---|
+| Aborts its worker | None | 1,807 | 1 | 0 |
+| Aborts its worker | A storm | 783 | 118 | 30 |
+| Aborts the workers that it reads from, too | None | 1,614 | 3 | 0 |
+| Is killed for memory, restarted within 4 s | None | 778 | 543 | 139 |
+
+So the price is more crashes when workers are slow to return: 10% of those jobs take more than four, where 1.4% did. A task whose
+workers are never restarted is no longer slowed down at all.
+
+**A wrong guess:** that retrying suspects first would be enough without stopping the job. With every task at fault, 32 of 1,930
+jobs then crashed each worker more than three times, because restarted workers took new tasks. Now only the workers that have
+crashed wait for the retries, and none of 2,031 did.

@@ -52,6 +52,8 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: tidewater, app.kubernetes.io/component: worker}
     spec:
+      # A worker that crashes must be restarted, to report which tasks it was running.
+      restartPolicy: Always
       # Longer than `grace`.
       terminationGracePeriodSeconds: 60
       automountServiceAccountToken: false

@@ -1,19 +1,15 @@
-//! The last defence against a task that takes its whole worker down.
+//! Evidence against a task that takes its whole worker down. The scheduler holds the rule that it feeds.
 //!
-//! Only a *crash* is evidence against a task: the worker's process got a fatal signal such as SIGABRT or
-//! SIGSEGV, or the kernel killed it for lack of memory. Silence, a pause, a partition, a power loss, a lost
-//! disk and a plain SIGKILL are not, and never fail a job.
+//! Only a *crash* is evidence: the worker's process got a fatal signal such as SIGABRT or SIGSEGV, or the
+//! kernel killed it for lack of memory. Silence, a pause, a partition, a power loss, a lost disk and a plain
+//! SIGKILL are not, and never fail a job.
 //!
 //! 1. A worker keeps a [`CrashNote`] of the tasks that it is running, where its next process will find it.
-//! 2. After a crash, the next process reports those tasks to the leader as *suspects*. The leader puts
-//!    the report in the log, so the job's [`CrashHistory`] outlives restarts and leaders.
-//! 3. A suspect may only have been running beside the task at fault, or on a worker that was serving
-//!    that task's requests. So its next attempt is *isolated*: it goes to another worker, and no other job
-//!    runs anywhere until it ends.
-//! 4. A job fails once one of its tasks has crashed two different workers, at least one of them while
-//!    no other job could have been the cause.
+//! 2. After a crash, whatever launched the worker restarts it, and it reports those tasks as *suspects*. The
+//!    leader puts the report in the log, so the job's [`CrashHistory`] outlives restarts and leaders.
+//! 3. A crash is *conclusive* if no other job can have caused it. So that the next one will be, a worker
+//!    runs no other job's tasks beside a suspect. The rest of the cluster carries on.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -21,8 +17,6 @@ use tidewater_model::{JobId, TaskKey, WorkerId};
 
 use crate::protocol::Version;
 
-/// A task that has crashed this many workers fails its job.
-const MAX_CRASHED_WORKERS: usize = 2;
 /// A job's history takes no new tasks beyond this many entries, and no entries beyond twice as many.
 const MAX_SUSPECTS: usize = 256;
 
@@ -52,8 +46,6 @@ pub(crate) struct Suspect {
     pub job: JobId,
     pub accepted: Version,
     pub task: TaskKey,
-    /// No other job was running anywhere in the cluster.
-    pub ran_alone: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +54,7 @@ pub(crate) struct CrashReport {
     pub boot: u64,
     pub cause: CrashCause,
     pub suspects: Vec<Suspect>,
+    pub is_conclusive: bool,
 }
 
 /// What a worker leaves for its next process.
@@ -69,6 +62,8 @@ pub(crate) struct CrashReport {
 pub(crate) struct CrashNote {
     pub boot: u64,
     pub running: Vec<Suspect>,
+    /// Whether the cluster has several open jobs, any of which may send this worker requests.
+    pub has_several_jobs: bool,
     /// Earlier crashes that are not known to be in the log yet.
     pub unreported: Vec<CrashReport>,
 }
@@ -80,7 +75,7 @@ pub(crate) struct TaskCrash {
     pub worker: WorkerId,
     pub boot: u64,
     pub cause: CrashCause,
-    pub ran_alone: bool,
+    pub is_conclusive: bool,
 }
 
 /// The crashes during one open job's tasks, oldest first. It is part of the replicated state.
@@ -104,55 +99,7 @@ impl CrashHistory {
         self.of_task(task).next().is_some()
     }
 
-    /// The crashes of a task that must fail the job, if there is one. In a cluster of one worker, two
-    /// crashes of that worker are enough.
-    ///
-    /// Only present members count, because a faulty machine that loses its disk joins again under a new id.
-    pub fn conclusive(&self, members: usize, is_member: impl Fn(WorkerId) -> bool) -> Option<Vec<TaskCrash>> {
-        self.iter().filter(|crash| crash.ran_alone && is_member(crash.worker)).find_map(|crash| {
-            let crashes: Vec<_> =
-                self.of_task(crash.task).filter(|it| is_member(it.worker)).copied().collect();
-            let workers: BTreeSet<_> = crashes.iter().map(|crash| crash.worker).collect();
-            let is_enough =
-                crashes.len() >= MAX_CRASHED_WORKERS && workers.len() >= MAX_CRASHED_WORKERS.min(members);
-            is_enough.then_some(crashes)
-        })
-    }
-
     fn of_task(&self, task: TaskKey) -> impl Iterator<Item = &TaskCrash> {
         self.iter().filter(move |crash| crash.task == task)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_model::StageId;
-
-    use super::*;
-
-    /// Each crash is its task, its worker, its process, and whether the task ran alone.
-    fn is_conclusive(members: usize, crashes: &[(u32, u64, u64, bool)]) -> bool {
-        let mut history = CrashHistory::default();
-        for &(position, worker, boot, ran_alone) in crashes {
-            let task = TaskKey { stage: StageId(0), position };
-            let worker = WorkerId(worker);
-            history.record(TaskCrash { task, worker, boot, cause: CrashCause::Abort, ran_alone });
-        }
-        history.conclusive(members, |worker| worker.0 <= members as u64).is_some()
-    }
-
-    #[test]
-    fn two_workers_and_one_crash_without_other_jobs_are_conclusive() {
-        assert!(is_conclusive(5, &[(0, 1, 10, false), (0, 2, 20, true)]));
-        assert!(is_conclusive(1, &[(0, 1, 10, true), (0, 1, 11, true)]));
-    }
-
-    #[test]
-    fn coincidences_are_not_conclusive() {
-        assert!(!is_conclusive(5, &[(0, 1, 10, false), (0, 2, 20, false), (0, 3, 30, false)]), "other jobs");
-        assert!(!is_conclusive(5, &[(0, 1, 10, true), (0, 1, 11, true), (0, 1, 12, true)]), "one machine");
-        assert!(!is_conclusive(5, &[(0, 1, 10, true), (1, 2, 20, true)]), "different tasks");
-        assert!(!is_conclusive(5, &[(0, 9, 10, true), (0, 2, 20, true)]), "a worker that was replaced");
-        assert!(!is_conclusive(1, &[(0, 1, 10, true), (0, 1, 10, true)]), "a repeated report");
     }
 }

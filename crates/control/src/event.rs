@@ -62,6 +62,8 @@ pub enum Event {
         note: Bytes,
         /// None unless the process is known to have crashed.
         cause: Option<CrashCause>,
+        /// The thread that crashed serves other workers, so a task elsewhere may have been the cause.
+        in_data_thread: bool,
     },
     /// The process is to end, and to be started again. [`Action::Stop`] comes within a second of `grace`.
     Stop {
@@ -90,8 +92,8 @@ pub enum Action {
         plans: ByteCount,
         task: Task,
     },
-    /// Keep this for the next process in place of the last note, without fsync. There is a note for as long
-    /// as this worker takes part in a job, and it comes before the [`Action::Start`] of what it lists.
+    /// Keep this for the next process in place of the last note, without fsync. It comes before the
+    /// [`Action::Start`] of what it lists.
     SaveCrashNote(Option<Bytes>),
     Cancel {
         job: JobId,

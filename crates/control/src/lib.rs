@@ -89,7 +89,9 @@ impl Control {
             Event::FileDamaged(file) => self.worker.keeper.damaged(file),
             Event::FileGone(file) => self.worker.keeper.gone(file),
             Event::FetchEnded(file) => self.worker.keeper.fetch_ended(cx, file),
-            Event::CrashNoteFound { note, cause } => self.worker.recover_crash_note(&note, cause),
+            Event::CrashNoteFound { note, cause, in_data_thread } => {
+                self.worker.recover_crash_note(&note, cause, in_data_thread)
+            }
             Event::Vitals(vitals) => self.worker.vitals = vitals,
             Event::Load(load) => self.worker.record_load(load),
             Event::Probed { rate } => self.worker.health.record_probe(rate, cx.now),

@@ -131,14 +131,6 @@ pub(crate) enum Order {
         accepted: Version,
         /// Workers keep this for the next leader.
         begun: Begun,
-        /// The attempt must wait for [`Order::StartIsolated`].
-        is_isolated: bool,
-    },
-    StartIsolated {
-        job: JobId,
-        attempt: AttemptId,
-        /// All attempts of other jobs have ended, and none starts until this one ends or is cancelled.
-        is_alone: bool,
     },
     Cancel(JobId, AttemptId),
     Redirect(JobId, AttemptId, Arc<[RunMove]>),

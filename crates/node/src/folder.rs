@@ -7,7 +7,7 @@
 //! log/             who the worker is, and its part of the replicated log
 //! files/           its copies of table files
 //! runs/            runs and spills, which do not outlive the process
-//! crash-note       the tasks that the process is running, in case it is killed for lack of memory
+//! crash-note       the tasks that the process is running, in case it crashes
 //! quarantine/      damaged logs, and the table files that were beside them. Only an operator removes it
 //! left             present once the worker has left its cluster, until it is started again
 //! ```

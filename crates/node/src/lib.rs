@@ -41,7 +41,6 @@ use std::time::{Duration, Instant};
 
 use tidewater_control::{Control, Event};
 use tidewater_executor::{Executors, ExecutorsConfig};
-use tidewater_machine::crash::{self, PreviousCrash};
 use tidewater_machine::process;
 use tidewater_model::{Member, MemoryPlan, Speeds};
 use tidewater_net::{Dialer, Identity, Listener};
@@ -52,8 +51,8 @@ use tokio::sync::mpsc;
 
 use crate::callers::Callers;
 pub use crate::config::{Config, NodeError};
-pub use crate::crash_note::CRASH_MESSAGE;
 use crate::crash_note::CrashNoteWriter;
+pub use crate::crash_note::{CRASH_MESSAGE, was_killed_for_memory};
 use crate::driver::{Driver, Ending};
 use crate::folder::DataFolder;
 pub use crate::folder::{Layout, departure_mark, mark_departure};
@@ -87,7 +86,6 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
     process::raise_open_file_limit();
     abort_on_panic();
-    let previous_crash = crash::restart_on_fatal_signals()?;
 
     let folder = once_free(|| DataFolder::take(&config.data))?;
     let unbound = |source| NodeError::Listen { address: config.listen, source };
@@ -104,7 +102,7 @@ pub fn run(config: Config) -> Result<(), NodeError> {
         .max_blocking_threads(LOOKUP_THREADS)
         .build()?;
     process::take_precedence();
-    let ending = control.block_on(live(&config, me, &folder, listener, data.handle(), previous_crash));
+    let ending = control.block_on(live(&config, me, &folder, listener, data.handle()));
     // Threads may be in a call to a hung disk, or may still use a runtime: neither is shut down.
     std::mem::forget((data, control));
     let outcome = ending.and_then(|ending| conclude(ending, &config, &folder));
@@ -140,6 +138,7 @@ fn abort_on_panic() {
 fn data_runtime(slots: u32) -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread()
         .thread_name("data")
+        .on_thread_start(crash_note::tag_data_thread)
         .worker_threads(slots.div_ceil(SLOTS_PER_DATA_THREAD) as usize)
         .max_blocking_threads(slots as usize * DISK_THREADS_PER_SLOT)
         .enable_all()
@@ -152,7 +151,6 @@ async fn live(
     folder: &DataFolder,
     listener: Listener,
     data: &Handle,
-    previous_crash: Option<PreviousCrash>,
 ) -> Result<Ending, NodeError> {
     let memory = MemoryPlan::divide(me.memory, me.cores).beside_encryption(config.credentials.is_some());
     let dialer = Dialer::secured(Identity::UNKNOWN, config.network_rate, config.credentials.clone());
@@ -174,7 +172,7 @@ async fn live(
     let mut seat = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
     seat.trust_disk = config.trust_disk;
     let (log, saved) = startup::open_log(&folder.layout, &mut seat).map_err(unusable)?;
-    let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data, previous_crash)?;
+    let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| tell(&events, found));
 
     let speeds = Speeds { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..Speeds::default() };

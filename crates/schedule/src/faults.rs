@@ -16,7 +16,7 @@ use crate::exclusion::WorkerFailure;
 use crate::graph::{TaskId, TaskState};
 use crate::retry::{FailureCause, MAX_TASK_FAILURES, TaskFailure, backoff};
 use crate::workers::{Suspicion, Worker, WorkerIdx, WorkerStatus};
-use crate::{Schedule, speculation};
+use crate::{Crash, Schedule, speculation};
 
 /// An attempt that fails this much later than it should have ended has waited for a network timeout. That
 /// is better evidence than several quick failures, and far more costly to repeat, so it counts as several.
@@ -28,6 +28,11 @@ impl Schedule {
     pub fn failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         let Some(task) = self.execution.task_of(worker, attempt) else { return };
+        if let TaskError::Crashed(cause) = &error {
+            let (worker, id) = (self.execution.workers[worker].id, attempt.serial.into());
+            let crash = Crash { worker, id, cause: cause.clone(), is_conclusive: true };
+            self.count_crash(self.execution.graph.key_of(task), crash);
+        }
         let expected = speculation::expected_time(&self.job, &self.execution.graph, task);
         let attempt = self.execution.end_attempt(task, worker, now);
         let has_timed_out = now >= attempt.started + expected + MIN_NETWORK_TIMEOUT;
@@ -50,14 +55,6 @@ impl Schedule {
         }
     }
 
-    /// Call this before [`Schedule::worker_suspected`] and [`Schedule::worker_lost`], with the time of the
-    /// worker's last message. Repeats are safe.
-    pub fn worker_fell_silent(&mut self, worker: WorkerId, last_heard: Duration, now: Duration) {
-        if let Some(worker) = self.find_if_running(worker) {
-            self.crashes.worker_fell_silent(&self.execution, worker, last_heard, now);
-        }
-    }
-
     /// A worker may be dead. Follow this with [`Schedule::worker_lost`] or [`Schedule::worker_cleared`].
     /// Repeats are safe.
     pub fn worker_suspected(&mut self, id: WorkerId, now: Duration) {
@@ -76,7 +73,6 @@ impl Schedule {
     pub fn worker_cleared(&mut self, id: WorkerId, now: Duration) {
         let is_suspected = |&worker: &WorkerIdx| self.execution.workers[worker].suspicion.is_active();
         let Some(worker) = self.find_if_running(id).filter(is_suspected) else { return };
-        self.crashes.worker_returned(&mut self.retries, worker, now);
         let mut runs = Vec::new();
         self.update_worker(worker, now, |worker| runs = worker.suspicion.end());
         let execution = &mut self.execution;
@@ -109,22 +105,38 @@ impl Schedule {
         }
     }
 
-    /// A worker has reported that it crashed while it ran this task. Running attempts at the task are
-    /// started again, so that the caller can isolate them. Repeats are safe.
-    pub fn task_crashed(&mut self, key: TaskKey, worker: WorkerId, now: Duration) {
-        let Some(worker) = self.find_if_running(worker) else { return };
-        if self.crashes.record_crash(key, worker) {
+    /// A worker has crashed while it ran this task. Attempts at the task that began before this was known are
+    /// started again, since they may be on that worker or beside another job. Repeats are safe.
+    pub fn task_crashed(&mut self, key: TaskKey, crash: Crash, now: Duration) {
+        if self.outcome.is_none() && self.count_crash(key, crash) {
             for task in self.execution.graph.tasks_with_key(key) {
                 self.execution.cancel_all(task, now);
                 self.execution.requeue_if_stopped(task, now);
             }
-            self.retry_suspects_first(now);
+            if self.execution.has_started {
+                self.assign_retries(now);
+            }
         }
+    }
+
+    /// Forgets the crashes of former members, since a faulty machine that loses its disk joins again under a
+    /// new id, and would then count as a second worker.
+    pub fn forget_crashes_of_former_members(&mut self, is_member: impl Fn(WorkerId) -> bool) {
+        self.crashes.retain_workers(is_member);
+    }
+
+    /// Returns whether the crash is news.
+    fn count_crash(&mut self, key: TaskKey, crash: Crash) -> bool {
+        let is_new = self.crashes.record(key, crash);
+        let cluster_size = self.execution.workers.all().count();
+        if let Some(failure) = self.crashes.failure(key, &self.describe_task(key), cluster_size) {
+            self.fail(failure);
+        }
+        is_new
     }
 
     pub(crate) fn add_member(&mut self, member: &Member, now: Duration) {
         let Some(index) = self.execution.workers.find_or_add(member.id, now) else { return };
-        self.crashes.worker_returned(&mut self.retries, index, now);
         let worker = &mut self.execution.workers[index];
         if worker.label.as_ref() != Some(&member.label) {
             worker.label = Some(member.label.clone());
@@ -142,14 +154,6 @@ impl Schedule {
         let stage = self.execution.graph.stage_count().saturating_sub(1);
         for index in self.result.workers_changed(&self.execution.workers) {
             self.execution.invalidate(TaskId { stage, index }, now);
-        }
-    }
-
-    pub(crate) fn retry_suspects_first(&mut self, now: Duration) {
-        if self.execution.has_started
-            && self.crashes.hold_suspects(&mut self.execution, &mut self.retries, now)
-        {
-            self.assign_retries(now);
         }
     }
 
@@ -194,14 +198,7 @@ impl Schedule {
         match &error {
             TaskError::Fatal(failure) => self.fail(failure.clone()),
             TaskError::Cancelled => self.execution.requeue_if_stopped(task, now),
-            TaskError::Crashed(cause) if self.is_second_crash(task, worker) => {
-                let task = self.job.describe(&self.execution.graph, task);
-                self.fail(Failure::new(cause.kind, format!("{task} failed twice, because {cause}")));
-            }
-            TaskError::Crashed(_) => {
-                self.retry_after_local_error(task, failure(FailureCause::Crashed), &error, now)
-            }
-            TaskError::Local(_) | TaskError::Oversize { .. } => {
+            TaskError::Crashed(_) | TaskError::Local(_) | TaskError::Oversize { .. } => {
                 self.retry_after_local_error(task, failure(FailureCause::Other), &error, now)
             }
             TaskError::RunLost { holder, run, .. } => match self.find_input(task, *holder, *run) {
@@ -249,14 +246,6 @@ impl Schedule {
         let workers = &self.execution.workers;
         !self.execution.graph.has_inputs(task)
             && workers.find(peer).is_some_and(|peer| workers[peer].is_unavailable())
-    }
-
-    /// One crash of a task's process may be the machine's fault, for example bad memory. A crash on a
-    /// second machine is the task's.
-    fn is_second_crash(&self, task: TaskId, worker: WorkerIdx) -> bool {
-        let is_only_worker = !self.execution.workers.any_usable_besides(worker);
-        let mut crashes = self.retries.failures(task).iter().filter(|it| it.cause == FailureCause::Crashed);
-        crashes.any(|earlier| earlier.worker != worker || is_only_worker)
     }
 
     /// The input task of `reader` that made this run, and its holder.

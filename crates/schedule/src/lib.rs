@@ -60,6 +60,7 @@ use tidewater_model::{
 
 use crate::adoption::{Adoption, Verdict};
 use crate::balance::LoadBalancer;
+pub use crate::crashes::Crash;
 use crate::crashes::CrashTracker;
 use crate::dispatch::Dispatcher;
 use crate::exclusion::ExclusionTracker;
@@ -221,7 +222,6 @@ impl Schedule {
             return;
         }
         self.check_health(now);
-        self.retry_suspects_first(now);
         self.assign_retries(now);
         self.execution.close_idle_batches(now);
         self.execution.make_room_for_recovery(now);
@@ -304,7 +304,7 @@ impl Schedule {
     }
 
     /// What to call the task with this key in a message.
-    pub fn describe_task(&self, key: TaskKey) -> String {
+    fn describe_task(&self, key: TaskKey) -> String {
         let graph = &self.execution.graph;
         match graph.tasks_with_key(key).first() {
             Some(&task) => self.job.describe(graph, task),
@@ -332,17 +332,20 @@ impl Schedule {
         self.adoption.keep_disjoint_batches(execution);
         execution.start(now);
         layout::distribute_splits(&self.job, execution);
-        self.retry_suspects_first(now);
+        self.assign_retries(now);
         self.finish_if_complete();
     }
 
     fn assign_retries(&mut self, now: Duration) {
         let open_stages = self.open_stages();
+        self.crashes.retry_first(&mut self.execution, &mut self.retries, now);
         self.retries.assign_due(&mut self.execution, &self.crashes, open_stages, now);
     }
 
     fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
         let open_stages = self.open_stages();
+        let takes_only_retries =
+            self.crashes.awaits_retry(&self.execution, self.execution.workers[worker].id);
         loop {
             let mut dispatcher = Dispatcher {
                 execution: &mut self.execution,
@@ -351,17 +354,20 @@ impl Schedule {
                 open_stages,
                 now,
             };
-            let task = match (self.crashes.allows_new_tasks(), is_queued) {
-                (true, false) => dispatcher.take_for_free_slot()?,
-                (true, true) => dispatcher.take_for_queue()?,
-                (false, false) => dispatcher.take_pinned()?,
-                (false, true) => return None,
+            let task = match (takes_only_retries, is_queued) {
+                (false, false) => dispatcher.take_for_free_slot()?,
+                (false, true) => dispatcher.take_for_queue()?,
+                (true, false) => dispatcher.take_pinned()?,
+                (true, true) => return None,
             };
-            match self.crashes.deferral(&self.execution, task, worker, now) {
-                None => return Some(task),
-                // A speculative attempt is simply not started.
-                Some(_) if self.execution.graph.state(task) == TaskState::Running => {}
-                Some(until) => self.retries.hold(&mut self.execution, task, until),
+            let execution = &mut self.execution;
+            if !self.crashes.must_move(execution, execution.graph.key_of(task), execution.workers[worker].id)
+            {
+                return Some(task);
+            }
+            // A speculative attempt is simply not started.
+            if execution.graph.state(task) != TaskState::Running {
+                self.retries.hold(execution, task, now);
             }
         }
     }
@@ -440,7 +446,6 @@ impl Schedule {
         execution.cancel_all(task, now);
         execution.mark_done(task, worker, sealed.attempt.serial, age);
         self.retries.task_succeeded(task);
-        self.crashes.task_succeeded(task, execution.graph.key_of(task));
         self.metrics.count_sealed(execution, task, worker, &sealed.stats);
         if execution.has_started {
             execution.publish_run(task, sealed.stats.run_bytes.0, now);

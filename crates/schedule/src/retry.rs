@@ -34,8 +34,6 @@ pub enum FailureCause {
     RunLost,
     /// No replica of the input, or no object store, could be read.
     InputUnavailable,
-    /// The task's own process died.
-    Crashed,
     TimedOut,
     Other,
 }
@@ -78,7 +76,7 @@ impl RetryTracker {
     }
 
     /// Has a task retried at this time if it is held then.
-    pub fn retry_at(&mut self, time: Duration, task: TaskId) {
+    fn retry_at(&mut self, time: Duration, task: TaskId) {
         self.due.insert((time, task));
     }
 
@@ -123,7 +121,7 @@ impl RetryTracker {
         let salt = mix(u64::from(task.index) << 8 | failures.len() as u64);
         execution.workers.usable().min_by_key(|&index| {
             let worker = &execution.workers[index];
-            let has_crashed = crashes.has_crashed(key, index);
+            let has_crashed = crashes.has_crashed(key, worker.id);
             let is_absent = worker.is_absent(now, absence_timeout);
             let is_remote = prefers_local && !worker.is_in(task.stage, group);
             let failures_there = failures.iter().filter(|failure| failure.worker == index).count();

@@ -173,7 +173,7 @@ impl Hand {
         self.work(plan).await?;
         let victims = self.sim.world().victims_of(self.pid.at, plan, task);
         if !victims.is_empty() {
-            poison::crash(&self.sim, task.job, &victims);
+            poison::crash(&self.sim, task.job, self.pid.at, &victims);
             // This script belonged to one of those processes, and ends at its next wake-up.
             self.sim.sleep(POLL).await;
         }

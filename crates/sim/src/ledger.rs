@@ -212,7 +212,7 @@ impl World {
 
         match failure.kind {
             FailureKind::Cancelled if job.may_be_cancelled => self.note("jobs cancelled", id),
-            FailureKind::Faults if failure.message.contains("crashed the worker") => {
+            FailureKind::Faults if failure.message.contains("is not tried again") => {
                 self.check_failure_for_crashes(id, &failure.message)
             }
             FailureKind::Faults if job.lacked_input => self.note("jobs failed for lack of input", failure),

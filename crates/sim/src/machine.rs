@@ -40,8 +40,8 @@ pub struct Machine {
     pub slow: u32,
     /// The resource that works at a tenth of its rate at present.
     pub slow_resource: Option<Resource>,
-    /// How its last process ended, if the next one can tell that it crashed.
-    pub crash_cause: Option<CrashCause>,
+    /// How its last process ended, if the next one can tell that it crashed, and whether in a data thread.
+    pub crash: Option<(CrashCause, bool)>,
     /// What a power cut would put back, if it came before the given time.
     unsynced: Vec<(Duration, Undo)>,
 }
@@ -105,7 +105,7 @@ impl World {
             full: 0,
             slow: 0,
             slow_resource: None,
-            crash_cause: None,
+            crash: None,
             unsynced: Vec::new(),
         });
         at
@@ -192,7 +192,7 @@ impl World {
         self.kill(at);
         let machine = &mut self.machines[at];
         machine.is_off = true;
-        machine.crash_cause = None;
+        machine.crash = None;
         for (_, undo) in machine.unsynced.drain(..).rev().take_while(|(until, _)| self.now < *until) {
             match undo {
                 Undo::Log(log) => machine.disk.log = log,

@@ -16,7 +16,7 @@ const POISONED_SHARE: f64 = 0.3;
 /// What one task of each poisoned job does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Poison {
-    /// It aborts its worker, which restarts in place.
+    /// It aborts its worker, which its supervisor restarts at once.
     Abort,
     /// Every map task aborts its worker.
     AbortEverywhere,
@@ -63,8 +63,9 @@ impl World {
     /// Hands a new process the note that the last one left.
     pub fn recover_crash_note(&mut self, at: usize) -> Option<Event> {
         let machine = &mut self.machines[at];
-        let cause = machine.crash_cause.take();
-        Some(Event::CrashNoteFound { note: machine.disk.crash_note.take()?, cause })
+        let crash = machine.crash.take();
+        let (cause, in_data_thread) = (crash.map(|it| it.0), crash.is_some_and(|it| it.1));
+        Some(Event::CrashNoteFound { note: machine.disk.crash_note.take()?, cause, in_data_thread })
     }
 
     /// A poisoned job has failed for its crashes, or some other job has.
@@ -83,8 +84,9 @@ impl World {
     }
 }
 
-/// Ends the processes of these machines on account of a job, and has them started again.
-pub fn crash(sim: &Sim, job: JobId, victims: &[usize]) {
+/// Ends the processes of these machines on account of a job, and has them started again. All but
+/// `runner` were serving the task's requests.
+pub fn crash(sim: &Sim, job: JobId, runner: usize, victims: &[usize]) {
     let mut world = sim.world();
     world.ledger.jobs.entry(job).or_default().crashes += 1;
     for &at in victims {
@@ -97,7 +99,7 @@ pub fn crash(sim: &Sim, job: JobId, victims: &[usize]) {
         };
         world.note("workers crashed during a task", format_args!("machine {at}, by {job}"));
         world.kill(at);
-        world.machines[at].crash_cause = Some(cause);
+        world.machines[at].crash = Some((cause, at != runner));
         world.troubles.active += 1;
         sim.spawn(async move |sim| {
             sim.sleep(Duration::from_millis(delay_ms)).await;

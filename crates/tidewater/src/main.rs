@@ -53,6 +53,7 @@ fn execute(command: Command) -> Result<()> {
         Command::Credentials(command) => commands::credentials::execute(command),
         Command::Completions { shell } => print_completions(shell),
         Command::Sweep { folder } => local::sweep(&folder),
+        Command::Supervise { folder, slots, die_with } => local::supervise(&folder, &slots, die_with),
     }
 }
 

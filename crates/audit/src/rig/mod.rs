@@ -258,7 +258,7 @@ impl Rig {
         Ok(true)
     }
 
-    /// A worker that crashes during a job restarts in place, and a task is retried, so only the log shows either.
+    /// Only the log shows a task that crashed and was retried, or a worker that crashed just before it was killed.
     fn record_logged_crashes(&mut self, machine: usize) -> io::Result<()> {
         let Machine { address, mount, searched_log_bytes, .. } = &mut self.machines[machine];
         let log = fs::read(mount.with_extension("log")).unwrap_or_default();

@@ -215,11 +215,11 @@ impl Jobs {
 
     /// Returns the open jobs that the report concerns.
     pub(super) fn record_crash(&mut self, worker: WorkerId, report: CrashReport) -> BTreeSet<JobId> {
-        let CrashReport { boot, cause, suspects } = report;
+        let CrashReport { boot, cause, suspects, is_conclusive } = report;
         let mut concerned = BTreeSet::new();
-        for Suspect { job, accepted, task, ran_alone } in suspects {
+        for Suspect { job, accepted, task } in suspects {
             if let Some(open) = self.open.get_mut(&job).filter(|open| open.accepted == accepted) {
-                open.crashes.record(TaskCrash { task, worker, boot, cause, ran_alone });
+                open.crashes.record(TaskCrash { task, worker, boot, cause, is_conclusive });
                 concerned.insert(job);
             }
         }

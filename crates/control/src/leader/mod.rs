@@ -182,7 +182,7 @@ impl Leader {
         self.see_off(cx);
         self.jobs.follow_suspects(cx, &mut self.links);
         self.review_slow_workers(cx);
-        self.jobs.tick(cx, &self.links, elapsed);
+        self.jobs.tick(cx, &self.links);
         if cx.awake >= self.next_chores {
             self.next_chores = cx.awake + BETWEEN_CHORES;
             self.leases.expire(cx);
@@ -197,7 +197,7 @@ impl Leader {
         if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
             self.jobs.follow_slow_workers(cx, &self.links);
             // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
-            self.jobs.tick(cx, &self.links, Duration::ZERO);
+            self.jobs.tick(cx, &self.links);
             self.jobs.advance(cx, &mut self.links);
             self.serve_deferred(cx);
         }

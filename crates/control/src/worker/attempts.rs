@@ -28,18 +28,12 @@ pub(super) struct Attempts {
 struct WaitingAttempt {
     task: Arc<Task>,
     accepted: Version,
-    /// It waits for the leader to say that the other jobs have stopped.
-    is_held: bool,
-    is_isolated: bool,
 }
 
 struct RunningAttempt {
     standing: Standing,
     key: TaskKey,
     accepted: Version,
-    is_isolated: bool,
-    /// No other job was open when it started.
-    began_alone: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,48 +81,39 @@ impl Attempts {
         !self.jobs.is_empty()
     }
 
-    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: Begun, is_isolated: bool) {
+    pub fn enqueue(&mut self, task: Arc<Task>, accepted: Version, begun: Begun) {
         self.jobs.entry(task.job).and_modify(|job| job.begun = begun);
-        self.waiting.push_back(WaitingAttempt { task, accepted, is_held: is_isolated, is_isolated });
-    }
-
-    pub fn release(&mut self, job: JobId, attempt: AttemptId, is_alone: bool) {
-        if let Some(held) =
-            self.waiting.iter_mut().find(|it| (it.task.job, it.task.attempt) == (job, attempt))
-        {
-            held.is_held = false;
-            held.is_isolated = is_alone;
-        }
+        self.waiting.push_back(WaitingAttempt { task, accepted });
     }
 
     /// The tasks that would be suspected if this process crashed now.
-    pub fn suspects(&self, cx: &Context) -> Vec<Suspect> {
-        let suspect = |(&(job, _), attempt): (&(JobId, AttemptId), &RunningAttempt)| {
-            let is_isolated = attempt.is_isolated && attempt.standing == Standing::Wanted;
-            let is_still_alone = attempt.began_alone && is_only_open_job(cx, job);
-            let is_alone_here = self.running.keys().all(|&(other, _)| other == job);
-            let ran_alone = (is_isolated || is_still_alone) && is_alone_here;
-            Suspect { job, accepted: attempt.accepted, task: attempt.key, ran_alone }
-        };
-        self.running.iter().map(suspect).collect()
+    pub fn suspects(&self) -> Vec<Suspect> {
+        let running = self.running.iter();
+        running.map(|(&(job, _), it)| Suspect { job, accepted: it.accepted, task: it.key }).collect()
+    }
+
+    /// Whether the next attempt must wait because it, or a running attempt of another job, is at a task that
+    /// a worker has crashed under.
+    fn is_isolating(&self, cx: &Context) -> bool {
+        let is_suspect =
+            |job, key| cx.catalog.jobs.open(job).is_some_and(|open| open.crashes.is_suspect(key));
+        self.waiting.front().is_some_and(|WaitingAttempt { task, .. }| {
+            let mut others = self.running.iter().filter(|((job, _), _)| *job != task.job);
+            others.any(|(&(job, _), other)| is_suspect(job, other.key) || is_suspect(task.job, task.key()))
+        })
     }
 
     /// Fills the free slots, and returns the actions that start those attempts.
     pub fn start(&mut self, cx: &mut Context, news: &mut Channel<News>) -> Vec<Action> {
         let mut starting = Vec::new();
         while self.running.len() < self.slots
-            && let Some(WaitingAttempt { task, accepted, is_isolated, .. }) =
-                self.waiting.pop_front_if(|next| next.accepted <= cx.catalog.version && !next.is_held)
+            && !self.is_isolating(cx)
+            && let Some(WaitingAttempt { task, accepted }) =
+                self.waiting.pop_front_if(|next| next.accepted <= cx.catalog.version)
         {
             match self.plan(cx, task.job, accepted) {
                 Ok(plan) => {
-                    let attempt = RunningAttempt {
-                        standing: Standing::Wanted,
-                        key: task.key(),
-                        accepted,
-                        is_isolated,
-                        began_alone: is_only_open_job(cx, task.job),
-                    };
+                    let attempt = RunningAttempt { standing: Standing::Wanted, key: task.key(), accepted };
                     self.running.insert((task.job, task.attempt), attempt);
                     self.jobs
                         .entry(task.job)
@@ -261,8 +246,4 @@ impl Attempts {
             cx.act(Action::Relocated(moved));
         }
     }
-}
-
-fn is_only_open_job(cx: &Context, job: JobId) -> bool {
-    cx.catalog.jobs.all_open().all(|open| open.job.id == job)
 }

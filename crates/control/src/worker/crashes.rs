@@ -11,21 +11,24 @@ const MAX_UNREPORTED: usize = 4;
 
 pub(super) struct CrashReporter {
     note: CrashNote,
-    /// Whether the driver holds a note, which it does while this worker takes part in any job.
-    is_saved: bool,
     has_changed: bool,
 }
 
 impl CrashReporter {
     pub fn new(boot: u64) -> Self {
-        Self { note: CrashNote { boot, ..CrashNote::default() }, is_saved: false, has_changed: false }
+        Self { note: CrashNote { boot, ..CrashNote::default() }, has_changed: false }
     }
 
     /// Takes over the note of the previous process. One that cannot be decoded is no evidence.
-    pub fn recover(&mut self, note: &[u8], cause: Option<CrashCause>) {
-        let Ok(CrashNote { boot, running, mut unreported }) = postcard::from_bytes(note) else { return };
-        if let Some(cause) = cause.filter(|_| !running.is_empty()) {
-            unreported.push(CrashReport { boot, cause, suspects: running });
+    pub fn recover(&mut self, note: &[u8], cause: Option<CrashCause>, in_data_thread: bool) {
+        let Ok(CrashNote { boot, running, has_several_jobs, mut unreported }) = postcard::from_bytes(note)
+        else {
+            return;
+        };
+        if let Some((cause, first)) = cause.zip(running.first()) {
+            let ran_one_job = running.iter().all(|suspect| suspect.job == first.job);
+            let is_conclusive = ran_one_job && !(in_data_thread && has_several_jobs);
+            unreported.push(CrashReport { boot, cause, suspects: running, is_conclusive });
         }
         self.note.unreported = unreported.split_off(unreported.len().saturating_sub(MAX_UNREPORTED));
         self.has_changed = true;
@@ -37,15 +40,18 @@ impl CrashReporter {
     }
 
     /// Call this before the actions that start the attempts in `running` are queued.
-    pub fn update(&mut self, cx: &mut Context, running: Vec<Suspect>, has_jobs: bool) {
-        let unreported = self.note.unreported.len();
-        self.note.unreported.retain(|report| !is_settled(cx, report));
-        self.has_changed |= self.note.unreported.len() != unreported || self.note.running != running;
-        self.note.running = running;
-        let is_needed = has_jobs || !self.note.running.is_empty() || !self.note.unreported.is_empty();
-        if std::mem::take(&mut self.has_changed) || is_needed != self.is_saved {
-            self.is_saved = is_needed;
-            cx.act(Action::SaveCrashNote(is_needed.then(|| crate::encode(&self.note))));
+    pub fn update(&mut self, cx: &mut Context, running: Vec<Suspect>) {
+        let note = &mut self.note;
+        let unreported = note.unreported.len();
+        note.unreported.retain(|report| !is_settled(cx, report));
+        let has_several_jobs = !running.is_empty() && cx.catalog.jobs.all_open().nth(1).is_some();
+        let has_changed = std::mem::take(&mut self.has_changed)
+            || note.unreported.len() != unreported
+            || (&note.running, note.has_several_jobs) != (&running, has_several_jobs);
+        if has_changed {
+            (note.running, note.has_several_jobs) = (running, has_several_jobs);
+            let is_needed = !note.running.is_empty() || !note.unreported.is_empty();
+            cx.act(Action::SaveCrashNote(is_needed.then(|| crate::encode(note))));
         }
     }
 }

@@ -84,12 +84,7 @@ impl Worker {
                 Order::Liveness { changes } => {
                     changes.iter().for_each(|&(worker, alive)| self.set_alive(cx, worker, alive));
                 }
-                Order::Run { task, accepted, begun, is_isolated } => {
-                    self.attempts.enqueue(task, accepted, begun, is_isolated)
-                }
-                Order::StartIsolated { job, attempt, is_alone } => {
-                    self.attempts.release(job, attempt, is_alone)
-                }
+                Order::Run { task, accepted, begun } => self.attempts.enqueue(task, accepted, begun),
                 Order::Cancel(job, attempt) => self.attempts.call_off(cx, &mut self.channel, job, attempt),
                 Order::Redirect(job, attempt, moves) => self.attempts.redirect(cx, job, attempt, moves),
                 Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
@@ -118,8 +113,8 @@ impl Worker {
         }
     }
 
-    pub fn recover_crash_note(&mut self, note: &[u8], cause: Option<CrashCause>) {
-        self.crashes.recover(note, cause);
+    pub fn recover_crash_note(&mut self, note: &[u8], cause: Option<CrashCause>, in_data_thread: bool) {
+        self.crashes.recover(note, cause, in_data_thread);
     }
 
     pub fn catalog_changed(&mut self, cx: &mut Context, change: &Change) {
@@ -189,7 +184,7 @@ impl Worker {
     /// Starts what can be started, and reports if there is news or it is time.
     pub fn flush(&mut self, cx: &mut Context) {
         let starting = self.attempts.start(cx, &mut self.channel);
-        self.crashes.update(cx, self.attempts.suspects(cx), self.attempts.has_jobs());
+        self.crashes.update(cx, self.attempts.suspects());
         cx.actions.extend(starting);
         self.keeper.fetch_next(cx, &self.down);
         // A worker whose disk hangs falls silent, so that its work is given to others.

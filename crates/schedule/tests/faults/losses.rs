@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tidewater_model::{
-    ByteCount, FileId, InputFile, JobId, Location, Member, Sealed, Task, TaskError, TaskStats, WorkerId,
+    ByteCount, Failure, FileId, InputFile, JobId, Location, Member, Sealed, Task, TaskError, TaskKey,
+    TaskStats, WorkerId,
 };
-use tidewater_schedule::Schedule;
+use tidewater_schedule::{Crash, Schedule};
 
 use crate::common::{exchange, member, plan, table};
 
@@ -125,35 +126,61 @@ fn a_task_that_has_crashed_a_worker_goes_to_another() {
         assert!(!crashed.contains(&worker));
         crashed.push(worker);
         script.restart(worker);
-        script.schedule.task_crashed(task.key(), worker, script.now);
+        script.schedule.task_crashed(task.key(), crash(worker.0, worker.0, false), script.now);
     }
     script.finish();
 }
 
 /// Each worker disappears for good as soon as it has started the task.
 #[test]
-fn a_task_whose_workers_keep_disappearing_backs_off_but_does_not_fail() {
+fn a_task_whose_workers_keep_disappearing_does_not_fail() {
     let mut script = Script::new(100);
-    let mut lost = 0;
-    while script.now < Duration::from_secs(300) {
+    for _ in 0..ROUNDS {
         let (worker, _) = script.next_task();
-        script.schedule.worker_fell_silent(worker, script.now, script.now);
-        script.schedule.worker_lost(worker, script.now);
-        lost += 1;
-        assert!(lost <= 8, "{lost} workers were lost in {:?}", script.now);
-    }
-    script.finish();
-}
-
-/// After a mass failure, a task can go to one dead worker after another before each is declared dead.
-#[test]
-fn workers_that_were_gone_before_they_got_the_task_cause_no_backoff() {
-    let mut script = Script::new(100);
-    script.now = Duration::from_secs(1);
-    for _ in 0..10 {
-        let (worker, _) = script.next_task();
-        script.schedule.worker_fell_silent(worker, Duration::ZERO, script.now);
         script.schedule.worker_lost(worker, script.now);
     }
     assert!(script.now < Duration::from_secs(3));
+    script.finish();
+}
+
+fn crash(worker: u64, id: u64, is_conclusive: bool) -> Crash {
+    Crash { worker: WorkerId(worker), id, cause: Failure::internal("it aborted"), is_conclusive }
+}
+
+/// Each crash is its task's position, its worker, its id, and whether it is conclusive.
+fn fails_the_job(workers: u64, crashes: &[(u32, u64, u64, bool)]) -> bool {
+    let mut script = Script::new(workers);
+    let (_, task) = script.next_task();
+    for &(position, worker, id, is_conclusive) in crashes {
+        script.schedule.forget_crashes_of_former_members(|worker| worker.0 < workers);
+        let key = TaskKey { position, ..task.key() };
+        script.schedule.task_crashed(key, crash(worker, id, is_conclusive), script.now);
+    }
+    script.schedule.outcome().is_some()
+}
+
+#[test]
+fn crashes_on_two_workers_fail_the_job_if_one_is_conclusive() {
+    assert!(fails_the_job(5, &[(0, 1, 10, false), (0, 2, 20, true)]));
+    assert!(fails_the_job(1, &[(0, 0, 10, true), (0, 0, 11, true)]));
+}
+
+#[test]
+fn coincidences_of_crashes_do_not_fail_the_job() {
+    assert!(!fails_the_job(5, &[(0, 1, 10, false), (0, 2, 20, false), (0, 3, 30, false)]), "other jobs");
+    assert!(!fails_the_job(5, &[(0, 1, 10, true), (0, 1, 11, true), (0, 1, 12, true)]), "one machine");
+    assert!(!fails_the_job(5, &[(0, 1, 10, true), (1, 2, 20, true)]), "different tasks");
+    assert!(!fails_the_job(5, &[(0, 9, 10, true), (0, 2, 20, true)]), "a worker that was replaced");
+    assert!(!fails_the_job(1, &[(0, 0, 10, true), (0, 0, 10, true)]), "a repeated report");
+}
+
+#[test]
+fn crashes_of_an_executor_and_of_a_worker_count_together() {
+    let mut script = Script::new(5);
+    let (first, task) = script.next_task();
+    let error = TaskError::Crashed(Failure::internal("it panicked"));
+    script.schedule.failed(first, task.attempt, error, script.now);
+    let (second, task) = script.next_task();
+    script.schedule.task_crashed(task.key(), crash(second.0, 1, false), script.now);
+    assert!(script.schedule.outcome().is_some_and(Result::is_err));
 }

@@ -64,6 +64,15 @@ pub enum Command {
     /// Once standard input ends, stop a temporary cluster and remove its folder
     #[command(hide = true)]
     Sweep { folder: PathBuf },
+    /// Start some of a local cluster's workers, and restart those that crash
+    #[command(hide = true)]
+    Supervise {
+        folder: PathBuf,
+        slots: Vec<usize>,
+        /// The process not to outlive
+        #[arg(long)]
+        die_with: Option<i32>,
+    },
 }
 
 #[derive(Debug, Subcommand)]

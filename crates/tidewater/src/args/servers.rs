@@ -89,7 +89,7 @@ pub struct Node {
     /// In a local cluster, the file to keep locked while running
     #[arg(long, hide = true)]
     pub hold: Option<PathBuf>,
-    /// In a temporary cluster, the process not to outlive
+    /// In a local cluster, the process not to outlive
     #[arg(long, hide = true)]
     pub die_with: Option<i32>,
 }

@@ -44,7 +44,7 @@ async fn up(folder: &Path, size: Size, locks: &Locks) -> Result<()> {
         folder.display(),
         count(started.cluster.filled_slots().len() as u64, "worker"),
         started.cluster.memory(),
-        indicatif::HumanCount(started.children.len() as u64),
+        indicatif::HumanCount(started.workers.len() as u64),
         duration(began.elapsed().as_secs_f64())
     ));
     warn_of_quorum_risk(started.quorum_risk);

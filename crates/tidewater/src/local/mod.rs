@@ -5,6 +5,7 @@
 //! DIR/workers/3/     the data folder of the third
 //! DIR/logs/3.log
 //! DIR/locks/3        locked for as long as its process lives
+//! DIR/locks/supervisors
 //! ```
 //!
 //! A *slot* is such a numbered place. It keeps its address for good, while the worker in it gets a new
@@ -14,6 +15,7 @@
 
 mod process;
 mod start;
+mod supervisor;
 mod temporary;
 
 use std::collections::BTreeMap;
@@ -34,6 +36,7 @@ use tidewater_node::{Layout, departure_mark, mark_departure};
 
 pub use process::{die_with, hold};
 pub use start::Started;
+pub use supervisor::supervise;
 pub use temporary::{Temporary, sweep};
 
 use crate::args::Size;
@@ -240,7 +243,18 @@ impl LocalCluster {
     /// and a frozen one would not hear anything gentler.
     pub fn down(&self) -> Result<usize> {
         let _turn = take_turn(&self.folder)?;
-        kill(&self.slots())
+        let running = kill(&self.slots())?;
+        // A supervisor may have been about to restart a worker, or may just have done so.
+        while let Some(supervisor) = process::kill_holder(&self.supervisors_lock())?
+            && process::await_end(supervisor, DYING)?
+        {}
+        kill(&self.slots())?;
+        Ok(running)
+    }
+
+    /// Each supervisor holds a shared lock on this file.
+    fn supervisors_lock(&self) -> PathBuf {
+        self.folder.join("locks/supervisors")
     }
 }
 

@@ -21,6 +21,13 @@ pub fn hold(lock: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+/// Takes a lock that many may hold at once. [`holder`] then gives any one of them.
+pub fn hold_shared(lock: &Path) -> io::Result<File> {
+    let file = File::options().read(true).append(true).create(true).open(lock)?;
+    fcntl_lock(&file, FlockOperation::NonBlockingLockShared)?;
+    Ok(file)
+}
+
 pub fn holder(lock: &Path) -> Option<Pid> {
     process::fcntl_getlk(File::open(lock).ok()?, &FlockType::WriteLock.into()).ok()??.pid
 }

@@ -1,33 +1,40 @@
 //! Starting a local cluster's workers, and waiting until they are up.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
+use std::fs;
+use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 
+use rustix::process::Pid;
 use tidewater_client::WorkerState;
 use tidewater_model::{Failure, FailureKind, QuorumRisk};
 use tokio::time::{Instant, sleep};
 
-use super::{LocalCluster, Slot, cores_each, kill, label, process, take_turn};
+use super::{LocalCluster, Slot, kill, process, take_turn};
 use crate::args::Size;
 use crate::args::security::{Keys, Locks};
-use crate::error::{Error, Result, unusable};
+use crate::error::{Error, Result};
 
 /// How long a cluster may take to be ready: this much, and as much again for each 250 workers.
 const STARTING: Duration = Duration::from_secs(45);
 /// How long one look for the leader lasts, before the processes are looked at again.
 const LOOK: Duration = Duration::from_secs(2);
-/// How many workers one that joins later is told of.
-const PEERS_OF_A_JOINER: usize = 32;
+/// How long a supervisor whose workers have been killed is given to reap them.
+const REAP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What [`LocalCluster::up`] did.
 pub struct Started {
     pub cluster: LocalCluster,
-    /// The processes that it started, by the number of their slot.
-    pub children: HashMap<usize, Child>,
+    /// The numbers of the slots whose workers it started, with the reason for each that has ended.
+    pub workers: HashMap<usize, Option<String>>,
+    supervisors: Vec<Child>,
+    /// What the supervisors print.
+    exits: (mpsc::Sender<String>, mpsc::Receiver<String>),
     /// The addresses of workers that somebody has frozen. They are left alone, and not waited for.
     pub frozen: Vec<String>,
     /// As the leader last described the cluster.
@@ -42,8 +49,15 @@ impl LocalCluster {
         let _turn = take_turn(folder)?;
         let cluster = Self::lay_out(folder, size, locks)?;
         let was_stopped = cluster.is_stopped();
-        let mut started =
-            Started { cluster, children: HashMap::new(), frozen: Vec::new(), quorum_risk: None, tied };
+        let mut started = Started {
+            cluster,
+            workers: HashMap::new(),
+            supervisors: Vec::new(),
+            exits: mpsc::channel(),
+            frozen: Vec::new(),
+            quorum_risk: None,
+            tied,
+        };
         match started.bring_up().await {
             Err(error) if was_stopped => {
                 started.stop_children();
@@ -56,11 +70,14 @@ impl LocalCluster {
 
 impl Started {
     pub fn stop_children(&mut self) {
-        for child in self.children.values_mut() {
-            let _ = child.kill();
-        }
-        for (_, mut child) in self.children.drain() {
-            let _ = child.wait();
+        let mut slots = self.cluster.slots();
+        slots.retain(|slot| self.workers.contains_key(&slot.number));
+        let _ = kill(&slots);
+        for mut supervisor in self.supervisors.drain(..) {
+            let _ = process::await_end(Pid::from_child(&supervisor), REAP_TIMEOUT);
+            // Any worker that it has started since dies with it.
+            let _ = supervisor.kill();
+            let _ = supervisor.wait();
         }
     }
 
@@ -102,7 +119,12 @@ impl Started {
 
     /// Starts a process for each slot that has none, and says whether all were running already.
     fn tend(&mut self, slots: &[Slot]) -> Result<bool> {
+        for line in self.exits.1.try_iter() {
+            let exit = line.split_once(' ').and_then(|(number, reason)| Some((number.parse().ok()?, reason)));
+            self.workers.extend(exit.map(|(number, reason)| (number, Some(reason.into()))));
+        }
         let mut all_running = true;
+        let mut missing = Vec::new();
         self.frozen.clear();
         for slot in slots {
             match slot.pid() {
@@ -116,69 +138,40 @@ impl Started {
                 None => {}
             }
             all_running = false;
-            match self.children.get_mut(&slot.number) {
-                Some(child) => check_alive(child, slot)?,
-                None => drop(self.children.insert(slot.number, self.spawn(slot)?)),
+            match self.workers.get(&slot.number) {
+                Some(Some(reason)) => return Err(describe_exit(slot, reason).into()),
+                Some(None) => {}
+                None => missing.push(slot.number),
             }
+        }
+        if !missing.is_empty() {
+            self.start_supervisor(&missing)?;
         }
         Ok(all_running)
     }
 
-    fn spawn(&self, slot: &Slot) -> Result<Child> {
-        let log = File::options().append(true).create(true).open(&slot.log).map_err(unusable(&slot.log))?;
-        let roster = &self.cluster.roster;
+    fn start_supervisor(&mut self, slots: &[usize]) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("node").arg("--data").arg(&slot.data).arg("--hold").arg(&slot.lock);
-        command.args([
-            "--listen",
-            &slot.address,
-            "--advertise",
-            &slot.address,
-            "--label",
-            &label(slot.number),
-        ]);
-        command.args(["--memory", &roster.memory.0.to_string()]);
-        command.args(["--cores", &cores_each(roster.addresses.len()).to_string()]);
-        command.args(roster.network_rate.map(|rate| format!("--network-rate={}", rate.0)));
-        command.env_remove(crate::args::settings::VARIABLE).env_remove("TIDEWATER_HEALTH");
-        command.env_remove("TIDEWATER_CREDENTIALS").env_remove("TIDEWATER_ALLOW_PATH");
-        if let Some(folder) = &roster.credentials {
-            command.arg("--credentials").arg(folder);
-        }
-        command.args(roster.allow_paths.iter().flat_map(|prefix| ["--allow-path", prefix]));
-        if self.tied {
-            command.args(["--die-with", &std::process::id().to_string()]);
-        }
-        command.args(["--peers", &self.peers(slot).join(",")]);
+        command.arg("supervise").arg(&self.cluster.folder).args(slots.iter().map(usize::to_string));
+        command.args(self.tied.then(|| format!("--die-with={}", std::process::id())));
+        command.env_remove(crate::args::settings::VARIABLE);
         // In a process group of its own, Ctrl-C at the terminal does not reach it.
-        Ok(command
-            .process_group(0)
-            .current_dir("/")
-            .stdin(Stdio::null())
-            .stdout(Stdio::null())
-            .stderr(log)
-            .spawn()?)
-    }
-
-    /// A worker that is among its own peers is a founder.
-    fn peers(&self, slot: &Slot) -> Vec<String> {
-        let mut addresses = self.cluster.addresses();
-        let founders = self.cluster.roster.founders;
-        if slot.number <= founders {
-            addresses.truncate(founders);
-        } else {
-            addresses.retain(|address| *address != slot.address);
-            addresses.truncate(PEERS_OF_A_JOINER);
-        }
-        addresses
+        command.process_group(0).current_dir("/");
+        let mut supervisor =
+            command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        let lines = BufReader::new(supervisor.stdout.take().expect("it is piped")).lines();
+        let exits = self.exits.0.clone();
+        thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| exits.send(line)));
+        self.supervisors.push(supervisor);
+        self.workers.extend(slots.iter().map(|&number| (number, None)));
+        Ok(())
     }
 }
 
-fn check_alive(child: &mut Child, slot: &Slot) -> Result<()> {
-    let Some(status) = child.try_wait()? else { return Ok(()) };
+fn describe_exit(slot: &Slot, reason: &str) -> Failure {
     let log = fs::read_to_string(&slot.log).unwrap_or_default();
-    let last_words = log.lines().last().unwrap_or_default();
+    let last_line = log.lines().last().unwrap_or_default();
     let message =
-        format!("the worker at {} ended ({status}). {} ends: {last_words}", slot.address, slot.log.display());
-    Err(Failure::new(FailureKind::Faults, message).into())
+        format!("the worker at {} ended ({reason}). {} ends: {last_line}", slot.address, slot.log.display());
+    Failure::new(FailureKind::Faults, message)
 }

@@ -10,7 +10,7 @@ use tidewater_audit::rig::Cgroup;
 use tidewater_client::Client;
 
 use crate::common::{
-    BINARY, Cluster, Running, Signal, Worker, eventually, is_alive, own_network, scratch, signal, tidewater,
+    BINARY, Cluster, Running, Signal, Worker, eventually, own_network, scratch, signal, tidewater,
 };
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
@@ -59,7 +59,6 @@ fn a_task_that_crashes_two_workers_fails_its_job_across_restarts_and_leaders() {
     let first = busy_worker(&cluster);
     first.signal(Signal::ABORT);
     eventually("the first crash", || (cluster.crashes() == 1).then_some(()));
-    assert!(is_alive(first.pid.unwrap()), "the worker restarts in place, with no supervisor");
     assert_ne!(busy_worker(&cluster).id, first.id);
 
     // Only the replicated log can remember the first crash through this.
@@ -70,12 +69,33 @@ fn a_task_that_crashes_two_workers_fails_its_job_across_restarts_and_leaders() {
     assert_eq!(report(&cluster.folder(), &job)["state"], "running");
     second.signal(Signal::SEGV);
 
-    let outcome = cluster.run(&["job", "wait", &job]).ended_with(1, "crashed the worker that ran it 2 times");
+    let outcome = cluster.run(&["job", "wait", &job]).ended_with(1, "crashed 2 times");
     let outcome = outcome.ended_with(1, &format!("{} panicked or aborted", first.id));
     outcome.ended_with(1, &format!("{} got fatal signal 11", second.id));
     eventually("five workers", || cluster.workers().iter().all(|worker| worker.state == "up").then_some(()));
     let totals = cluster.run(&["run", TOTALS, "--table", &trips(cluster.path("")), "--format", "csv"]);
     assert_eq!(totals.succeeded().stdout, TOTALS_CSV);
+}
+
+#[test]
+fn a_local_worker_is_restarted_after_a_crash_but_not_after_a_kill() {
+    let mut cluster = Cluster::start(5);
+    cluster.allow_crashes();
+    let followers: Vec<_> = cluster.workers().into_iter().filter(|worker| !worker.leader).collect();
+    let status_of = |worker: &Worker| cluster.workers().into_iter().find(|it| it.id == worker.id).unwrap();
+    followers[0].kill();
+    for crashes in 1..=3 {
+        status_of(&followers[1]).signal(Signal::ABORT);
+        eventually("a restart", || (cluster.crashes() == crashes).then_some(()));
+        sleep(TIME_TO_START);
+    }
+    assert_eq!(status_of(&followers[0]).pid, None);
+
+    // A restart that is still pending must not bring a worker back after `down`.
+    status_of(&followers[1]).signal(Signal::ABORT);
+    cluster.run(&["cluster", "down"]).succeeded();
+    sleep(TIME_TO_START);
+    assert!(std::net::TcpStream::connect(&followers[1].address).is_err());
 }
 
 #[test]

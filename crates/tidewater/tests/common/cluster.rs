@@ -140,12 +140,12 @@ impl Cluster {
         self.workers().into_iter().find(|worker| worker.leader).expect("a leader")
     }
 
-    /// Without this, a test fails if any worker has crashed, even though that worker restarted in place.
+    /// Without this, a test fails if any worker has crashed, even though that worker was restarted.
     pub fn allow_crashes(&mut self) {
         self.are_crashes_allowed = true;
     }
 
-    /// How many crashes during jobs the workers have logged.
+    /// How many crashes the workers have logged.
     pub fn crashes(&self) -> usize {
         let logs = std::fs::read_dir(self.path("cluster/logs")).into_iter().flatten().flatten();
         let texts = logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default());

@@ -22,7 +22,6 @@ use tidewater_model::{
 };
 use tidewater_schedule::{Finished, Schedule, SchedulerAction};
 
-use self::crashes::Isolation;
 use self::running::Running;
 use super::links::{Link, Links};
 use super::reports::{self, WorkerLists};
@@ -51,7 +50,6 @@ pub(super) struct Jobs {
     pub worker_lists: WorkerLists,
     /// When a job ended, and the disk that will be free once its runs have been removed.
     clearing: Option<(Duration, ByteCount)>,
-    isolation: Isolation,
     /// Crash reports that the log could not take when they came.
     unlogged_crashes: Vec<Command>,
 }
@@ -80,11 +78,9 @@ impl Jobs {
     }
 
     pub fn worker_lost(&mut self, cx: &Context, worker: WorkerId, link: &Link) {
-        link.attempts.iter().for_each(|&(id, attempt)| self.isolation.release(id, attempt));
         for (id, job) in &mut self.running {
             job.attempts =
                 job.attempts.saturating_sub(link.attempts.iter().filter(|(of, _)| of == id).count());
-            job.schedule.worker_fell_silent(worker, link.last_heard(), cx.awake);
             job.tell(|schedule| schedule.worker_lost(worker, cx.awake));
             // Its answer no longer counts, since the schedule has struck it from the result's holders.
             job.roll_call = None;
@@ -118,8 +114,6 @@ impl Jobs {
                 job.tell(|schedule| schedule.worker_cleared(worker, cx.awake));
             }
             for worker in links.suspects() {
-                let last_heard = links.get(worker).map_or(cx.awake, Link::last_heard);
-                job.schedule.worker_fell_silent(worker, last_heard, cx.awake);
                 job.schedule.worker_suspected(worker, cx.awake);
             }
         }
@@ -153,7 +147,6 @@ impl Jobs {
         attempt: AttemptId,
         result: Result<Sealed, TaskError>,
     ) {
-        self.isolation.release(id, attempt);
         let Some(job) = self.running.get_mut(&id) else { return };
         job.attempts = job.attempts.saturating_sub(1);
         match result {
@@ -210,8 +203,7 @@ impl Jobs {
         cx.propose(&Command::End { id, ending }).is_some() && self.ending.insert(id)
     }
 
-    pub fn tick(&mut self, cx: &mut Context, links: &Links, elapsed: Duration) {
-        self.count_isolation_time(elapsed);
+    pub fn tick(&mut self, cx: &mut Context, links: &Links) {
         self.log_crashes(cx);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.awake));
         self.preempt_for_starved_jobs(cx);
@@ -227,8 +219,7 @@ impl Jobs {
     fn preempt_for_starved_jobs(&mut self, cx: &Context) {
         let mut wanted_slots = Vec::new();
         for (id, job) in &mut self.running {
-            let wants_a_slot =
-                job.attempts == 0 && !self.ending.contains(id) && !self.isolation.excludes(*id);
+            let wants_a_slot = job.attempts == 0 && !self.ending.contains(id);
             let workers = if wants_a_slot { job.schedule.wanted_workers() } else { Vec::new() };
             if workers.is_empty() {
                 job.starved_since = None;
@@ -249,17 +240,14 @@ impl Jobs {
     pub fn advance(&mut self, cx: &mut Context, links: &mut Links) {
         if mem::take(&mut self.queue_has_changed) {
             self.admit(cx, links);
-            self.fail_crashing_jobs(cx, links);
         }
         self.apply_scheduler_actions(links);
-        self.end_isolation_if_over(cx, links);
         while links.has_room_for_tasks()
             && let Some(worker) = self.offers.pop_first()
         {
             self.fill(cx, links, worker);
             self.apply_scheduler_actions(links);
         }
-        self.isolation.start_held_attempts(cx, links);
         let undecided = self.running.iter_mut().filter(|(id, _)| !self.ending.contains(id));
         let done: Vec<_> =
             undecided.filter_map(|(&id, job)| Some((id, job.outcome(cx, links, id)?))).collect();
@@ -287,7 +275,7 @@ impl Jobs {
                     self.offers.insert(worker);
                 }
             }
-            open.crashes.iter().for_each(|it| schedule.task_crashed(it.task, it.worker, cx.awake));
+            crashes::replay(cx, open, &mut schedule);
             let mut job = Running {
                 schedule,
                 accepted: open.accepted,
@@ -300,7 +288,6 @@ impl Jobs {
                 timed_from: cx.age(id),
                 begun_before: Begun::default(),
  earlier_timeline: Timeline::default(),
-                isolated_for: Duration::ZERO,
                 starved_since: None,
                 slow_workers: Vec::new(),
             };
@@ -315,8 +302,7 @@ impl Jobs {
                 match action {
                     SchedulerAction::Wake(worker) => drop(self.offers.insert(worker)),
                     SchedulerAction::Cancel(worker, attempt) => {
-                        self.isolation.release(id, attempt);
-                        links.order(worker, Order::Cancel(id, attempt));
+                        links.order(worker, Order::Cancel(id, attempt))
                     }
                     SchedulerAction::Redirect(worker, attempt, moves) => {
                         links.order(worker, Order::Redirect(id, attempt, moves))
@@ -341,10 +327,6 @@ impl Jobs {
             && let Some(next) =
                 (0..jobs.len()).min_by_key(|&at| (jobs[at].1.attempts, Reverse(jobs[at].1.accepted)))
         {
-            if self.isolation.excludes(*jobs[next].0) {
-                jobs.swap_remove(next);
-                continue;
-            }
             let job = &mut *jobs[next].1;
             let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.awake) else {
                 jobs.swap_remove(next);
@@ -352,10 +334,9 @@ impl Jobs {
             };
             job.attempts += 1;
             link.attempts.insert((task.job, task.attempt));
-            let is_isolated = self.isolation.begin_if_suspect(cx, links, job, worker, &task);
             links.order(
                 worker,
-                Order::Run { task: Arc::new(task), accepted: job.accepted, begun: job.begun(), is_isolated },
+                Order::Run { task: Arc::new(task), accepted: job.accepted, begun: job.begun() },
             );
         }
     }

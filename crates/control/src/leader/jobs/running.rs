@@ -31,8 +31,6 @@ pub(super) struct Running {
     /// What earlier leaders had handed out, and when it ran, as the workers remember it.
     pub begun_before: Begun,
     pub earlier_timeline: Timeline,
-    /// How long other jobs have waited for its isolated attempts.
-    pub isolated_for: Duration,
     /// Since when it has had tasks to run, and no attempt.
     pub starved_since: Option<Duration>,
     pub slow_workers: Vec<SlowWorkerReport>,

@@ -104,10 +104,6 @@ impl Link {
         self.is_ready() && self.stop.is_none()
     }
 
-    pub fn last_heard(&self) -> Duration {
-        self.heard_at
-    }
-
     pub fn lacks(&self, file: FileId) -> bool {
         self.lacks.binary_search(&file).is_ok()
     }
@@ -171,22 +167,6 @@ impl Links {
             (link.weight, self.weight) = (link.weight + weight, self.weight + weight);
             link.channel.push(order);
             self.due.insert(worker);
-        }
-    }
-
-    /// Whether it is certain that no live worker has an attempt of any other job.
-    pub fn run_only(&self, job: JobId) -> bool {
-        let mut attempts = self.sessions.values().flat_map(|link| link.attempts.iter().chain(&link.stopping));
-        self.are_all_ready() && attempts.all(|&(other, _)| other == job)
-    }
-
-    /// Cancels every attempt of the chosen jobs. Their schedules learn of it when the attempts end.
-    pub fn cancel_attempts(&mut self, is_chosen: impl Fn(JobId) -> bool) {
-        for (&worker, link) in &mut self.sessions {
-            for &(job, attempt) in link.attempts.iter().filter(|&&(job, _)| is_chosen(job)) {
-                link.channel.push(Order::Cancel(job, attempt));
-                self.due.insert(worker);
-            }
         }
     }
 
