@@ -65,8 +65,8 @@ pub enum Call {
     WriteResultFile(usize),
     /// `()`.
     SaveResultFile { rows: u64 },
-    /// Has no answer.
-    Finished(Result<TaskStats, TaskError>),
+    /// Has no answer. `spare_bytes` are the pages that the executor keeps for its next task.
+    Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64 },
 }
 
 /// A transfer that is now the executor's to read.

@@ -25,4 +25,4 @@ pub use pages::{HUGE_PAGE, Pages, Slab, prefetch};
 pub use ring::{Read, check_io_uring, read_together};
 pub use scratch::{BlockChecksums, ScratchFile};
 pub use shared::{SharedMemory, SharedSlice};
-pub use spare::{keep_spare_pages, release_spare_pages};
+pub use spare::{keep_spare_pages, release_spare_pages, spare_page_bytes};

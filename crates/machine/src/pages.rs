@@ -1,22 +1,22 @@
 //! Large buffers that come straight from the kernel.
 
 use std::alloc::{Layout, handle_alloc_error};
+use std::cmp::Ordering;
 use std::ops::{Deref, DerefMut};
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::{ALIGN, align_up, spare};
+use crate::spare::{pool, release_spare_pages};
+use crate::{ALIGN, align_up};
 
 pub const HUGE_PAGE: usize = 2 << 20;
-/// Up to this size, copying a buffer costs less than moving its mapping.
-const CHEAP_COPY: usize = 256 << 10;
 
 /// A buffer that is aligned for direct I/O. It starts with any contents.
 ///
-/// It counts against the cap for no more than its length, and stops counting when this is dropped.
-/// The allocator promises neither. Making one may cost system calls and page faults, so reuse it.
+/// It counts against the cap for no more than its length, and stops counting when this is dropped,
+/// unless the process [keeps spare pages](crate::keep_spare_pages). The allocator promises neither.
 #[derive(Debug)]
 pub struct Pages {
     start: NonNull<u8>,
@@ -39,6 +39,8 @@ pub(crate) struct Mapping {
     start: NonNull<u8>,
     pub len: usize,
     pub is_huge: bool,
+    /// The same for all parts of what one system call mapped. The kernel resizes only within that.
+    origin: usize,
 }
 
 // SAFETY: the memory is owned by this value alone, like a `Box<[u8]>`.
@@ -49,35 +51,98 @@ unsafe impl Sync for Pages {}
 unsafe impl Send for Mapping {}
 
 impl Mapping {
-    fn new(len: usize, is_huge: bool) -> Self {
-        const WRITABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
-        const FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
-        // The slack for alignment is never writable, so it does not count against `RLIMIT_DATA`.
-        let (slack, access) = if is_huge { (HUGE_PAGE, libc::PROT_NONE) } else { (0, WRITABLE) };
-        // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
-        let first = mapped(unsafe { libc::mmap(ptr::null_mut(), len + slack, access, FLAGS, -1, 0) }, len);
-        if !is_huge {
-            return Self { start: first, len, is_huge };
+    pub fn new(len: usize, is_huge: bool) -> Self {
+        let start = allocate(len, || map(len, is_huge));
+        Self { start, len, is_huge, origin: new_origin() }
+    }
+
+    fn fresh(len: usize, is_huge: bool) -> Self {
+        pool().make_room(len);
+        Self::new(len, is_huge)
+    }
+
+    /// Keeps the first `len` bytes, and returns the rest.
+    pub fn split_off(&mut self, len: usize) -> Self {
+        assert!(len < self.len && len.is_multiple_of(ALIGN));
+        // SAFETY: the address is within the mapping.
+        let rest = Self { start: unsafe { self.start.add(len) }, len: self.len - len, ..*self };
+        self.len = len;
+        rest
+    }
+
+    pub fn is_followed_by(&self, next: &Self) -> bool {
+        self.origin == next.origin && self.start.addr().get() + self.len == next.start.addr().get()
+    }
+
+    pub fn join(&mut self, next: Self) {
+        assert!(self.is_followed_by(&next));
+        self.len += next.len;
+        std::mem::forget(next);
+    }
+
+    /// Keeps the contents, and takes no more from the kernel than the difference.
+    fn grow(&mut self, len: usize) {
+        let extra = len - self.len;
+        if pool().extend(self, extra) {
+            return;
         }
-        let before = first.align_offset(HUGE_PAGE);
-        // SAFETY: the ends are cut off our own new mapping, and the middle is kept.
-        // The advice changes no contents, and a refusal is harmless.
-        unsafe {
-            let start = first.add(before);
-            libc::munmap(first.as_ptr().cast(), before);
-            libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
-            if libc::mprotect(start.as_ptr().cast(), len, WRITABLE) != 0 {
-                out_of_memory(len);
-            }
-            libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
-            Self { start, len, is_huge }
+        let spare = pool().take_to_grow(len, self.is_huge);
+        if let Some(spare) = spare {
+            // SAFETY: both mappings are ours, they do not overlap, and the new one is the longer.
+            unsafe { spare.start.copy_from_nonoverlapping(self.start, self.len) };
+            return std::mem::replace(self, spare).recycle();
         }
+        pool().make_room(extra);
+        let remap = || {
+            // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
+            succeeded(unsafe {
+                libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE)
+            })
+        };
+        self.start = allocate(len, remap);
+        self.len = len;
+        self.origin = new_origin();
+    }
+
+    fn recycle(self) {
+        let _unmapped_after_the_lock = pool().give(self);
+    }
+}
+
+fn new_origin() -> usize {
+    static NEXT: AtomicUsize = AtomicUsize::new(0);
+    NEXT.fetch_add(1, Relaxed)
+}
+
+fn map(len: usize, is_huge: bool) -> Option<NonNull<u8>> {
+    const WRITABLE: i32 = libc::PROT_READ | libc::PROT_WRITE;
+    const FLAGS: i32 = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    // The slack for alignment is never writable, so it does not count against `RLIMIT_DATA`.
+    let (slack, access) = if is_huge { (HUGE_PAGE, libc::PROT_NONE) } else { (0, WRITABLE) };
+    // SAFETY: an anonymous mapping at an address of the kernel's choice aliases nothing.
+    let first = succeeded(unsafe { libc::mmap(ptr::null_mut(), len + slack, access, FLAGS, -1, 0) })?;
+    if !is_huge {
+        return Some(first);
+    }
+    let before = first.align_offset(HUGE_PAGE);
+    // SAFETY: the ends are cut off our own new mapping, and the middle is kept.
+    // The advice changes no contents, and a refusal is harmless.
+    unsafe {
+        let start = first.add(before);
+        libc::munmap(first.as_ptr().cast(), before);
+        libc::munmap(start.add(len).as_ptr().cast(), HUGE_PAGE - before);
+        if libc::mprotect(start.as_ptr().cast(), len, WRITABLE) != 0 {
+            libc::munmap(start.as_ptr().cast(), len);
+            return None;
+        }
+        libc::madvise(start.as_ptr().cast(), len, libc::MADV_HUGEPAGE);
+        Some(start)
     }
 }
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: this is the mapping that `new` made, and no borrow of it is left.
+        // SAFETY: these pages belong to this value alone, and no borrow of them is left.
         unsafe { libc::munmap(self.start.as_ptr().cast(), self.len) };
     }
 }
@@ -116,7 +181,8 @@ impl Pages {
     }
 
     fn reusable(len: usize, is_huge: bool) -> Self {
-        Self::of(spare::take(len, is_huge).unwrap_or_else(|| Mapping::new(len, is_huge)), Owner::Reusable)
+        let spare = pool().take(len, is_huge);
+        Self::of(spare.unwrap_or_else(|| Mapping::fresh(len, is_huge)), Owner::Reusable)
     }
 
     fn of(mapping: Mapping, owner: fn(Mapping) -> Owner) -> Self {
@@ -126,24 +192,17 @@ impl Pages {
     /// Keeps the contents, and never holds a large buffer twice.
     pub fn resize(&mut self, bytes: usize) {
         let len = whole_pages(bytes);
-        if len == self.len {
-            return;
-        }
-        let is_cheap = spare::is_kept() && self.len <= CHEAP_COPY;
-        let mapping = match (spare::take(len, false), &mut self.owner) {
-            (Some(kept), _) => kept,
-            (None, Owner::Reusable(mapping)) if !is_cheap => {
-                // SAFETY: this is our own mapping, and `&mut self` means that nothing points into it.
-                let start =
-                    unsafe { libc::mremap(self.start.as_ptr().cast(), self.len, len, libc::MREMAP_MAYMOVE) };
-                (self.start, self.len) = (mapped(start, len), len);
-                (mapping.start, mapping.len) = (self.start, len);
-                return;
-            }
-            (None, _) => Mapping::new(len, false),
+        let Owner::Reusable(mapping) = &mut self.owner else {
+            let old = std::mem::replace(self, Self::new(len));
+            return self[..old.len.min(len)].copy_from_slice(&old[..old.len.min(len)]);
         };
-        let old = std::mem::replace(self, Self::of(mapping, Owner::Reusable));
-        self[..old.len.min(len)].copy_from_slice(&old[..old.len.min(len)]);
+        match len.cmp(&mapping.len) {
+            Ordering::Less => mapping.split_off(len).recycle(),
+            Ordering::Equal => {}
+            Ordering::Greater => mapping.grow(len),
+        }
+        self.start = mapping.start;
+        self.len = len;
     }
 
     pub fn half_words_mut(&mut self) -> &mut [u32] {
@@ -182,15 +241,18 @@ impl Slab {
     }
 }
 
-fn mapped(start: *mut libc::c_void, len: usize) -> NonNull<u8> {
-    if start == libc::MAP_FAILED {
-        out_of_memory(len);
-    }
-    NonNull::new(start.cast()).expect("the kernel maps nothing at null")
+fn succeeded(start: *mut libc::c_void) -> Option<NonNull<u8>> {
+    NonNull::new(start.cast()).filter(|_| start != libc::MAP_FAILED)
 }
 
-fn out_of_memory(len: usize) -> ! {
-    handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits"))
+/// Repeats a system call that failed, after releasing the spare pages. A second failure ends the process.
+fn allocate(len: usize, call: impl Fn() -> Option<NonNull<u8>>) -> NonNull<u8> {
+    let start = call().or_else(|| {
+        release_spare_pages();
+        call()
+    });
+    start
+        .unwrap_or_else(|| handle_alloc_error(Layout::from_size_align(len, ALIGN).expect("a size that fits")))
 }
 
 /// Starts to bring `items[index]` into the cache. An index out of bounds is harmless.
@@ -231,7 +293,37 @@ impl AsRef<[u8]> for Pages {
 impl Drop for Pages {
     fn drop(&mut self) {
         if let Owner::Reusable(mapping) = std::mem::replace(&mut self.owner, Owner::Nobody) {
-            spare::give(mapping);
+            mapping.recycle();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffers_keep_their_contents_however_spare_pages_are_split_and_joined() {
+        crate::keep_spare_pages(16 << 20);
+        let mut buffers = Vec::from_iter((0..8).map(|_| Pages::empty()));
+        let mut random = 1u64;
+        for _ in 0..3000 {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let mark = (random >> 61) as usize;
+            let bytes = ((random >> 20) as usize % (5 << 20)) >> ((random >> 50) % 8);
+            let buffer = &mut buffers[mark];
+            let kept = buffer.len().min(bytes);
+            match (random >> 56) % 8 {
+                0 => *buffer = Pages::new(bytes),
+                1 => *buffer = Pages::huge(bytes),
+                2 => *buffer = Pages::sparse(bytes),
+                _ => {
+                    buffer.resize(bytes);
+                    assert!(buffer[..kept].iter().step_by(ALIGN).all(|&byte| byte == mark as u8));
+                }
+            }
+            assert_eq!(buffer.len(), whole_pages(bytes));
+            buffer.iter_mut().step_by(ALIGN).for_each(|byte| *byte = mark as u8);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The global allocator: the system's, with two changes that a hard memory limit calls for.
 //!
-//! **A failed allocation ends an executor.** Arrow and others ask for some buffers fallibly, and report a refusal
-//! as an error of their own. The job would then fail with a misleading message, and the task would not be retried
-//! with smaller buffers.
+//! **A failed allocation is repeated without the spare pages, and then ends an executor.** Arrow and others ask
+//! for some buffers fallibly, and report a refusal as an error of their own. The job would then fail with a misleading
+//! message, and the task would not be retried with smaller buffers.
 //!
 //! **Buffers are aligned here, and not by `posix_memalign`.** Arrow aligns its buffers to cache lines. For that,
 //! glibc finds a larger block and frees its two ends, so a freed buffer leaves a hole that is too small for the
@@ -25,7 +25,15 @@ pub(super) fn abort_on_failure() {
 }
 
 #[inline]
-fn checked(pointer: *mut u8, layout: Layout) -> *mut u8 {
+fn checked(allocate: impl Fn() -> *mut u8, layout: Layout) -> *mut u8 {
+    let pointer = allocate();
+    if pointer.is_null() { retry(&allocate, layout) } else { pointer }
+}
+
+#[cold]
+fn retry(allocate: &dyn Fn() -> *mut u8, layout: Layout) -> *mut u8 {
+    tidewater_machine::release_spare_pages();
+    let pointer = allocate();
     if pointer.is_null() && ABORTS_ON_FAILURE.load(Relaxed) {
         handle_alloc_error(layout);
     }
@@ -42,9 +50,9 @@ fn padded(layout: Layout) -> Option<Layout> {
 #[inline]
 fn allocate_aligned(layout: Layout, allocate: impl Fn(Layout) -> *mut u8) -> *mut u8 {
     if layout.align() <= MALLOC_ALIGN {
-        return checked(allocate(layout), layout);
+        return checked(|| allocate(layout), layout);
     }
-    let block = checked(padded(layout).map_or(std::ptr::null_mut(), allocate), layout);
+    let block = checked(|| padded(layout).map_or(std::ptr::null_mut(), &allocate), layout);
     if block.is_null() {
         return block;
     }
@@ -79,7 +87,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(size, layout.align());
             if layout.align() <= MALLOC_ALIGN {
-                return checked(System.realloc(buffer, layout, size), new_layout);
+                return checked(|| System.realloc(buffer, layout, size), new_layout);
             }
             let moved = self.alloc(new_layout);
             if !moved.is_null() {

@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use tidewater_engine::PreparedJob;
-use tidewater_machine::{SharedMemory, process};
+use tidewater_machine::{SharedMemory, keep_spare_pages, process, spare_page_bytes};
 use tidewater_model::{ByteCount, JobPlan, MemoryPlan, TaskError};
 
 pub use self::allocator::Allocator;
@@ -48,7 +48,6 @@ fn serve() -> io::Result<()> {
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let Setup { memory, allowed, scratch } = protocol::receive(&mut socket, usize::MAX)?;
     process::configure_allocator(1, memory.retained_heap().as_usize());
-    tidewater_machine::keep_spare_pages(memory.spare.as_usize() / memory.slots as usize);
 
     let channel = Arc::new(Channel::new(socket, shared, Layout::new(&memory)));
     let services = RemoteServices::new(channel.clone(), allowed.guard(Arc::new(TableFiles(channel.clone()))));
@@ -57,7 +56,9 @@ fn serve() -> io::Result<()> {
     let mut socket = channel.lock();
     loop {
         let Launch { task, is_new_plan, budget, limit } = protocol::receive(&mut *socket, usize::MAX)?;
-        if last_stage.replace((task.job, task.stage)) != Some((task.job, task.stage)) {
+        if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
+            // Spare pages count against the limit like any others, so they need no memory of their own.
+            keep_spare_pages(limit.as_usize());
             process::release_program_text();
         }
         if is_new_plan {
@@ -77,7 +78,7 @@ fn serve() -> io::Result<()> {
             process::release_free_memory();
         }
         socket = channel.lock();
-        protocol::send(&mut *socket, &Call::Finished(outcome))?;
+        protocol::send(&mut *socket, &Call::Finished { outcome, spare_bytes: spare_page_bytes() as u64 })?;
     }
 }
 

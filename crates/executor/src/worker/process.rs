@@ -57,6 +57,8 @@ pub struct Executor {
     _registration: Registration,
     /// The plan that the executor holds, and the stage of its latest attempt.
     latest: Option<(Weak<JobPlan>, StageId)>,
+    /// What it kept for reuse after that attempt.
+    spare_bytes: u64,
 }
 
 impl Executor {
@@ -96,6 +98,7 @@ impl Executor {
             scratch,
             monitor,
             latest: None,
+            spare_bytes: 0,
         };
         protocol::send(&mut &executor.socket, setup)?;
         Ok(executor)
@@ -113,8 +116,7 @@ impl Executor {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
         let field = status.lines().find_map(|line| line.strip_prefix("VmData:"));
         let kib = field.and_then(|field| field.trim().trim_end_matches(" kB").parse().ok()).unwrap_or(0);
-        let spare = self.memory.spare.0 / u64::from(self.memory.slots);
-        ByteCount::kib(kib).0 > spare + self.memory.task.0 / LEFTOVER_DIVISOR
+        ByteCount::kib(kib).0.saturating_sub(self.spare_bytes) > self.memory.task.0 / LEFTOVER_DIVISOR
     }
 
     pub fn shared_memory(&self) -> &SharedMemory {
@@ -154,7 +156,10 @@ impl Executor {
             loop {
                 match protocol::receive(&mut socket, max_call_bytes)? {
                     Call::Progress => {}
-                    Call::Finished(outcome) => return Ok(outcome),
+                    Call::Finished { outcome, spare_bytes } => {
+                        self.spare_bytes = spare_bytes;
+                        return Ok(outcome);
+                    }
                     call => socket.write_all(&answer(call))?,
                 }
             }

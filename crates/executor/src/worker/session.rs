@@ -95,7 +95,7 @@ impl<'a> Session<'a> {
             Call::CreateResultFile { memory } => encode(self.create_result_file(memory)),
             Call::WriteResultFile(bytes) => encode(self.write_result_file(bytes)),
             Call::SaveResultFile { rows } => encode(self.save_result_file(rows)),
-            Call::Progress | Call::Finished(_) => encode::<()>(Err(invalid_call())),
+            Call::Progress | Call::Finished { .. } => encode::<()>(Err(invalid_call())),
         }
     }
 

@@ -42,8 +42,7 @@ pub(super) fn elements(input: &[u8], out: &mut [u8], mut filled: usize) -> (usiz
     if input.len() < REACH || filled + 2 * MOVE > end {
         return (0, filled);
     }
-    let mut tags =
-        Tags { offsets: [0; _], lengths: [0; _], sizes: [0; _], pair_sizes: [0; _] };
+    let mut tags = Tags { offsets: [0; _], lengths: [0; _], sizes: [0; _], pair_sizes: [0; _] };
     let mut used = 0;
     while let Some(window) = input[used..].first_chunk()
         && filled + 2 * MOVE <= end
@@ -81,23 +80,34 @@ impl Tags {
             store(&mut self.lengths[at..], length);
             store(&mut self.sizes[at..], size);
 
-            let high = _mm256_blendv_epi8(second, _mm256_and_si256(_mm256_srli_epi16(tag, 5), all(7)), is_short_copy);
+            let high = _mm256_blendv_epi8(
+                second,
+                _mm256_and_si256(_mm256_srli_epi16(tag, 5), all(7)),
+                is_short_copy,
+            );
             let [low, high] = [first, high].map(|byte| _mm256_andnot_si256(is_literal, byte));
-            let is_low_enough = _mm256_or_si256(is_literal, _mm256_cmpeq_epi8(_mm256_max_epu8(low, length), low));
+            let is_low_enough =
+                _mm256_or_si256(is_literal, _mm256_cmpeq_epi8(_mm256_max_epu8(low, length), low));
             let overlaps = _mm256_andnot_si256(is_low_enough, _mm256_cmpeq_epi8(high, all(0)));
-            let is_long = _mm256_or_si256(_mm256_cmpgt_epi8(length, all(MOVE as u8)), _mm256_cmpeq_epi8(kind, all(3)));
+            let is_long =
+                _mm256_or_si256(_mm256_cmpgt_epi8(length, all(MOVE as u8)), _mm256_cmpeq_epi8(kind, all(3)));
             // All ones make `IRREGULAR`.
-            let [low, high] = [low, high].map(|byte| _mm256_or_si256(byte, _mm256_or_si256(overlaps, is_long)));
+            let [low, high] =
+                [low, high].map(|byte| _mm256_or_si256(byte, _mm256_or_si256(overlaps, is_long)));
             let halves = [_mm256_unpacklo_epi8(low, high), _mm256_unpackhi_epi8(low, high)];
             store(&mut self.offsets[at..], _mm256_permute2x128_si256(halves[0], halves[1], 0x20));
-            store(&mut self.offsets[at + VECTOR / 2..], _mm256_permute2x128_si256(halves[0], halves[1], 0x31));
+            store(
+                &mut self.offsets[at + VECTOR / 2..],
+                _mm256_permute2x128_si256(halves[0], halves[1], 0x31),
+            );
         }
         // A shuffle picks among 16 bytes, and the next element starts 2 to 48 bytes after the first of them.
         let positions = load(&std::array::from_fn::<u8, VECTOR, _>(|at| (at as u8 % 16).wrapping_sub(2)));
         for at in (0..WINDOW).step_by(VECTOR) {
             let size = load(&self.sizes[at..]);
             let next = _mm256_add_epi8(size, positions);
-            let [near, middle, far] = [2, 18, 34].map(|ahead| _mm256_shuffle_epi8(load(&self.sizes[at + ahead..]), next));
+            let [near, middle, far] =
+                [2, 18, 34].map(|ahead| _mm256_shuffle_epi8(load(&self.sizes[at + ahead..]), next));
             let next_size = _mm256_blendv_epi8(near, middle, _mm256_cmpgt_epi8(next, all(15)));
             let next_size = _mm256_blendv_epi8(next_size, far, _mm256_cmpgt_epi8(next, all(31)));
             store(&mut self.pair_sizes[at..], _mm256_add_epi8(size, next_size));
@@ -107,7 +117,13 @@ impl Tags {
     /// Decodes pairs of elements from position `at`, until it meets an irregular one or the end of the window
     /// or of `out`. Returns the position and the length of the output there.
     #[inline]
-    fn move_pairs(&self, window: &[u8; REACH], mut at: usize, out: &mut [u8], mut filled: usize) -> (usize, usize) {
+    fn move_pairs(
+        &self,
+        window: &[u8; REACH],
+        mut at: usize,
+        out: &mut [u8],
+        mut filled: usize,
+    ) -> (usize, usize) {
         assert!(out.len() <= usize::from(IRREGULAR) + 1);
         let start = out.as_mut_ptr();
         while at < WINDOW && filled + 2 * MOVE <= out.len() {

@@ -128,7 +128,8 @@ impl Element {
             3 => 4,
             kind => kind,
         };
-        let number = bytes.get(1..=extra)?.iter().rev().fold(0, |number, &byte| number << 8 | usize::from(byte));
+        let number =
+            bytes.get(1..=extra)?.iter().rev().fold(0, |number, &byte| number << 8 | usize::from(byte));
         let (length, offset) = match tag & 3 {
             0 => (1 + if extra == 0 { tag >> 2 } else { number }, None),
             1 => (4 + (tag >> 2 & 7), Some(tag >> 5 << 8 | number)),
@@ -155,7 +156,8 @@ impl Element {
         match element.offset {
             Some(0) => return None,
             Some(offset) => copy_back(out, filled, offset, element.length),
-            None => out[filled..][..element.length].copy_from_slice(input.get(element.header_bytes..element.size())?),
+            None => out[filled..][..element.length]
+                .copy_from_slice(input.get(element.header_bytes..element.size())?),
         }
         Some(element)
     }
@@ -201,10 +203,15 @@ mod tests {
                 (vec![(offset / 256 * 32 + length % 8 * 4 + 1) as u8, offset as u8], 4 + length % 8)
             }
             2 if filled > 0 => ([&[tag + 2], &offset(65_535).to_le_bytes()[..2]].concat(), length),
-            3 if filled > 0 && choice < 16 => ([&[tag + 3], &offset(filled).to_le_bytes()[..4]].concat(), length),
+            3 if filled > 0 && choice < 16 => {
+                ([&[tag + 3], &offset(filled).to_le_bytes()[..4]].concat(), length)
+            }
             _ => {
                 let header = if length <= 60 { vec![tag] } else { vec![240, length as u8 - 1] };
-                (header.into_iter().chain((0..length).map(|at| (number >> (at % 50)) as u8)).collect(), length)
+                (
+                    header.into_iter().chain((0..length).map(|at| (number >> (at % 50)) as u8)).collect(),
+                    length,
+                )
             }
         }
     }
