@@ -27,7 +27,7 @@ pub enum Error {
 impl From<TaskError> for Error {
     fn from(error: TaskError) -> Self {
         Self::Failed(match error {
-            TaskError::Fatal(failure) => failure,
+            TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
             TaskError::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),
             fault => Failure::new(FailureKind::Faults, fault.to_string()),
         })

@@ -181,8 +181,18 @@ pub struct WorkerStatus {
     pub suspected: bool,
     /// It has been found slow, and gets no tasks.
     pub slowness: Option<Slowness>,
+    /// A job does without it although it is alive, or did so lately.
+    pub exclusion: Option<Exclusion>,
     /// How long ago this leader declared it dead.
     pub down_for: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exclusion {
+    pub job: JobId,
+    pub reason: String,
+    /// How long ago it was last in force. It ends with its job.
+    pub ago: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

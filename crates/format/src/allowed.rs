@@ -81,7 +81,7 @@ impl Allowed {
             Ok((_, real, _)) if !self.has_file(&real) => Err(refusal(path)),
             Ok((handle, _, true)) => Ok(handle),
             // Opening a pipe would wait for ever.
-            Ok(_) => Err(Failure::data(format!("{path} is not a file")).into()),
+            Ok(_) => Err(TaskError::Unfit(Failure::data(format!("{path} is not a file")))),
             // Whether something exists elsewhere is not given away.
             Err(error) if self.may_explain(Path::new(path)) => Err(unreadable(path, &error)),
             Err(_) => Err(refusal(path)),
@@ -145,5 +145,6 @@ fn is_plain(path: &Path) -> bool {
 }
 
 fn refusal(path: &str) -> TaskError {
-    Failure::data(format!("{path} may not be read: it is not under a path given to --allow-path")).into()
+    let message = format!("{path} may not be read: it is not under a path given to --allow-path");
+    TaskError::Unfit(Failure::data(message))
 }

@@ -32,7 +32,7 @@ pub trait Open: Send + Sync {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError>;
 }
 
-/// Opens files that were pinned by their path or `s3://` location, and fails the job if one has changed since.
+/// Opens files that were pinned by their path or `s3://` location, and refuses one that has changed since.
 #[derive(Clone, Copy, Debug)]
 pub struct Paths;
 
@@ -86,7 +86,8 @@ impl Pinned {
         for file in [&self.direct, &self.cached] {
             let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
             if (now.len(), modified_ns(&now)) != (self.size, self.modified_ns) {
-                return Err(Failure::data(format!("{} changed while the job was running", self.path)).into());
+                let message = format!("{} changed while the job was running", self.path);
+                return Err(TaskError::Unfit(Failure::data(message)));
             }
         }
         Ok(())
@@ -114,10 +115,9 @@ pub(crate) fn modified_ns(metadata: &Metadata) -> i64 {
 pub(crate) fn unreadable(path: &str, error: &io::Error) -> TaskError {
     let message = format!("cannot read {path}: {error}");
     match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => {
-            Failure::data(format!("{message}. Every worker must be able to read the input at this path"))
-                .into()
-        }
+        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => TaskError::Unfit(Failure::data(
+            format!("{message}. Workers must be able to read the input at this path"),
+        )),
         _ => TaskError::Local(message),
     }
 }

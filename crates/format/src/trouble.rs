@@ -71,7 +71,7 @@ impl Trouble {
 /// For work in the client, where there is no other attempt to leave an error to.
 pub(crate) fn for_good(error: TaskError) -> Failure {
     match error {
-        TaskError::Fatal(failure) => failure,
+        TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
         other => Failure::new(FailureKind::Faults, other.to_string()),
     }
 }

@@ -57,6 +57,10 @@ pub enum TaskError {
     /// Every attempt would end the same way, so the job fails.
     #[error(transparent)]
     Fatal(#[from] Failure),
+    /// This worker cannot run the task, but another may: its input is missing here, looks changed, or is not
+    /// allowed. The job fails only if the other workers agree.
+    #[error(transparent)]
+    Unfit(Failure),
     /// The holder answered, but the run is gone or corrupt. It has to be made again.
     #[error("run {run} on {holder} is lost: {detail}")]
     RunLost { holder: WorkerId, run: AttemptId, detail: String },

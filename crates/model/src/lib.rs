@@ -42,8 +42,9 @@ pub use memory::MemoryPlan;
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use quorum::QuorumRisk;
 pub use report::{
-    ExchangeReceipt, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport, PrunedReport, Receipt,
-    RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, TaskReport, WorkerReport,
+    ExchangeReceipt, ExcludedWorkerReport, HotKey, InputReport, JobLabel, JobReport, JobState, OutputReport,
+    PrunedReport, Receipt, RedoneReport, ShuffleReport, SlowWorkerReport, StageReport, TaskReport,
+    WorkerReport,
 };
 pub use run_set::RunSet;
 pub use speeds::Speeds;

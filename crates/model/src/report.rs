@@ -38,6 +38,8 @@ pub struct JobReport {
     pub workers: Vec<WorkerReport>,
     /// The workers that were slow at some time while it ran.
     pub slow_workers: Vec<SlowWorkerReport>,
+    /// The living workers that it did without for other reasons. Dead ones are in `redone`.
+    pub excluded_workers: Vec<ExcludedWorkerReport>,
     /// The groups with the most rows, hottest first.
     pub hot_keys: Vec<HotKey>,
     /// Present once the job has succeeded.
@@ -107,6 +109,7 @@ pub struct RedoneReport {
     pub input_bytes: ByteCount,
     pub tasks: u64,
     pub backup_attempts: u64,
+    /// Those that died, restarted or fell silent.
     pub lost_workers: Vec<String>,
     /// When the job gave each up for lost, in seconds from its acceptance. Some are given up only at its end.
     pub lost_at_s: BTreeMap<String, f64>,
@@ -182,6 +185,16 @@ pub struct SlowWorkerReport {
     /// The resource's rate as a share of that of the other workers.
     pub relative_rate: f64,
     /// When the job began to do without it, in seconds from the job's acceptance.
+    pub at_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExcludedWorkerReport {
+    pub id: String,
+    pub reason: String,
+    /// If not, it only got no more tasks.
+    pub are_runs_recomputed: bool,
+    /// In seconds from the job's acceptance.
     pub at_s: f64,
 }
 

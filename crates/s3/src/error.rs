@@ -85,7 +85,8 @@ impl From<Error> for TaskError {
     fn from(error: Error) -> Self {
         match error.kind {
             ErrorKind::Unavailable => Self::Outage(error.message),
-            _ => Failure::data(error.message).into(),
+            // This worker may have other credentials or another endpoint than the rest.
+            _ => Self::Unfit(Failure::data(error.message)),
         }
     }
 }

@@ -48,7 +48,7 @@ impl Adoption {
         let stage = usize::from(sealed.stage.0);
         // This leader's own attempts count only while they run, since a cancelled one may have been deleted.
         let is_from_earlier_term = graph.age_of(sealed.attempt).is_some_and(|age| age > 0);
-        let is_usable = is_from_earlier_term && !execution.workers[holder].is_unavailable();
+        let is_usable = is_from_earlier_term && execution.workers[holder].state.serves_runs();
         let merge =
             graph.stages().get(stage).filter(|it| is_usable && it.is_merge() && !execution.has_started);
         if let Some((width, part)) = merge.and_then(|it| Some((it.width, it.part_named(sealed.ranges)?))) {

@@ -1,191 +1,208 @@
-//! Deciding when to exclude a worker that is alive but keeps failing.
+//! The evidence against workers that are alive, and which of them to exclude for it.
 //!
-//! An excluded worker is treated as lost, with its runs, for a while. A failure to reach a peer counts
-//! against both ends of the link. The end with more broken links is excluded, so that the workers that
-//! remain can all reach each other. A link's failures are forgotten once a task has read through it again.
+//! Overload must exclude nobody, so waiting is never evidence, and any success outweighs earlier failures.
 //!
-//! An attempt that is stuck or times out is a *stall*. That is no evidence against the worker's runs, and it
-//! also happens to healthy workers. So stalls count only in an unbroken series, and cost only new tasks.
-//! That changes once a link has timed out in the job. A stall is then probably a wait on another broken link,
-//! which a speculative attempt ends before it can be reported, so it counts as a failure.
+//! - A worker whose own attempts fail or stall three times in a row gets no tasks. Its runs are still read.
+//! - A failure to reach a peer counts against the link. Once it is confirmed, the end with more broken links is
+//!   excluded, so that the workers that remain can all reach each other. Runs are given up only if they are what
+//!   could not be reached.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::workers::{WorkerIdx, Workers};
+use tidewater_model::ExcludedWorkerReport;
 
-/// This many failures within the window exclude a worker.
-const MAX_WORKER_FAILURES: usize = 3;
-/// This many stalls with no success between them suspend a worker.
-const MAX_CONSECUTIVE_STALLS: u32 = 3;
-const FAILURE_WINDOW: Duration = Duration::from_secs(120);
-/// A broken link counts only once it has lasted this long. If the peer is dead, that is declared sooner.
+use crate::workers::{Worker, WorkerIdx, WorkerState, Workers};
+
+const MAX_FAILURES: usize = 3;
+const LINK_FAILURE_WINDOW: Duration = Duration::from_secs(120);
+/// Refused or broken connections count only after this long. If the peer is dead, that is declared sooner.
 const LINK_GRACE_PERIOD: Duration = Duration::from_secs(5);
-/// Excluding a worker cancels its readers, which may be about to report other unresponsive peers. So link
-/// timeouts are collected for this long, and then handled together.
+/// Excluding a source suspends its readers, which may be about to report other unresponsive peers.
 const LINK_TIMEOUT_BATCHING: Duration = Duration::from_secs(1);
 /// Doubled each time that the same worker is excluded.
 const MIN_EXCLUSION: Duration = Duration::from_secs(60);
 /// Finding that a link is still broken costs the whole job another timeout, so that is seldom tried.
 const MIN_EXCLUSION_AFTER_LINK_TIMEOUT: Duration = Duration::from_secs(600);
+/// A report goes into the replicated log, so it lists only this many exclusions, with reasons this long.
+const MAX_REPORTED_EXCLUSIONS: usize = 64;
+const MAX_REASON_BYTES: usize = 512;
 
-/// A failure on a worker, or on its link to a peer.
-#[derive(Clone, Copy, Debug)]
-pub struct WorkerFailure {
+/// A decision to do without a worker for a while.
+#[derive(Debug)]
+pub struct Exclusion {
     pub worker: WorkerIdx,
-    pub peer: Option<WorkerIdx>,
+    pub state: WorkerState,
+    pub reason: String,
+    pub evidence: Evidence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// Overload can cause these too, so they never exclude more than half of the workers.
+    RepeatedFailures,
+    /// A peer answered no ping.
+    LinkTimeout,
+    /// Another worker ran a task that this one said it could not.
+    Unfit,
+}
+
+#[derive(Debug)]
+pub struct LinkFailure {
+    /// The worker whose attempt failed.
+    pub caller: WorkerIdx,
+    pub peer: WorkerIdx,
+    pub at: Duration,
+    pub is_timeout: bool,
+    pub error: String,
 }
 
 #[derive(Debug, Default)]
 pub struct ExclusionTracker {
-    histories: BTreeMap<WorkerIdx, FailureHistory>,
-    /// Link timeouts that have yet to be handled, with the time of each.
-    link_timeouts: Vec<(Duration, WorkerFailure)>,
-    has_had_link_timeout: bool,
+    /// For each worker, when its attempts have failed since its last success.
+    streaks: BTreeMap<WorkerIdx, Vec<Duration>>,
+    /// Oldest first. They are kept when one end is excluded, or one worker with many broken links could have
+    /// all its peers excluded in turn.
+    link_failures: Vec<LinkFailure>,
+    /// How often each worker has been excluded.
+    counts: BTreeMap<WorkerIdx, u32>,
+    /// The exclusions that are in force, with when each ends.
+    current: BTreeMap<WorkerIdx, (Duration, ExcludedWorkerReport)>,
+    history: Vec<ExcludedWorkerReport>,
 }
 
-#[derive(Debug, Default)]
-struct FailureHistory {
-    failures: Vec<FailureRecord>,
-    /// The link timeouts that it was at either end of. They are not forgotten when the other end is
-    /// excluded, or one worker with many broken links could have all its peers excluded in turn.
-    link_timeouts: u32,
-    consecutive_stalls: u32,
-    /// Suspensions count too.
-    exclusions: u32,
-}
-
-/// A failure as one of its ends records it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct FailureRecord {
-    at: Duration,
-    /// None unless a link was broken.
-    other_end: Option<WorkerIdx>,
-    /// A link may be broken in one direction, so only the end whose attempt failed can show that it works.
-    is_own_attempt: bool,
-}
-
-impl WorkerFailure {
-    fn ends(self) -> impl Iterator<Item = WorkerIdx> {
-        [self.worker].into_iter().chain(self.peer)
+impl LinkFailure {
+    fn has_end(&self, worker: WorkerIdx) -> bool {
+        self.caller == worker || self.peer == worker
     }
 
-    /// Whether the job has already stopped using one of its ends.
-    fn is_explained(self, workers: &Workers) -> bool {
-        self.ends().any(|end| workers[end].is_unavailable())
-    }
-}
-
-impl FailureHistory {
-    fn broken_links(&self) -> usize {
-        self.failures.iter().filter_map(|failure| failure.other_end).collect::<BTreeSet<_>>().len()
-    }
-
-    fn is_over_limit(&self, now: Duration) -> bool {
-        let local = self.failures.iter().filter(|failure| failure.other_end.is_none()).count();
-        let has_lasted = self.failures.first().is_some_and(|first| now >= first.at + LINK_GRACE_PERIOD);
-        local >= MAX_WORKER_FAILURES || (has_lasted && self.failures.len() >= MAX_WORKER_FAILURES)
+    /// Whether the job still uses the link.
+    fn is_open(&self, workers: &Workers) -> bool {
+        workers[self.caller].state.keeps_attempts() && workers[self.peer].state.serves_runs()
     }
 }
 
 impl ExclusionTracker {
-    /// Returns the worker to exclude, if this failure has put one over the limit. A link timeout needs no
-    /// repetition, and is returned by [`Self::take_link_timeouts`] instead.
-    pub fn record(
+    /// An attempt has failed or stalled on its own worker. Attempts that overlap count once, because one
+    /// incident fails them all.
+    pub fn record_failure(
         &mut self,
-        workers: &Workers,
-        failure: WorkerFailure,
-        is_link_timeout: bool,
+        worker: WorkerIdx,
+        started: Duration,
+        error: &str,
         now: Duration,
-    ) -> Option<WorkerIdx> {
-        if failure.is_explained(workers) {
-            return None;
+    ) -> Option<Exclusion> {
+        let streak = self.streaks.entry(worker).or_default();
+        if streak.last().is_none_or(|&last| started >= last) {
+            streak.push(now);
         }
-        for (end, other_end) in failure.ends().zip([failure.peer, Some(failure.worker)]) {
-            let history = self.histories.entry(end).or_default();
-            history.link_timeouts += u32::from(is_link_timeout);
-            history.failures.retain(|earlier| now < earlier.at + FAILURE_WINDOW);
-            history.failures.push(FailureRecord {
-                at: now,
-                other_end,
-                is_own_attempt: end == failure.worker,
-            });
-        }
-        if is_link_timeout {
-            self.has_had_link_timeout = true;
-            self.link_timeouts.push((now, failure));
-            return None;
-        }
-        self.faulty_end(workers, failure).filter(|worker| self.histories[worker].is_over_limit(now))
+        (streak.len() >= MAX_FAILURES).then(|| Exclusion {
+            worker,
+            state: WorkerState::Excluded,
+            reason: format!("{} attempts in a row failed on it, the last because {error}", streak.len()),
+            evidence: Evidence::RepeatedFailures,
+        })
     }
 
-    pub fn has_had_link_timeout(&self) -> bool {
-        self.has_had_link_timeout
-    }
-
-    /// Returns whether the worker should be suspended.
-    pub fn record_stall(&mut self, worker: WorkerIdx) -> bool {
-        let history = self.histories.entry(worker).or_default();
-        history.consecutive_stalls += 1;
-        history.consecutive_stalls >= MAX_CONSECUTIVE_STALLS
+    pub fn record_link_failure(&mut self, failure: LinkFailure) {
+        self.link_failures.push(failure);
     }
 
     /// An attempt that began at `started` has succeeded, and has read from or written to the `reached` peers.
+    /// A link may be broken in one direction, so only its caller can show that it works.
     pub fn record_success(
         &mut self,
         worker: WorkerIdx,
         started: Duration,
         reached: impl Fn(WorkerIdx) -> bool,
     ) {
-        let Some(history) = self.histories.get_mut(&worker) else { return };
-        history.consecutive_stalls = 0;
-        let is_disproved = |it: &mut FailureRecord| {
-            it.is_own_attempt && it.at <= started && it.other_end.is_some_and(&reached)
-        };
-        let disproved: Vec<_> = history.failures.extract_if(.., is_disproved).collect();
-        for FailureRecord { at, other_end, .. } in disproved {
-            let twin = FailureRecord { at, other_end: Some(worker), is_own_attempt: false };
-            if let Some(peer) = other_end.and_then(|peer| self.histories.get_mut(&peer)) {
-                peer.failures.retain(|&failure| failure != twin);
+        self.streaks.remove(&worker);
+        self.link_failures.retain(|it| !(it.caller == worker && it.at <= started && reached(it.peer)));
+    }
+
+    /// The worker to exclude for the oldest link failure that is confirmed, if there is one.
+    pub fn review_links(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
+        self.link_failures.retain(|failure| now < failure.at + LINK_FAILURE_WINDOW);
+        let mut broken_links = BTreeMap::<WorkerIdx, BTreeSet<WorkerIdx>>::new();
+        let mut open_failures = BTreeMap::<WorkerIdx, usize>::new();
+        for failure in &self.link_failures {
+            for (end, other_end) in [(failure.caller, failure.peer), (failure.peer, failure.caller)] {
+                broken_links.entry(end).or_default().insert(other_end);
+                *open_failures.entry(end).or_default() += usize::from(failure.is_open(workers));
             }
         }
+        let open = || self.link_failures.iter().filter(|failure| failure.is_open(workers));
+        let (failure, worker) = open().find_map(|failure| {
+            let ends = [failure.caller, failure.peer];
+            let worse_end = ends.into_iter().max_by_key(|end| broken_links[end].len())?;
+            let is_confirmed = match failure.is_timeout {
+                true => now >= failure.at + LINK_TIMEOUT_BATCHING,
+                false => {
+                    now >= failure.at + LINK_GRACE_PERIOD
+                        && open_failures[&worse_end] >= MAX_FAILURES
+                        && has_room_for_exclusion(workers)
+                }
+            };
+            (is_confirmed && workers.any_usable_besides(worse_end)).then_some((failure, worse_end))
+        })?;
+        let is_source = open().any(|failure| failure.peer == worker);
+        let links = broken_links[&worker].len();
+        Some(Exclusion {
+            worker,
+            state: if is_source { WorkerState::Unreachable } else { WorkerState::Excluded },
+            reason: format!(
+                "{links} of its links failed, and on {}: {}",
+                workers[failure.caller].id, failure.error
+            ),
+            evidence: if failure.is_timeout { Evidence::LinkTimeout } else { Evidence::RepeatedFailures },
+        })
     }
 
-    /// The link timeouts that have been collected, once other readers have had time to report theirs.
-    pub fn take_link_timeouts(&mut self, now: Duration) -> Vec<WorkerFailure> {
-        if self.link_timeouts.first().is_none_or(|&(at, _)| now < at + LINK_TIMEOUT_BATCHING) {
-            return Vec::new();
+    /// `age` is that of the schedule.
+    pub fn begin(&mut self, workers: &Workers, exclusion: Exclusion, age: Duration, now: Duration) {
+        let Exclusion { worker, state, mut reason, evidence } = exclusion;
+        let base =
+            if evidence == Evidence::LinkTimeout { MIN_EXCLUSION_AFTER_LINK_TIMEOUT } else { MIN_EXCLUSION };
+        let count = self.counts.entry(worker).or_default();
+        let until = now + base * (1 << (*count).min(16));
+        reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+        let id = workers[worker].id.to_string();
+        let report = ExcludedWorkerReport {
+            id,
+            reason,
+            are_runs_recomputed: !state.serves_runs(),
+            at_s: age.as_secs_f64(),
+        };
+        if self.history.len() < MAX_REPORTED_EXCLUSIONS {
+            self.history.push(report.clone());
         }
-        self.link_timeouts.drain(..).map(|(_, failure)| failure).collect()
+        *count += 1;
+        self.current.insert(worker, (until, report));
     }
 
-    /// The end of a recorded failure that has the worse history, unless either is already out of use.
-    pub fn faulty_end(&self, workers: &Workers, failure: WorkerFailure) -> Option<WorkerIdx> {
-        let score = |end| (self.histories[&end].link_timeouts, self.histories[&end].broken_links());
-        let worse = failure.peer.filter(|&peer| score(peer) >= score(failure.worker));
-        (!failure.is_explained(workers)).then_some(worse.unwrap_or(failure.worker))
-    }
-
-    /// Counts an exclusion or a suspension, and returns how long it is to last.
-    pub fn begin_exclusion(&mut self, worker: WorkerIdx) -> Duration {
-        let history = self.histories.entry(worker).or_default();
-        let base = if history.link_timeouts > 0 { MIN_EXCLUSION_AFTER_LINK_TIMEOUT } else { MIN_EXCLUSION };
-        let duration = base * (1 << history.exclusions.min(16));
-        history.exclusions += 1;
-        history.consecutive_stalls = 0;
-        duration
-    }
-
-    /// Forgets the failures of a worker that is lost or excluded, at both ends of each link.
+    /// Gives a worker that has died, or whose exclusion is over, a clean record.
     pub fn forget(&mut self, worker: WorkerIdx) {
-        let Some(history) = self.histories.get_mut(&worker) else { return };
-        for peer in std::mem::take(&mut history.failures).into_iter().filter_map(|failure| failure.other_end)
-        {
-            self.histories
-                .entry(peer)
-                .or_default()
-                .failures
-                .retain(|failure| failure.other_end != Some(worker));
-        }
+        self.current.remove(&worker);
+        self.streaks.remove(&worker);
+        self.link_failures.retain(|failure| !failure.has_end(worker));
     }
+
+    pub fn is_excluded(&self, worker: WorkerIdx) -> bool {
+        self.current.contains_key(&worker)
+    }
+
+    /// The exclusions that are in force, with when each ends.
+    pub fn current(&self) -> impl Iterator<Item = (WorkerIdx, Duration, &ExcludedWorkerReport)> {
+        self.current.iter().map(|(&worker, (until, report))| (worker, *until, report))
+    }
+
+    pub fn history(&self) -> &[ExcludedWorkerReport] {
+        &self.history
+    }
+}
+
+/// When many workers fail, the cause is not in each of them.
+pub fn has_room_for_exclusion(workers: &Workers) -> bool {
+    let is_candidate = |worker: &&Worker| worker.state.holds_replicas() && worker.normal_state.takes_tasks();
+    2 * workers.usable().count().saturating_sub(1) >= workers.iter().filter(is_candidate).count()
 }

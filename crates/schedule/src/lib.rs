@@ -12,12 +12,12 @@
 //! - A job succeeds only when each range covers each piece once, the rows add up, and the result has its
 //!   replicas.
 //!
-//! [`Schedule`] only passes events to its parts, here and in `faults`. No part refers back to it.
+//! [`Schedule`] only passes events to its parts, here, in `faults` and in `transitions`. No part refers back to it.
 //!
 //! | Module | Owns or decides |
 //! |---|---|
 //! | `job` | The plan and the time bound, which never change |
-//! | `graph`, `workers` | Each task's state and queue; each worker's status |
+//! | `graph`, `workers` | Each task's state and queue; each worker's state, and what that allows |
 //! | `execution` | Both of those, the running attempts, and lineage. The parts below act on it |
 //! | `layout` | Which workers are in which locality group |
 //! | `adoption` | Which runs from earlier leaders are kept |
@@ -47,6 +47,7 @@ mod result;
 mod retry;
 mod slow;
 mod speculation;
+mod transitions;
 mod workers;
 
 use std::sync::Arc;
@@ -202,7 +203,7 @@ impl Schedule {
         let worker = &self.execution.workers[worker];
         worker.runs > 0
             || !worker.attempts.is_empty()
-            || worker.suspicion.is_active()
+            || self.execution.workers.suspects.contains(&id)
             || self.execution.attempts().any(|(.., attempt)| attempt.replicas.contains(&id))
             || self.result.iter().any(|file| file.holders.contains(&id))
     }
@@ -224,7 +225,7 @@ impl Schedule {
         self.check_health(now);
         self.assign_retries(now);
         self.execution.close_idle_batches(now);
-        self.execution.make_room_for_recovery(now);
+        self.execution.preempt_waiting_readers(now);
         let open_stages = self.open_stages();
         self.balancer.rebalance(&mut self.execution, open_stages, now);
         self.metrics.update_progress(&self.job, &self.execution.graph);
@@ -237,20 +238,23 @@ impl Schedule {
         }
     }
 
-    /// The workers that could start one of its tasks now, if they had a free slot.
+    /// If none of the job's attempts can make progress: the workers that could start one of its tasks, if they
+    /// had a free slot.
     pub fn wanted_workers(&self) -> Vec<WorkerId> {
         let Execution { graph, workers, .. } = &self.execution;
-        let stages = &graph.stages()[..if self.outcome.is_none() { self.open_stages() } else { 0 }];
+        if self.outcome.is_some() || self.execution.working_attempts().next().is_some() {
+            return Vec::new();
+        }
+        let stages = &graph.stages()[..self.open_stages()];
         let group = stages.iter().flat_map(|stage| &stage.groups).find(|group| group.ready > 0);
         let members = group.into_iter().flat_map(|group| group.workers()).map(|worker| &workers[worker]);
-        members.filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
+        let pinned = workers.iter().filter(|worker| !worker.pinned.is_empty());
+        members.chain(pinned).filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
     }
 
-    /// Frees a slot for another job, on whichever of `workers` would lose the least work.
-    pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) {
-        if self.outcome.is_none() {
-            self.execution.preempt_youngest(workers, now);
-        }
+    /// Frees a slot on one of `workers` for a job that has none, and returns whether it could.
+    pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
+        self.outcome.is_none() && self.execution.yield_slot(workers, now)
     }
 
     /// Drain these after every other call.
@@ -300,7 +304,8 @@ impl Schedule {
     pub fn report(&self) -> JobReport {
         let receipt = self.outcome.as_ref().and_then(|outcome| Some(&outcome.as_ref().ok()?.receipt));
         let report = self.metrics.report(&self.job, &self.execution, &self.result, receipt);
-        JobReport { progress: self.progress(), redone: self.redone(), ..report }
+        let excluded_workers = self.exclusions.history().to_vec();
+        JobReport { progress: self.progress(), redone: self.redone(), excluded_workers, ..report }
     }
 
     /// What to call the task with this key in a message.
@@ -428,9 +433,11 @@ impl Schedule {
         self.accept(task, worker, sealed, now);
         if self.execution.graph.state(task) == TaskState::Running {
             let error = TaskError::Local("its result has too few copies".into());
-            self.handle_error(task, worker, error, false, now);
+            self.handle_error(task, worker, error, attempt.started, now);
         }
-        stuck.into_iter().for_each(|other| self.count_stall(other, now));
+        for (other, started) in stuck {
+            self.count_worker_failure(other, started, "another worker ran its task far faster", now);
+        }
     }
 
     /// Makes sealed output count, unless it is part of the result and has already lost too many replicas.
@@ -445,13 +452,16 @@ impl Schedule {
         let is_recomputation = execution.graph[task.stage].ever_accepted.contains(task.index);
         execution.cancel_all(task, now);
         execution.mark_done(task, worker, sealed.attempt.serial, age);
-        self.retries.task_succeeded(task);
         self.metrics.count_sealed(execution, task, worker, &sealed.stats);
         if execution.has_started {
             execution.publish_run(task, sealed.stats.run_bytes.0, now);
             if is_recomputation {
-                execution.make_room_for_recovery(now);
+                execution.preempt_waiting_readers(now);
             }
+        }
+        self.exclude_unfit_workers(task, worker, now);
+        self.retries.task_succeeded(task);
+        if self.execution.has_started {
             self.finish_if_complete();
         }
     }

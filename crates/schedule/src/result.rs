@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_model::{Destination, Failure, FailureKind, StoredFile, WorkerId};
 
 use crate::Placement;
-use crate::workers::{Worker, WorkerIdx, WorkerStatus, Workers};
+use crate::workers::{Worker, WorkerIdx, Workers};
 
 /// How long a job waits for workers to come back, when those that are left cannot finish it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -110,7 +110,7 @@ impl ResultFiles {
 }
 
 fn is_alive(worker: &Worker) -> bool {
-    worker.status != WorkerStatus::Down
+    worker.state.holds_replicas()
 }
 
 /// Removes dead holders from the files, and returns whether each file is still in enough failure domains.

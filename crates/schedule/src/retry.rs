@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tidewater_model::Failure;
+
 use crate::compact::mix;
 use crate::crashes::CrashTracker;
 use crate::execution::Execution;
@@ -20,13 +22,13 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// the whole group can be at fault.
 const LOCAL_RETRIES: usize = 3;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct TaskFailure {
     pub worker: WorkerIdx,
     pub cause: FailureCause,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub enum FailureCause {
     /// The worker could not reach this peer.
     Unreachable(WorkerIdx),
@@ -34,6 +36,8 @@ pub enum FailureCause {
     RunLost,
     /// No replica of the input, or no object store, could be read.
     InputUnavailable,
+    /// The worker said that it cannot run the task, though another may.
+    Unfit(Failure),
     TimedOut,
     Other,
 }
@@ -57,6 +61,15 @@ impl RetryTracker {
 
     pub fn timeouts(&self, task: TaskId) -> usize {
         self.failures(task).iter().filter(|failure| failure.cause == FailureCause::TimedOut).count()
+    }
+
+    /// The workers that have said that they cannot run a task, and why.
+    pub fn unfit_workers(&self, task: TaskId) -> BTreeMap<WorkerIdx, &Failure> {
+        let unfit = self.failures(task).iter().filter_map(|failure| match &failure.cause {
+            FailureCause::Unfit(reason) => Some((failure.worker, reason)),
+            _ => None,
+        });
+        unfit.collect()
     }
 
     /// Returns how many failures the task now has.
@@ -114,6 +127,7 @@ impl RetryTracker {
         now: Duration,
     ) -> Option<WorkerIdx> {
         let failures = self.failures(task);
+        let unfit = self.unfit_workers(task);
         let group = execution.graph.group_of(task);
         let key = execution.graph.key_of(task);
         let absence_timeout = execution.absence_timeout();
@@ -121,12 +135,12 @@ impl RetryTracker {
         let salt = mix(u64::from(task.index) << 8 | failures.len() as u64);
         execution.workers.usable().min_by_key(|&index| {
             let worker = &execution.workers[index];
-            let has_crashed = crashes.has_crashed(key, worker.id);
+            let is_hopeless = crashes.has_crashed(key, worker.id) || unfit.contains_key(&index);
             let is_absent = worker.is_absent(now, absence_timeout);
             let is_remote = prefers_local && !worker.is_in(task.stage, group);
             let failures_there = failures.iter().filter(|failure| failure.worker == index).count();
             let load = worker.pinned.len() + worker.consecutive_failures();
-            (has_crashed, is_absent, is_remote, failures_there, load, mix(salt ^ u64::from(index)))
+            (is_hopeless, is_absent, is_remote, failures_there, load, mix(salt ^ u64::from(index)))
         })
     }
 
@@ -139,7 +153,9 @@ impl RetryTracker {
     /// A task that has succeeded has read its input, so any outage before that is over.
     pub fn task_succeeded(&mut self, task: TaskId) {
         if let Some(failures) = self.failures.get_mut(&task) {
-            failures.retain(|failure| failure.cause != FailureCause::InputUnavailable);
+            failures.retain(|failure| {
+                !matches!(failure.cause, FailureCause::InputUnavailable | FailureCause::Unfit(_))
+            });
         }
     }
 
@@ -157,7 +173,10 @@ impl RetryTracker {
     /// looks like a restart, and a job that keeps filling every disk must still run out of retries.
     pub fn worker_lost(&mut self, worker: WorkerIdx) {
         let is_first_loss = self.lost_before.insert(worker);
-        self.forget(|it| it.worker == worker && (is_first_loss || it.cause == FailureCause::RunLost));
+        self.forget(|it| {
+            it.worker == worker
+                && (is_first_loss || matches!(it.cause, FailureCause::RunLost | FailureCause::Unfit(_)))
+        });
     }
 
     fn forget(&mut self, is_explained: impl Fn(&TaskFailure) -> bool) {

@@ -1,8 +1,7 @@
 //! Doing without workers that the caller has found slow.
 //!
-//! A slow worker gets no tasks and no replicas, and its attempts start again elsewhere. Unlike a lost worker
-//! it still has its runs, so they are recomputed only if that is expected to be faster than fetching what is
-//! still needed of them. The comparison is repeated, because a later loss can make more of them needed.
+//! A slow worker is [`WorkerState::Excluded`]. Its runs are recomputed only if that is expected to be faster than
+//! fetching what is still needed of them. The comparison is repeated, because a later loss can make more of them needed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +11,7 @@ use tidewater_model::{Slowness, WorkerId};
 use crate::execution::Execution;
 use crate::graph::{TaskId, TaskState};
 use crate::job::Job;
-use crate::workers::{WorkerIdx, WorkerStatus};
+use crate::workers::{WorkerIdx, WorkerState};
 use crate::{Schedule, speculation};
 
 /// With fewer other workers than this, slow ones are used like any other.
@@ -35,22 +34,24 @@ impl Schedule {
         let workers = &self.execution.workers;
         let mut slow: BTreeMap<WorkerIdx, Slowness> =
             slow.iter().filter_map(|&(id, slowness)| Some((workers.find(id)?, slowness))).collect();
-        slow.retain(|&worker, _| workers[worker].status != WorkerStatus::Down);
-        let is_healthy =
-            |worker: &WorkerIdx| workers[*worker].is_usable_unless_slow() && !slow.contains_key(worker);
+        slow.retain(|&worker, _| workers[worker].state.serves_runs());
+        let is_healthy = |worker: &WorkerIdx| {
+            let state = workers[*worker].state;
+            let has_recovered = state == WorkerState::Excluded && self.slow.0.contains_key(worker);
+            (state.takes_tasks() || has_recovered) && !slow.contains_key(worker)
+        };
         if workers.all().filter(is_healthy).count() < MIN_HEALTHY_WORKERS {
             slow.clear();
         }
         let recovered: Vec<_> = self.slow.0.extract_if(.., |worker, _| !slow.contains_key(worker)).collect();
         for (worker, _) in recovered {
-            self.update_worker(worker, now, |worker| worker.is_slow = false);
+            if self.execution.workers[worker].state == WorkerState::Excluded {
+                self.reinstate(worker, now);
+            }
         }
         for (worker, slowness) in slow {
-            if !self.execution.workers[worker].is_slow {
-                self.slow.0.insert(worker, now);
-                self.update_worker(worker, now, |worker| worker.is_slow = true);
-                restart_attempts_elsewhere(&mut self.execution, worker, now);
-            }
+            self.slow.0.entry(worker).or_insert(now);
+            self.restrict(worker, WorkerState::Excluded, now);
             self.recompute_runs_if_faster(worker, slowness.serving_bytes_per_second, now);
         }
     }
@@ -66,18 +67,6 @@ impl Schedule {
             // The runs are not dropped, so that their readers keep their progress until they are redirected.
             execution.invalidate_worker(worker, now);
         }
-    }
-}
-
-/// Restarts the attempts that run on a worker, or that send it a replica.
-fn restart_attempts_elsewhere(execution: &mut Execution, worker: WorkerIdx, now: Duration) {
-    let id = execution.workers[worker].id;
-    let involved =
-        execution.attempts().filter(|(_, runner, it)| *runner == worker || it.replicas.contains(&id));
-    let involved: Vec<_> = involved.map(|(task, runner, _)| (task, runner)).collect();
-    for (task, runner) in involved {
-        execution.cancel(task, runner, now);
-        execution.requeue_if_stopped(task, now);
     }
 }
 

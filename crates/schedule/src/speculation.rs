@@ -88,13 +88,23 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
     }
 }
 
-/// The workers whose attempts at a task have run far longer than the one that has just sealed it `took`.
-pub fn stuck_runners(execution: &Execution, task: TaskId, took: Duration, now: Duration) -> Vec<WorkerIdx> {
+/// The workers whose attempts at a task have run far longer than the one that has just sealed it `took`,
+/// and when those attempts began.
+pub fn stuck_runners(
+    execution: &Execution,
+    task: TaskId,
+    took: Duration,
+    now: Duration,
+) -> Vec<(WorkerIdx, Duration)> {
     let is_stuck = |&worker: &WorkerIdx| {
         let attempt = execution.attempt(task, worker);
         !attempt.is_queued && now > attempt.started + took * STRAGGLER_FACTOR + MIN_ABSENCE_TIMEOUT
     };
-    execution.runners(task).filter(is_stuck).collect()
+    execution
+        .runners(task)
+        .filter(is_stuck)
+        .map(|worker| (worker, execution.attempt(task, worker).started))
+        .collect()
 }
 
 pub fn expected_time(job: &Job, graph: &TaskGraph, task: TaskId) -> Duration {

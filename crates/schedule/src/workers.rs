@@ -12,12 +12,43 @@ use crate::retry::backoff;
 /// A worker's index in [`Workers`], small enough to store for every task.
 pub type WorkerIdx = u16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WorkerStatus {
+/// What a job may use a worker for. Each state allows less than the one before it.
+///
+/// | State | Gets tasks and replicas | Keeps its attempts | Its runs are read | Its replicas count |
+/// |---|---|---|---|---|
+/// | `Up` | yes | yes | yes | yes |
+/// | `Draining` | | yes | yes | yes |
+/// | `Excluded` | | | yes | yes |
+/// | `Unreachable` | | | | yes |
+/// | `Dead` | | | | |
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WorkerState {
     Up,
-    /// It serves its runs and finishes its attempts, but takes nothing new.
+    /// It is leaving or stopping, or it leads a large cluster.
     Draining,
-    Down,
+    /// It is slow, keeps failing, or cannot run tasks that other workers can.
+    Excluded,
+    /// It has fallen silent, or its readers cannot get its runs. Those are recomputed, but not deleted.
+    Unreachable,
+    Dead,
+}
+
+impl WorkerState {
+    pub fn takes_tasks(self) -> bool {
+        self == Self::Up
+    }
+
+    pub fn keeps_attempts(self) -> bool {
+        self <= Self::Draining
+    }
+
+    pub fn serves_runs(self) -> bool {
+        self <= Self::Excluded
+    }
+
+    pub fn holds_replicas(self) -> bool {
+        self <= Self::Unreachable
+    }
 }
 
 /// A task that only one chosen worker may take: a retry, or a speculative attempt.
@@ -27,44 +58,20 @@ pub struct PinnedTask {
     pub is_speculative: bool,
 }
 
-/// Whether a worker is suspected to be dead. A job suspects each worker at most once.
-#[derive(Debug, Default)]
-pub enum Suspicion {
-    #[default]
-    Never,
-    /// With the runs that it held, which are taken back if it turns out to be alive.
-    Active(Vec<(TaskId, AttemptId)>),
-    Over,
-}
-
-impl Suspicion {
-    pub fn is_active(&self) -> bool {
-        matches!(self, Self::Active(_))
-    }
-
-    /// Returns the runs that were set aside, if the suspicion was active.
-    pub fn end(&mut self) -> Vec<(TaskId, AttemptId)> {
-        let Self::Active(runs) = self else { return Vec::new() };
-        let runs = std::mem::take(runs);
-        *self = Self::Over;
-        runs
-    }
-}
-
 #[derive(Debug)]
 pub struct Worker {
     pub id: WorkerId,
     /// Its failure domain. Unknown for a worker that has only been named as a holder of input.
     pub label: Option<String>,
     pub slots: u32,
-    pub status: WorkerStatus,
-    /// Until then it is not used although it is alive, because it kept failing.
-    pub excluded_until: Option<Duration>,
-    /// Until then it gets no tasks, because its attempts kept stalling. Its runs still count.
-    pub suspended_until: Option<Duration>,
-    /// A slow worker gets no tasks and no replicas, but its runs still count.
-    pub is_slow: bool,
-    pub suspicion: Suspicion,
+    pub memory: ByteCount,
+    pub state: WorkerState,
+    /// The state that it returns to when it is no longer excluded or unreachable.
+    pub normal_state: WorkerState,
+    /// A job suspects each worker at most once.
+    pub has_been_suspected: bool,
+    /// The runs that it held when it became unreachable, which are taken back if it returns.
+    pub set_aside_runs: Vec<(TaskId, AttemptId)>,
     consecutive_failures: usize,
     backoff_until: Duration,
     /// In the order of their stages.
@@ -85,16 +92,7 @@ pub struct Worker {
 
 impl Worker {
     pub fn is_usable(&self) -> bool {
-        self.is_usable_unless_slow() && !self.is_slow
-    }
-
-    pub fn is_usable_unless_slow(&self) -> bool {
-        self.status == WorkerStatus::Up && !self.is_unavailable() && self.suspended_until.is_none()
-    }
-
-    /// Whether the job does without its runs.
-    pub fn is_unavailable(&self) -> bool {
-        self.status == WorkerStatus::Down || self.excluded_until.is_some() || self.suspicion.is_active()
+        self.state.takes_tasks()
     }
 
     pub fn can_take_task(&self, now: Duration) -> bool {
@@ -139,7 +137,7 @@ impl Worker {
 pub struct Workers {
     list: Vec<Worker>,
     indexes: BTreeMap<WorkerId, WorkerIdx>,
-    /// Those whose runs have been given up since the job started, and those that are suspected now.
+    /// Those that have died since the job started, and those that are unreachable because they are silent.
     pub lost: Vec<WorkerId>,
     pub suspects: Vec<WorkerId>,
 }
@@ -149,7 +147,7 @@ impl Workers {
         self.indexes.get(&id).copied()
     }
 
-    /// A new worker starts as down. Returns None if the job has heard of too many.
+    /// A new worker starts as dead. Returns None if the job has heard of too many.
     pub fn find_or_add(&mut self, id: WorkerId, now: Duration) -> Option<WorkerIdx> {
         if let Some(index) = self.find(id) {
             return Some(index);
@@ -160,11 +158,11 @@ impl Workers {
             id,
             label: None,
             slots: 1,
-            status: WorkerStatus::Down,
-            excluded_until: None,
-            suspended_until: None,
-            is_slow: false,
-            suspicion: Suspicion::Never,
+            memory: ByteCount(0),
+            state: WorkerState::Dead,
+            normal_state: WorkerState::Up,
+            has_been_suspected: false,
+            set_aside_runs: Vec::new(),
             consecutive_failures: 0,
             backoff_until: Duration::ZERO,
             memberships: Vec::new(),
@@ -195,6 +193,11 @@ impl Workers {
 
     pub fn any_usable_besides(&self, worker: WorkerIdx) -> bool {
         self.usable().any(|other| other != worker)
+    }
+
+    pub fn has_less_memory_than_most(&self, worker: WorkerIdx) -> bool {
+        let members = || self.iter().filter(|other| other.label.is_some());
+        2 * members().filter(|other| other.memory > self[worker].memory).count() >= members().count()
     }
 
     /// Whether the workers that `counts` admits are in more than one failure domain.

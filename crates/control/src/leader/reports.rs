@@ -142,7 +142,7 @@ pub(super) fn tables(cx: &Context, links: &Links) -> Vec<TableSummary> {
     cx.catalog.tables.names().filter_map(summary).collect()
 }
 
-pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
+pub(super) fn cluster(cx: &Context, links: &Links, jobs: &Jobs) -> Cluster {
     let members = &cx.catalog.members;
     let workers = members.iter().map(|member| {
         let link = links.get(member.id);
@@ -167,6 +167,7 @@ pub(super) fn cluster(cx: &Context, links: &Links) -> Cluster {
             attempts: link.map_or(0, |link| link.attempts.len() as u32),
             suspected: links.is_suspect(member.id),
             slowness: links.slow.get(member.id),
+            exclusion: jobs.exclusions.latest(member.id, cx.awake),
             down_for: links.down_since(member.id).map(|since| cx.awake.saturating_sub(since)),
         }
     });

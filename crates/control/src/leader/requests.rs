@@ -32,7 +32,7 @@ const MOST_SHORTAGES: usize = 256;
 impl Leader {
     pub(super) fn step(&mut self, cx: &mut Context, request: &Request) -> Result<Step, Failure> {
         Ok(match request {
-            Request::Cluster => Step::Reply(Reply::Cluster(reports::cluster(cx, &self.links))),
+            Request::Cluster => Step::Reply(Reply::Cluster(reports::cluster(cx, &self.links, &self.jobs))),
             Request::Submit(submission) => self.submit(cx, submission)?,
             Request::Recognize { id, fingerprint } => match cx.catalog.recognize(*id, Some(fingerprint))? {
                 true => Step::Reply(Reply::Done),

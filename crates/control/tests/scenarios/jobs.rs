@@ -51,6 +51,28 @@ fn a_small_job_preempts_a_long_task_and_the_large_job_still_ends() {
     assert_eq!(world.finish(large).state, JobState::Succeeded);
 }
 
+/// Alone it takes 3 s, so a thirteenth of the slots would make that 39 s.
+#[test]
+fn a_large_job_gets_its_share_beside_more_small_jobs_than_there_are_slots() {
+    let mut world = World::new(3);
+    world.cancels_at_once = true;
+    let large = world.submit(plan(90, 100, None));
+    let start = world.now;
+    let mut small = [(); 12].map(|()| world.submit(plan(3, 20, None)));
+    while !world.report(Request::Job(large)).state.has_ended() {
+        assert!(world.now - start < 39 * SECOND);
+        world.pass(10 * MS);
+        for job in &mut small {
+            let report = world.report(Request::Job(*job));
+            assert!(report.seconds < 2.0);
+            if report.state.has_ended() {
+                *job = world.submit(plan(3, 20, None));
+            }
+        }
+    }
+    assert_eq!(world.finish(large).state, JobState::Succeeded);
+}
+
 #[test]
 fn a_new_leader_keeps_the_sealed_work_and_does_not_wait_for_the_dead() {
     let mut world = World::new(5);

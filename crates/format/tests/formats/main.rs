@@ -39,7 +39,8 @@ fn read(path: &Path, split_size: u64) -> RecordBatch {
 #[track_caller]
 fn check_refused(path: &Path, words: &[&str]) {
     match batches(path, 1 << 20).map(drop) {
-        Err(TaskError::Fatal(failure)) if words.iter().all(|word| failure.message.contains(word)) => {}
+        Err(TaskError::Fatal(failure) | TaskError::Unfit(failure))
+            if words.iter().all(|word| failure.message.contains(word)) => {}
         other => panic!("wanted a failure with {words:?}, got {other:?}"),
     }
 }

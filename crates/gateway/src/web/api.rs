@@ -93,6 +93,7 @@ fn worker(worker: &WorkerStatus, view: &View) -> Value {
         "label": member.label,
         "health": Health::of(worker),
         "slow": worker.slowness.map(|it| json!({"resource": it.measure.resource(), "relative_rate": it.relative_rate()})),
+        "excluded": worker.exclusion.as_ref().map(|it| json!({"job": it.job.to_string(), "reason": it.reason, "ended_s_ago": it.ago.as_secs()})),
         "down_for_s": worker.down_for.map(|time| time.as_secs()),
         "answers": view.answering.as_ref().map(|answering| answering.contains(&member.id)),
         "attempts": worker.attempts,

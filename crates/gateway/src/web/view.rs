@@ -39,20 +39,22 @@ pub enum Health {
     Down,
     Silent,
     Draining,
+    Excluded,
     Slow,
     Joining,
     Up,
 }
 
 impl Health {
-    pub const ALL: [Self; 6] =
-        [Self::Down, Self::Silent, Self::Draining, Self::Slow, Self::Joining, Self::Up];
+    pub const ALL: [Self; 7] =
+        [Self::Down, Self::Silent, Self::Draining, Self::Excluded, Self::Slow, Self::Joining, Self::Up];
 
     pub fn of(worker: &WorkerStatus) -> Self {
         match worker.state {
             WorkerState::Down => Self::Down,
             _ if worker.suspected => Self::Silent,
             _ if worker.draining => Self::Draining,
+            _ if worker.exclusion.is_some() => Self::Excluded,
             _ if worker.slowness.is_some() => Self::Slow,
             WorkerState::Joining => Self::Joining,
             WorkerState::Up => Self::Up,

@@ -204,13 +204,7 @@ impl Execution {
     /// Cancels a worker's attempts and those that write replicas to it, recomputes the runs that it held, and
     /// returns those runs. It reads every task's record, which is cheaper than keeping an index.
     pub fn invalidate_worker(&mut self, worker: WorkerIdx, now: Duration) -> Vec<(TaskId, AttemptId)> {
-        let id = self.workers[worker].id;
-        let involved =
-            self.attempts().filter(|(_, runner, it)| *runner == worker || it.replicas.contains(&id));
-        let involved: Vec<_> = involved.map(|(task, runner, _)| (task, runner)).collect();
-        for &(task, runner) in &involved {
-            self.cancel(task, runner, now);
-        }
+        let cancelled = self.cancel_attempts_involving(worker, now);
         let mut runs = Vec::new();
         for stage in self.graph.stages_with_runs() {
             let records = (0..).zip(&self.graph[stage].records);
@@ -220,8 +214,8 @@ impl Execution {
                 self.invalidate(task, now);
             }
         }
-        involved.into_iter().for_each(|(task, _)| self.requeue_if_stopped(task, now));
-        self.make_room_for_recovery(now);
+        cancelled.into_iter().for_each(|task| self.requeue_if_stopped(task, now));
+        self.preempt_waiting_readers(now);
         runs
     }
 

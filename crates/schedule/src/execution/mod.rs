@@ -9,6 +9,7 @@
 mod attempt_ids;
 mod batch_inputs;
 mod lineage;
+mod preemption;
 mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -174,6 +175,16 @@ impl Execution {
     pub fn cancel_all(&mut self, task: TaskId, now: Duration) {
         let runners: Vec<_> = self.runners(task).collect();
         runners.into_iter().for_each(|worker| self.cancel(task, worker, now));
+    }
+
+    /// Cancels the attempts that run on a worker or send it a replica. The caller must requeue their tasks.
+    pub fn cancel_attempts_involving(&mut self, worker: WorkerIdx, now: Duration) -> Vec<TaskId> {
+        let id = self.workers[worker].id;
+        let involved =
+            self.attempts().filter(|(_, runner, it)| *runner == worker || it.replicas.contains(&id));
+        let involved: Vec<_> = involved.map(|(task, runner, _)| (task, runner)).collect();
+        involved.iter().for_each(|&(task, runner)| self.cancel(task, runner, now));
+        involved.into_iter().map(|(task, _)| task).collect()
     }
 
     /// Queues a task again if its last attempt has ended through no fault of its own.

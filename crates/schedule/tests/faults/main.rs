@@ -4,6 +4,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod exclusions;
 mod losses;
 mod slow;
 mod world;
@@ -228,11 +229,16 @@ fn a_minority_lost_one_by_one_does_not_use_up_the_retries() {
 
 #[test]
 fn a_worker_with_a_bad_disk_is_given_up() {
-    for (health, within_ms) in [(Health::FullDisk, 20_000), (Health::HungDisk, 50_000)] {
+    for (health, within_ms, are_runs_recomputed) in
+        [(Health::FullDisk, 20_000, false), (Health::HungDisk, 50_000, true)]
+    {
         let mut world = grid();
         world.plan_fault(2_000, Fault::Illness(5, health));
         world.run().unwrap();
-        assert_eq!(world.schedule.report().redone.lost_workers, ["w5"]);
+        let report = world.schedule.report();
+        let excluded = report.excluded_workers.iter().map(|it| (&*it.id, it.are_runs_recomputed));
+        assert_eq!(Vec::from_iter(excluded), [("w5", are_runs_recomputed)]);
+        assert_eq!(report.redone.lost_workers, [""; 0]);
         assert!(world.now_ms < within_ms, "{health:?} took {} ms", world.now_ms);
     }
 }

@@ -14,41 +14,44 @@ const TASK_TIME: Duration = Duration::from_millis(100);
 const FIRST: WorkerId = WorkerId(0);
 
 /// Four workers, 40 map tasks whose input all can read, and 40 reduce tasks.
-struct Script {
-    schedule: Schedule,
-    now: Duration,
+pub struct Script {
+    pub schedule: Schedule,
+    pub now: Duration,
 }
 
 impl Script {
-    fn new() -> Self {
-        let members: Vec<Member> = (0..4).map(|id| member(id, id, 1)).collect();
-        let mut input = table(&members, 1, 40, ByteCount::mib(1));
+    pub fn new() -> Self {
+        Self::with_members(&Vec::from_iter((0..4).map(|id| member(id, id, 1))))
+    }
+
+    pub fn with_members(members: &[Member]) -> Self {
+        let mut input = table(members, 1, 40, ByteCount::mib(1));
         let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
         input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
         let plan = plan(input, vec![exchange(40, &[])]);
         Self {
-            schedule: Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO),
+            schedule: Schedule::new(JobId(1), 1, plan.into(), members, Duration::ZERO),
             now: Duration::ZERO,
         }
     }
 
-    fn pass(&mut self, time: Duration) {
+    pub fn pass(&mut self, time: Duration) {
         self.now += time;
         self.schedule.tick(self.now);
     }
 
-    fn take(&mut self, worker: WorkerId) -> Option<Task> {
+    pub fn take(&mut self, worker: WorkerId) -> Option<Task> {
         self.schedule.next_task(worker, false, self.now)
     }
 
-    fn seal(&mut self, worker: WorkerId, task: &Task) {
+    pub fn seal(&mut self, worker: WorkerId, task: &Task) {
         let stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
         let sealed = Sealed::new(task, task.covers.clone(), Vec::new(), stats);
         self.schedule.sealed(worker, sealed, self.now);
     }
 
     /// Each of these workers runs a task if it is given one. Returns the tasks.
-    fn round(&mut self, workers: &[u64]) -> Vec<Task> {
+    pub fn round(&mut self, workers: &[u64]) -> Vec<Task> {
         let take = |&id: &u64| Some((WorkerId(id), self.take(WorkerId(id))?));
         let tasks: Vec<_> = workers.iter().filter_map(take).collect();
         self.pass(TASK_TIME);
@@ -56,7 +59,7 @@ impl Script {
         tasks.into_iter().map(|(_, task)| task).collect()
     }
 
-    fn finish(&mut self, workers: &[u64]) -> Vec<Task> {
+    pub fn finish(&mut self, workers: &[u64]) -> Vec<Task> {
         let mut tasks = Vec::new();
         while self.schedule.outcome().is_none() {
             tasks.extend(self.round(workers));
@@ -68,6 +71,12 @@ impl Script {
     fn slow_down_first(&mut self, serving_bytes_per_second: u64) {
         let slowness = Slowness { measure: Measure::Link, rate: 1, peer_rate: 10, serving_bytes_per_second };
         self.schedule.set_slow_workers(&[(FIRST, slowness)], self.now);
+    }
+
+    #[track_caller]
+    pub fn check_that_nobody_was_dropped(&self) {
+        let report = self.schedule.report();
+        assert_eq!((report.redone.lost_workers, report.excluded_workers), (Vec::new(), Vec::new()));
     }
 
     fn dropped_runs(&mut self) -> usize {
@@ -119,7 +128,7 @@ fn losing_to_speculative_attempts_does_not_cost_a_worker_its_runs() {
     }
     assert_eq!(script.dropped_runs(), 0);
     script.finish(&[0, 1, 2, 3]);
-    assert_eq!(script.schedule.redone().lost_workers, [""; 0]);
+    script.check_that_nobody_was_dropped();
 }
 
 #[test]
@@ -136,5 +145,5 @@ fn scattered_failures_of_a_link_that_works_in_between_exclude_nobody() {
         script.round(&[0, 1, 2, 3]);
     }
     script.finish(&[0, 1, 2, 3]);
-    assert_eq!(script.schedule.redone().lost_workers, [""; 0]);
+    script.check_that_nobody_was_dropped();
 }

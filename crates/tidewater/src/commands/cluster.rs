@@ -96,6 +96,10 @@ struct Facts {
     draining: bool,
     /// None unless it has been found slow.
     slow: Option<Slow>,
+    /// None unless a job has done without it lately, although it is alive.
+    excluded: Option<Excluded>,
+    /// None unless it is down.
+    down_for_s: Option<u64>,
     label: String,
     cores: u32,
     memory_bytes: ByteCount,
@@ -109,6 +113,14 @@ struct Slow {
     resource: Resource,
     /// The resource's rate as a share of that of the other workers.
     relative_rate: f64,
+}
+
+#[derive(Serialize)]
+struct Excluded {
+    job: String,
+    reason: String,
+    /// Zero while the job is running.
+    ended_s_ago: u64,
 }
 
 /// What this machine knows of a local worker.
@@ -151,6 +163,12 @@ impl Status {
                 slow: worker
                     .slowness
                     .map(|it| Slow { resource: it.measure.resource(), relative_rate: it.relative_rate() }),
+                excluded: worker.exclusion.as_ref().map(|it| Excluded {
+                    job: it.job.to_string(),
+                    reason: it.reason.clone(),
+                    ended_s_ago: it.ago.as_secs(),
+                }),
+                down_for_s: worker.down_for.map(|time| time.as_secs()),
                 label: worker.member.label.clone(),
                 cores: worker.member.cores,
                 memory_bytes: worker.member.memory,
@@ -163,7 +181,9 @@ impl Status {
         let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
         let mut warnings: Vec<_> =
             cluster.and_then(Cluster::quorum_risk).iter().map(QuorumRisk::to_string).collect();
-        warnings.extend(cluster.iter().flat_map(|cluster| &cluster.workers).filter_map(slowness_warning));
+        for worker in cluster.iter().flat_map(|cluster| &cluster.workers) {
+            warnings.extend(slowness_warning(worker).into_iter().chain(exclusion_warning(worker)));
+        }
         let mut status = Self {
             cluster_id: id.map(|id| id.to_string()),
             term,
@@ -198,6 +218,7 @@ impl Status {
             let state = match worker.state {
                 WorkerState::Down => "down",
                 _ if worker.facts.as_ref().is_some_and(|facts| facts.draining) => "draining",
+                _ if worker.facts.as_ref().is_some_and(|facts| facts.excluded.is_some()) => "excluded",
                 _ if worker.leader => "leader",
                 _ if worker.facts.as_ref().is_some_and(|facts| facts.slow.is_some()) => "slow",
                 WorkerState::Up => "up",
@@ -234,4 +255,13 @@ fn slowness_warning(worker: &WorkerStatus) -> Option<String> {
         slowness.measure.resource(),
         percent(slowness.relative_rate())
     ))
+}
+
+fn exclusion_warning(worker: &WorkerStatus) -> Option<String> {
+    let exclusion = worker.exclusion.as_ref()?;
+    let when = match exclusion.ago.as_secs() {
+        0 => "does without it".into(),
+        seconds => format!("did without it until {} ago", duration(seconds as f64)),
+    };
+    Some(format!("{} is alive, but job {} {when}: {}", worker.member.id, exclusion.job, exclusion.reason))
 }

@@ -25,12 +25,20 @@ pub struct Progress {
     last_line: Instant,
     lost_workers: usize,
     slow_workers: usize,
+    excluded_workers: usize,
 }
 
 impl Progress {
     pub fn new(deadline: Option<Deadline>) -> Self {
         let screen = (!ProgressDrawTarget::stderr().is_hidden()).then(Screen::default);
-        Self { deadline, screen, last_line: Instant::now(), lost_workers: 0, slow_workers: 0 }
+        Self {
+            deadline,
+            screen,
+            last_line: Instant::now(),
+            lost_workers: 0,
+            slow_workers: 0,
+            excluded_workers: 0,
+        }
     }
 
     pub fn show(&mut self, report: &JobReport) {
@@ -46,6 +54,10 @@ impl Progress {
             ));
         }
         self.slow_workers = report.slow_workers.len();
+        for worker in report.excluded_workers.iter().skip(self.excluded_workers) {
+            self.say(&format!("Excluded {}, which is alive: {}.", worker.id, worker.reason));
+        }
+        self.excluded_workers = report.excluded_workers.len();
         let outlook = outlook(report, self.deadline.map(Deadline::seconds_away));
         let gap = Duration::from_secs(report.seconds as u64 / 10).clamp(LINE_GAPS[0], LINE_GAPS[1]);
         match &mut self.screen {

@@ -147,6 +147,9 @@ fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
     let (tasks, backups) = (count(redone.tasks, "task"), count(redone.backup_attempts, "backup attempt"));
     facts.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
     facts.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
+    facts.extend(report.excluded_workers.iter().map(|worker| {
+        ("excluded", format!("{} after {}: {}", worker.id, duration(worker.at_s), worker.reason))
+    }));
     facts.extend(report.coverage.as_ref().map(|receipt| ("coverage", coverage(receipt))));
     facts
 }

@@ -66,6 +66,7 @@ impl Jobs {
             self.clearing = Some((cx.awake, room));
         }
         self.running.remove(&id);
+        self.exclusions.job_ended(id, |other| self.running.contains_key(&other));
         self.ending.remove(&id);
         self.queue_has_changed = true;
     }

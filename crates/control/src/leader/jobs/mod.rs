@@ -1,11 +1,13 @@
 //! Which jobs run, whose task a free slot gets, and when a job is over.
 //!
-//! Each running job has a [`Schedule`], which knows its tasks and nothing of other jobs. A free slot
-//! goes to the job with the fewest attempts under way, so a small job waits for one task of a rollup
-//! to end, and never for the rollup. If even that takes long, the rollup's youngest attempt is preempted.
+//! Each running job has a [`Schedule`], which knows its tasks and nothing of other jobs. A free slot goes to
+//! the job with the fewest attempts under way, and jobs with equally few take turns. So every job gets a fair
+//! share of the slots, even when there are more jobs than slots. A job that waits long for its first slot
+//! preempts an attempt of a larger one.
 
 mod admission;
 mod crashes;
+mod exclusions;
 mod running;
 mod slow;
 
@@ -22,6 +24,7 @@ use tidewater_model::{
 };
 use tidewater_schedule::{Finished, Schedule, SchedulerAction};
 
+use self::exclusions::Exclusions;
 use self::running::Running;
 use super::links::{Link, Links};
 use super::reports::{self, WorkerLists};
@@ -36,8 +39,6 @@ const BETWEEN_RECAPS: Duration = Duration::from_secs(2);
 
 /// How long a job with tasks to run may have no slot at all before one is taken from another job.
 const PREEMPTION_DELAY: Duration = Duration::from_millis(200);
-/// A job with fewer attempts is never preempted, so a stream of small jobs cannot keep it from ending.
-const MIN_ATTEMPTS_TO_PREEMPT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Jobs {
@@ -48,6 +49,7 @@ pub(super) struct Jobs {
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
     pub worker_lists: WorkerLists,
+    pub exclusions: Exclusions,
     /// When a job ended, and the disk that will be free once its runs have been removed.
     clearing: Option<(Duration, ByteCount)>,
     /// Crash reports that the log could not take when they came.
@@ -78,6 +80,7 @@ impl Jobs {
     }
 
     pub fn worker_lost(&mut self, cx: &Context, worker: WorkerId, link: &Link) {
+        self.exclusions.forget(worker);
         for (id, job) in &mut self.running {
             job.attempts =
                 job.attempts.saturating_sub(link.attempts.iter().filter(|(of, _)| of == id).count());
@@ -197,6 +200,7 @@ impl Jobs {
         // The members may have changed since the job was accepted.
         let labels = if saves(cx, id) { cx.catalog.members.check_labels() } else { Ok(()) };
         let outcome = outcome.and_then(|finished| labels.and_then(|()| fits_in_log(finished)));
+        self.running.get(&id).inspect(|job| self.exclusions.follow(id, &job.schedule, cx.awake));
         let mut report = self.report(cx, links, id);
         self.worker_lists.set_aside(id, &mut report);
         let ending = reports::ending(cx, id, report, outcome);
@@ -208,6 +212,7 @@ impl Jobs {
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.awake));
         self.preempt_for_starved_jobs(cx);
         self.recap(cx);
+        self.running.iter().for_each(|(&id, job)| self.exclusions.follow(id, &job.schedule, cx.awake));
         let overdue =
             cx.catalog.jobs.all_open().filter_map(|open| Some((open.job.id, self.overdue(cx, open)?)));
         for (id, failure) in overdue.collect::<Vec<_>>() {
@@ -219,20 +224,19 @@ impl Jobs {
     fn preempt_for_starved_jobs(&mut self, cx: &Context) {
         let mut wanted_slots = Vec::new();
         for (id, job) in &mut self.running {
-            let wants_a_slot = job.attempts == 0 && !self.ending.contains(id);
-            let workers = if wants_a_slot { job.schedule.wanted_workers() } else { Vec::new() };
+            let workers = if self.ending.contains(id) { Vec::new() } else { job.schedule.wanted_workers() };
             if workers.is_empty() {
                 job.starved_since = None;
             } else if cx.awake >= *job.starved_since.get_or_insert(cx.awake) + PREEMPTION_DELAY {
                 job.starved_since = None;
-                wanted_slots.push(workers);
+                wanted_slots.push((*id, workers));
             }
         }
-        let largest = self.running.values_mut().max_by_key(|job| job.attempts);
-        let Some(largest) = largest else { return };
-        let spare = (largest.attempts + 1).saturating_sub(MIN_ATTEMPTS_TO_PREEMPT);
-        for workers in wanted_slots.iter().take(spare) {
-            largest.schedule.yield_slot(workers, cx.awake);
+        let mut largest_first: Vec<_> = self.running.iter_mut().collect();
+        largest_first.sort_by_key(|(_, job)| Reverse(job.attempts));
+        for (id, workers) in wanted_slots {
+            let mut others = largest_first.iter_mut().filter(|(other, _)| **other != id);
+            others.any(|(_, job)| job.schedule.yield_slot(&workers, cx.awake));
         }
     }
 
@@ -288,6 +292,7 @@ impl Jobs {
                 timed_from: cx.age(id),
                 begun_before: Begun::default(),
  earlier_timeline: Timeline::default(),
+                served_at: cx.awake,
                 starved_since: None,
                 slow_workers: Vec::new(),
             };
@@ -324,8 +329,8 @@ impl Jobs {
         while let Some(link) = links.get_mut(worker).filter(|link| link.is_ready())
             && let busy = link.attempts.len() + link.stopping.len()
             && busy < room
-            && let Some(next) =
-                (0..jobs.len()).min_by_key(|&at| (jobs[at].1.attempts, Reverse(jobs[at].1.accepted)))
+            && let Some(next) = (0..jobs.len())
+                .min_by_key(|&at| (jobs[at].1.attempts, jobs[at].1.served_at, jobs[at].1.accepted))
         {
             let job = &mut *jobs[next].1;
             let Some(task) = job.schedule.next_task(worker, busy >= slots, cx.awake) else {
@@ -333,6 +338,7 @@ impl Jobs {
                 continue;
             };
             job.attempts += 1;
+            job.served_at = cx.awake;
             link.attempts.insert((task.job, task.attempt));
             links.order(
                 worker,

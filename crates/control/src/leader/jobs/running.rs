@@ -31,7 +31,9 @@ pub(super) struct Running {
     /// What earlier leaders had handed out, and when it ran, as the workers remember it.
     pub begun_before: Begun,
     pub earlier_timeline: Timeline,
-    /// Since when it has had tasks to run, and no attempt.
+    /// When it was last given a slot, or else when it started.
+    pub served_at: Duration,
+    /// Since when it has had tasks to run, and no working attempt.
     pub starved_since: Option<Duration>,
     pub slow_workers: Vec<SlowWorkerReport>,
 }
@@ -46,7 +48,7 @@ impl Running {
     pub fn date_losses(&mut self, id: JobId, age: Duration) {
         for worker in self.redone().lost_workers {
             self.inherited.lost_at_s.entry(worker).or_insert_with_key(|worker| {
-                tracing::warn!(job = %id, %worker, "job lost a worker, and redoes its work");
+                tracing::warn!(job = %id, %worker, "job lost a worker that died or restarted, and redoes its work");
                 age.as_secs_f64()
             });
         }
@@ -55,6 +57,7 @@ impl Running {
     pub fn report(&self) -> JobReport {
         let timed_from_s = self.timed_from.as_secs_f64();
         let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
+        report.excluded_workers.iter_mut().for_each(|worker| worker.at_s += timed_from_s);
         report.slow_workers.clone_from(&self.slow_workers);
         self.begun().complete(&mut report);
         self.earlier_timeline.complete(&mut report);

@@ -18,7 +18,7 @@ export function jobPage(cluster, job, report, choices) {
     hasRun && stages(job, report),
     h('div.columns',
       h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql))),
-      hasRun && h('div.column', losses(report), slowWorkers(report), slowestTasks(report), hotKeys(report), receipt(report))),
+      hasRun && h('div.column', losses(report), excludedWorkers(report), slowWorkers(report), slowestTasks(report), hotKeys(report), receipt(report))),
   ];
 }
 
@@ -82,7 +82,7 @@ function losses({ redone, input, state, taken_over_at_s: takenOver }) {
   }
   return card('losses', 'Lost and redone', null,
     facts('figures', [
-      ['Workers lost', number(lost.length)],
+      ['Workers lost', number(lost.length), lost.length > 0 && 'died, restarted or fell silent'],
       ['Tasks redone', number(tasks), backups > 0 && `and ${count(backups, 'backup attempt')}`],
       ['Read again', bytes(again), `${+((100 * again) / (input.bytes || 1)).toFixed(1)}% of the input`],
     ]),
@@ -90,6 +90,12 @@ function losses({ redone, input, state, taken_over_at_s: takenOver }) {
       moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))),
     takenOver != null && state !== 'succeeded'
       && h('p', h('small', 'Work that was lost together with a leader is not counted until the job has succeeded.')));
+}
+
+function excludedWorkers({ excluded_workers: excluded }) {
+  const row = ({ id, reason, are_runs_recomputed: isRedone, at_s: time }) =>
+    h('li', h('small', `after ${duration(Math.round(time))}`), h('span', h('b', id), ` got no more tasks${isRedone ? ', and its work was redone' : ''}: ${reason}.`));
+  return excluded.length > 0 && card('losses', 'Excluded workers', h('small', 'alive, but not used'), h('ul', excluded.map(row)));
 }
 
 function slowWorkers({ slow_workers: slow }) {

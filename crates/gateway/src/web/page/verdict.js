@@ -1,7 +1,7 @@
 // What is wrong, worst first, in sentences. Whoever has just been woken should need nothing else.
 
 import { h } from './dom.js';
-import { isShortOfDisk } from './workers.js';
+import { exclusion, isShortOfDisk } from './workers.js';
 import { clock, count, duration, jobName, number, percent, some } from './words.js';
 
 /** A failure stays at the top of the page for this long, unless a later job has made up for it. */
@@ -97,9 +97,11 @@ function workers({ workers, open }) {
   const spare = workers.filter(worker => worker.health !== 'down').length - Math.floor(workers.length / 2) - 1;
   const redone = open.some(job => job.lost_workers) ? 'The others are redoing the lost work. ' : '';
   const margin = spare > 0 ? `The majority can spare ${number(spare)} more.` : 'One more, and there is no majority.';
+  const excluded = workers.find(worker => worker.excluded);
   return [
     ...group(worker => worker.health === 'down', 'down', redone + margin),
     ...group(worker => worker.health === 'silent', 'silent', 'Jobs have begun to do without them.'),
+    ...group(worker => worker.excluded, 'excluded', excluded && exclusion(excluded)),
     ...['processor', 'disk', 'link'].flatMap(resource => group(worker => worker.slow?.resource === resource,
       `held back by a slow ${resource}`, 'Slow workers get no tasks until they recover.')),
     ...group(isShortOfDisk, 'short of disk', 'Less than a tenth is free.'),

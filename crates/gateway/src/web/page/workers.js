@@ -3,7 +3,7 @@
 import { along, card, facts, h, meter, tabs } from './dom.js';
 import { bytes, count, duration, number, percent } from './words.js';
 
-const HEALTHS = ['up', 'joining', 'draining', 'slow', 'silent', 'down'];
+const HEALTHS = ['up', 'joining', 'draining', 'excluded', 'slow', 'silent', 'down'];
 /** Up to this many, a square is large enough for its worker's name. */
 const MOST_NAMED = 40;
 
@@ -56,7 +56,7 @@ function received(report) {
 
 function mostTelling(workers, scale, cluster) {
   if (scale) return workers.filter(isMeasured).sort((a, b) => scale.share(b) - scale.share(a))[0];
-  return workers.find(worker => worker.health === 'down') ?? workers.find(worker => worker.health === 'slow')
+  return ['down', 'excluded', 'slow'].map(state => workers.find(worker => worker.health === state)).find(Boolean)
     ?? workers.find(worker => worker.id === cluster.leader);
 }
 
@@ -75,12 +75,17 @@ function spread(workers, scale) {
     h('span', `median ${percent(shares[shares.length >> 1])}, most ${percent(shares.at(-1))}`));
 }
 
+export function exclusion({ id, excluded: { job, reason, ended_s_ago: ago } }) {
+  return `${id} is alive, but job ${job.slice(0, 8)} ${ago ? `did without it until ${duration(ago)} ago` : 'does without it'}: ${reason}.`;
+}
+
 function details(worker, cluster) {
   const state = worker.health === 'down' && worker.down_for_s != null ? `down for ${duration(worker.down_for_s)}`
     : worker.health === 'slow' ? `slow ${worker.slow.resource}, ${percent(worker.slow.relative_rate)} of the others’ rate`
     : worker.id === cluster.leader && !cluster.isStale ? `leader, term ${cluster.term}` : worker.health;
   return h('div.details',
     h('p', h('b', worker.id), h('span.badge', { class: worker.health }, state), h('code', worker.address), h('small', worker.label)),
+    worker.excluded && h('p.reason', exclusion(worker)),
     isMeasured(worker) && worker.health !== 'down' ? facts('gauges', [
       ['Memory', [meter(SCALES.Memory.share(worker)), `${bytes(worker.rss_bytes)} of ${bytes(worker.memory_bytes)}`], `peak ${bytes(worker.peak_rss_bytes)}`],
       ['Disk', [meter(diskUsed(worker)), `${bytes(worker.free_disk_bytes)} free`], `of ${bytes(worker.disk_bytes)}`],
