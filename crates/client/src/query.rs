@@ -8,7 +8,7 @@ use tidewater_control::protocol::{
 };
 use tidewater_format::{Allowed, Open, Source};
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
-use tidewater_plan::{Overrides, Planned};
+use tidewater_plan::{Estimate, Overrides, Planned};
 use tidewater_scans::Night;
 use tidewater_sql::{Explain, Statement};
 use xxhash_rust::xxh3::xxh3_64;
@@ -110,15 +110,15 @@ impl Query {
         self.bound.as_ref().is_some_and(|bound| matches!(bound.statement.explain, Explain::Plan))
     }
 
-    /// The explanation of the plan for workers that need not exist.
-    pub async fn explain_for(
+    /// Plans for workers that need not exist.
+    pub async fn plan_for(
         mut self,
         workers: Vec<Member>,
         speeds: Speeds,
         options: Options,
-    ) -> Result<String> {
+    ) -> Result<Planned> {
         let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
-        Ok(self.plan(bound, None, workers, speeds, false, options).await?.explanation)
+        self.plan(bound, None, workers, speeds, false, options).await
     }
 
     async fn plan(
@@ -130,6 +130,9 @@ impl Query {
         is_encrypted: bool,
         options: Options,
     ) -> Result<Planned> {
+        if options.overrides.input_size.is_some() && bound.statement.explain != Explain::Plan {
+            return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
+        }
         let request = JobRequest {
             sql: self.sql,
             query: bound.statement.query,
@@ -159,6 +162,10 @@ impl Prepared {
     /// The stages, ranges, levels and memory plan, with the reason for each choice.
     pub fn explanation(&self) -> &str {
         &self.planned.explanation
+    }
+
+    pub fn estimate(&self) -> Estimate {
+        self.planned.estimate
     }
 }
 

@@ -60,7 +60,7 @@ pub(crate) fn fingerprint(
     options: &Options,
 ) -> Fingerprint {
     let digest = |bytes: &[u8]| xxh3_64(bytes) as u32;
-    let Overrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
+    let Overrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress, .. } =
         options.overrides;
     let overrides = (fan_in, levels, merge_on_reducers, task_memory, split_size, compress);
     Fingerprint {

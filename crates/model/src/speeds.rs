@@ -1,20 +1,43 @@
-//! How fast a worker's link and disk are, for the planner's cost model.
+//! The limits of a worker's link and disk, as an operator states them for the planner's cost model.
 
 use serde::{Deserialize, Serialize};
 
-/// A speed that is not known is `None`, and the planner then assumes that it is not the limit.
+use crate::ByteCount;
+
+/// A limit that has not been stated is `None`. It is then that of an ordinary server, with a link of
+/// 10 Gbit/s and a SATA SSD.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Speeds {
     /// In each direction.
     pub link_bytes_per_s: Option<u64>,
-    /// For large sequential writes.
+    /// For reading, and again for writing.
     pub disk_bytes_per_s: Option<u64>,
-    /// For small random reads, many at once.
-    pub disk_reads_per_s: Option<u64>,
+    pub disk_operations_per_s: Option<u64>,
 }
 
 impl Speeds {
-    /// The median of each speed over the workers that know it. One slow worker does not change the plan.
+    pub fn link(self) -> ByteCount {
+        ByteCount(self.link_bytes_per_s.unwrap_or(1_250_000_000).max(1))
+    }
+
+    pub fn disk(self) -> ByteCount {
+        ByteCount(self.disk_bytes_per_s.unwrap_or(500_000_000).max(1))
+    }
+
+    pub fn iops(self) -> u64 {
+        self.disk_operations_per_s.unwrap_or(50_000).max(1)
+    }
+
+    /// Takes from `other` the limits that this does not state.
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            link_bytes_per_s: self.link_bytes_per_s.or(other.link_bytes_per_s),
+            disk_bytes_per_s: self.disk_bytes_per_s.or(other.disk_bytes_per_s),
+            disk_operations_per_s: self.disk_operations_per_s.or(other.disk_operations_per_s),
+        }
+    }
+
+    /// The median of each limit over the workers that state it.
     pub fn median(workers: &[Self]) -> Self {
         let median = |speed: fn(&Self) -> Option<u64>| {
             let mut known: Vec<u64> = workers.iter().filter_map(speed).collect();
@@ -24,7 +47,7 @@ impl Speeds {
         Self {
             link_bytes_per_s: median(|worker| worker.link_bytes_per_s),
             disk_bytes_per_s: median(|worker| worker.disk_bytes_per_s),
-            disk_reads_per_s: median(|worker| worker.disk_reads_per_s),
+            disk_operations_per_s: median(|worker| worker.disk_operations_per_s),
         }
     }
 }

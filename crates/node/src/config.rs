@@ -28,6 +28,8 @@ pub struct Config {
     pub label: Option<String>,
     /// The most bytes of data a second, each way.
     pub network_rate: Option<ByteCount>,
+    /// The limits that the operator has stated, for the planner.
+    pub speeds: tidewater_model::Speeds,
     /// The operator's word that the data folder is not an old copy, so that the worker may vote at once.
     pub trust_disk: bool,
     /// After SIGTERM, how long it may wait for the jobs that need it.

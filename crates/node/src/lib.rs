@@ -175,7 +175,8 @@ async fn live(
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| tell(&events, found));
 
-    let speeds = Speeds { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..Speeds::default() };
+    let paced = Speeds { link_bytes_per_s: config.network_rate.map(|rate| rate.0), ..Speeds::default() };
+    let speeds = paced.or(config.speeds);
     let hands = Hands::start(
         memory.slots,
         executors.clone(),

@@ -1,11 +1,12 @@
 //! A plan in words: its stages, its memory, and the reason for each choice.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use tidewater_model::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Speeds, Splits};
+use tidewater_model::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Speeds};
 use tidewater_sql::Sieve;
 
+use crate::cost::{Cluster, Estimate};
 use crate::sample::Sample;
-use crate::shape::{Cluster, Shaped, Topology};
+use crate::shape::{Shaped, Topology};
 use crate::strategy::{Strategy, size};
 use crate::{Program, Purpose, Shares};
 
@@ -23,81 +24,87 @@ fn counted(count: u32, what: &str) -> String {
     format!("{count} {what}{}", if count == 1 { "" } else { "s" })
 }
 
-pub fn explain(
-    plan: &JobPlan,
-    program: &Program,
-    sample: &Sample,
-    strategy: &Strategy,
-    shaped: &[Shaped],
-    worker: &Member,
-    cluster: Cluster,
-) -> String {
-    let mut lines = vec![
-        format!(
-            "Input: {} in {}, about {} rows",
-            plan.input.size(),
-            counted(plan.input.files.len() as u32, "file"),
-            amount(sample.input_rows)
-        ),
-        format!(
-            "Cluster: {} to take tasks, running {} at once",
-            counted(cluster.workers, "worker"),
-            counted(cluster.slots, "task")
-        ),
-        speeds(cluster.speeds),
-        format!(
-            "Estimates come from a sample of {} rows. The job needs about {} of disk.",
-            amount(sample.sampled_rows as f64),
-            plan.disk
-        ),
-        String::new(),
-        format!(
-            "Stage map: {} of about {}",
-            counted(Splits::of(&plan.input).count(), "split"),
-            plan.input.split_size
-        ),
-        "  Splits are many to a worker, so that fast workers take more and lost work is redone by many."
-            .into(),
-    ];
-    lines.extend(
-        inferred_types(&plan.input, program)
-            .into_iter()
-            .chain(pruning(&plan.input, program))
-            .chain(groups(program, sample))
-            .chain(strategy.reasons.iter().cloned())
-            .map(|line| format!("  {line}")),
-    );
-    lines.push(match program.compresses {
+pub struct Explanation<'a> {
+    pub plan: &'a JobPlan,
+    pub program: &'a Program,
+    pub sample: &'a Sample,
+    pub strategy: &'a Strategy,
+    pub shaped: &'a [Shaped<'a>],
+    /// The worker with the least memory for a task.
+    pub worker: &'a Member,
+    pub cluster: Cluster,
+    pub splits: u32,
+    pub estimate: Estimate,
+}
+
+impl Explanation<'_> {
+    pub fn text(&self) -> String {
+        let &Self { plan, program, sample, strategy, shaped, worker, cluster, splits, estimate } = self;
+        let mut lines = vec![
+            format!(
+                "Input: {} in {}, about {} rows",
+                sample.input_bytes,
+                counted(plan.input.files.len() as u32, "file"),
+                amount(sample.input_rows)
+            ),
+            format!(
+                "Cluster: {} on {} to take tasks, running {} at once",
+                counted(cluster.workers, "worker"),
+                if cluster.shares_one_host { "one machine" } else { "separate machines" },
+                counted(cluster.slots, "task")
+            ),
+            speeds(cluster.speeds),
+            format!(
+                "Estimates come from a sample of {} rows. The job needs about {} of disk.",
+                amount(sample.sampled_rows as f64),
+                plan.disk
+            ),
+            format!(
+                "It is expected to take {:.1} s, to send {} over the network and to spill {}.",
+                estimate.seconds,
+                ByteCount(estimate.network_bytes),
+                ByteCount(estimate.spilled_bytes)
+            ),
+            String::new(),
+            format!("Stage map: {} of about {}", counted(splits, "split"), plan.input.split_size),
+            "  Splits are many to a worker, so that fast workers take more and lost work is redone by many."
+                .into(),
+        ];
+        lines.extend(
+            inferred_types(&plan.input, program).into_iter().chain(pruning(&plan.input, program))
+                .chain(groups(program, sample))
+                .chain(strategy.reasons.iter().cloned())
+                .map(|line| format!("  {line}")),
+        );
+        lines.push(match program.compresses {
         true => {
             "  Runs are compressed, which costs processor time and spares the network and the disk.".into()
         }
         false => "  Runs are packed, but not compressed: that pays only for whole rows that go to a disk or a network. See --compress.".into(),
     });
-    lines.push(memory(Shares::map(program)));
-    for shaped in shaped {
-        lines.extend(exchange(shaped, cluster));
-    }
-    let MemoryPlan { process, frames, serving, store, runs, spare, slots, task } =
-        MemoryPlan::divide(worker.memory, worker.cores);
-    let process = process + spare;
-    lines.push(format!(
+        lines.push(memory(Shares::map(program)));
+        for shaped in shaped {
+            lines.extend(exchange(shaped, cluster));
+        }
+        let MemoryPlan { process, frames, serving, store, runs, spare, slots, task } =
+            MemoryPlan::divide(worker.memory, worker.cores);
+        let process = process + spare;
+        lines.push(format!(
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
          This job's tasks use up to {} each, and spill what does not fit.",
         worker.memory, program.task_memory,
     ));
-    lines.join("\n") + "\n"
+        lines.join("\n") + "\n"
+    }
 }
 
 fn speeds(speeds: Speeds) -> String {
-    let rate = |rate: Option<u64>| rate.map_or("unknown".into(), |rate| format!("{}/s", ByteCount(rate)));
-    let reads = speeds
-        .disk_reads_per_s
-        .map_or(String::new(), |reads| format!(" or {} reads/s", amount(reads as f64)));
     format!(
-        "A typical worker's speeds: link {}, disk {}{reads}",
-        rate(speeds.link_bytes_per_s),
-        rate(speeds.disk_bytes_per_s)
+        "Each worker's limits: link {}/s, disk {}/s and {} operations a second",
+        speeds.link(),
+        speeds.disk(),
+        amount(speeds.iops() as f64)
     )
 }
 

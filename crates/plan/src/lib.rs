@@ -8,11 +8,11 @@
 mod cardinality;
 mod check;
 mod compression;
+mod cost;
 mod dividers;
 mod explain;
 mod memory;
 mod overhead;
-mod overlap;
 mod program;
 mod sample;
 mod scans;
@@ -27,13 +27,16 @@ use tidewater_model::{
 };
 use tidewater_sql::Query;
 
+pub use cost::Estimate;
 pub use memory::Shares;
 pub use program::{ExchangeProgram, Program, Purpose, Route, Work};
 pub use scans::plan_scans;
 
+use crate::cost::{Cluster, Load};
+use crate::explain::Explanation;
 use crate::overhead::{Overhead, refusal};
 use crate::sample::Sample;
-use crate::shape::Cluster;
+use crate::shape::Phase;
 use crate::strategy::Strategy;
 
 /// The code that evaluates expressions is resident while it runs, and counts against the cap.
@@ -52,6 +55,10 @@ pub struct Overrides {
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,
     pub compress: Option<bool>,
+    /// These take the place of the limits that the workers state.
+    pub speeds: Speeds,
+    /// Plans as if the input were this large. Such a plan can be explained, and must not be run.
+    pub input_size: Option<ByteCount>,
 }
 
 pub struct Request<'a> {
@@ -74,6 +81,7 @@ pub struct Planned {
     pub plan: JobPlan,
     /// What `EXPLAIN` prints.
     pub explanation: String,
+    pub estimate: Estimate,
 }
 
 /// Reads a sample of the input, so it blocks.
@@ -96,33 +104,41 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         slots: working.iter().map(Member::slots).sum(),
         memory: smallest.memory,
         run_memory: memory.runs,
-        speeds,
+        speeds: overrides.speeds.or(speeds),
         shares_one_host: !are_apart(workers),
     };
 
-    let size: ByteCount = source.files.iter().map(|file| file.size).sum();
+    let size = overrides.input_size.unwrap_or_else(|| source.files.iter().map(|file| file.size).sum());
     let spills = size.0 > memory.runs.0 * u64::from(cluster.workers);
     let compresses = overrides.compress.unwrap_or_else(|| spills || are_apart(workers));
     let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
-    let sample = Sample::take(&mut program, source, open, cluster.workers)?;
+    let sample = Sample::take(&mut program, source, open, cluster.workers)?.scaled_to(size);
     program.task_memory = Shares::beside_long_rows(task_memory, sample.longest_row_bytes);
 
     let split_size = overrides.split_size.unwrap_or_else(|| {
         cluster.split_size(size, sample.input_rows, task_memory).max(sample.min_split_size)
     });
     let input = tidewater_format::cut(source, split_size, open)?;
-    let splits = Splits::of(&input).count();
+    let splits = match overrides.input_size {
+        Some(size) => size.0.div_ceil(split_size.0).clamp(1, u32::MAX.into()) as u32,
+        None => Splits::of(&input).count(),
+    };
 
     let strategy = Strategy::choose(&sample, &mut program, splits);
     // Records that have been combined shrink too little to pay for it.
     program.compresses &= program.routes_by_value() || overrides.compress.is_some();
     let result = if program.query.limit().is_some() { 0.0 } else { sample.result_bytes() };
-    let shaped = shape::exchanges(&strategy.flows, cluster, splits, overrides);
+    let values = sample.input_rows * program.query.columns().fields().len() as f64;
+    let map = Phase { load: Load::scan(values, sample.column_bytes), tasks: splits };
+    let shaped = shape::exchanges(&strategy.flows, cluster, map, overrides);
+    let estimate = shape::estimate(&shaped, cluster, result);
     program.exchanges = shaped.iter().map(|shaped| shaped.program).collect();
     if let Some(order) = shaped.last().filter(|last| last.flow.purpose == Purpose::Order) {
         program.dividers = sample.sort_keys.dividers(order.exchange.ranges);
     }
+
+    program.job_seed = tidewater_aggregate::random_seed();
 
     // A job that lacks this much disk is refused, and none should be for a guess.
     let runs: f64 = shaped.iter().map(|shaped| shaped.stored_bytes).sum();
@@ -138,8 +154,18 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         expected: Expected { rows: sample.rows as u64, hottest: sample.hottest.clone() },
         destination,
     };
-    let explanation = explain::explain(&plan, &program, &sample, &strategy, &shaped, smallest, cluster);
-    Ok(Planned { plan, explanation })
+    let explanation = Explanation {
+        plan: &plan,
+        program: &program,
+        sample: &sample,
+        strategy: &strategy,
+        shaped: &shaped,
+        worker: smallest,
+        cluster,
+        splits,
+        estimate,
+    };
+    Ok(Planned { explanation: explanation.text(), plan, estimate })
 }
 
 /// Refuses a query that cannot run on workers with this `cap`. `memory_with` divides any cap as they would.

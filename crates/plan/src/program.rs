@@ -3,10 +3,14 @@
 //! Everything that decides *where* a record goes is fixed here, so that every attempt agrees on it.
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{Dictionary, Grouping, StreamId, random_seed};
+use tidewater_aggregate::{Dictionary, Grouping, StreamId};
 use tidewater_model::ByteCount;
 use tidewater_scans::Night;
 use tidewater_sql::Query;
+
+/// The sample is always hashed with this seed, so that the same input gives the same estimates and the same plan.
+/// Values that are chosen to collide under it can only spoil an estimate, or be taken for hot.
+const SAMPLE_SEED: u64 = 0x243f_6a88_85a3_08d3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
@@ -98,7 +102,7 @@ impl Purpose {
 impl Program {
     /// The seed of the hashes in [`Route::ByValue`].
     pub fn hot_seed(&self) -> u64 {
-        self.job_seed
+        SAMPLE_SEED
     }
 
     /// The part of such a hash that is kept. A value that shares it with a hot one only goes the slow way.
@@ -122,7 +126,7 @@ impl Program {
             task_memory,
             full_task_memory: task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),
-            job_seed: random_seed(),
+            job_seed: SAMPLE_SEED,
         }
     }
 

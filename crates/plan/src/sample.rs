@@ -39,6 +39,9 @@ const MAX_SHARE_THAT_MISSES_REPEATS: f64 = 0.1;
 pub struct Sample {
     pub sampled_rows: usize,
     pub input_rows: f64,
+    /// The size of the input, and of the columns that the query reads.
+    pub input_bytes: ByteCount,
+    pub column_bytes: f64,
     /// A row group is never divided, so splits that are smaller than this would often be empty.
     pub min_split_size: ByteCount,
     /// Of the input's rows, those that pass the filter.
@@ -203,6 +206,8 @@ impl Sample {
         Ok(Self {
             sampled_rows,
             input_rows: sample.estimated_rows as f64,
+            input_bytes: source.files.iter().map(|file| file.size).sum(),
+            column_bytes: sample.column_bytes.0 as f64,
             // A little less than a row group, so that no split gets two where one would do.
             min_split_size: ByteCount(sample.row_group_bytes.0 / 4 * 3),
             is_guess,
@@ -214,6 +219,18 @@ impl Sample {
             hottest: if is_guess { Hottest::default() } else { hottest },
             columns: (0..grouping.distinct_columns()).map(column).collect(),
         })
+    }
+
+    /// What the sample would say if it had been drawn from an input of this size.
+    pub fn scaled_to(self, input_bytes: ByteCount) -> Self {
+        let factor = input_bytes.0 as f64 / self.input_bytes.0.max(1) as f64;
+        Self {
+            input_bytes,
+            input_rows: self.input_rows * factor,
+            rows: self.rows * factor,
+            column_bytes: self.column_bytes * factor,
+            ..self
+        }
     }
 
     pub fn result_bytes(&self) -> f64 {

@@ -40,5 +40,9 @@ pub fn plan_scans(night: Night, destination: Destination) -> Result<Planned, Fai
         disk: ByteCount(night.rows.saturating_mul(BYTES_PER_SCAN * u64::from(destination.copies))),
         destination,
     };
-    Ok(Planned { plan, explanation: format!("Each of {} tasks writes one file.\n", night.files()) })
+    Ok(Planned {
+        plan,
+        explanation: format!("Each of {} tasks writes one file.\n", night.files()),
+        estimate: Default::default(),
+    })
 }

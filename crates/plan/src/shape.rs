@@ -8,14 +8,12 @@
 //!
 //! A reduce-side merge costs one more pass over the local disk, which a direct exchange needs as well when
 //! its buckets are too large. Another hop sends every byte again, but what can be combined shrinks on the way.
-//!
-//! A stage takes as long as the busiest of its cores, link and disk, as far as the workers know their speeds.
 
 use std::fmt;
 
-use tidewater_model::{ByteCount, Exchange, Level, Speeds};
+use tidewater_model::{ByteCount, Exchange, Level};
 
-use crate::overlap::Load;
+use crate::cost::{Cluster, Estimate, Load};
 use crate::strategy::Flow;
 use crate::{ExchangeProgram, Overrides, Purpose};
 
@@ -36,6 +34,8 @@ const FEW_RESULT_RANGES: f64 = 128.0;
 const SMALLEST_TASK_BYTES: u64 = 8 << 20;
 /// Unless it is so well compressed that it holds this many rows.
 const ROWS_WORTH_A_TASK: f64 = 1e6;
+/// A request costs about as much as fetching and reducing this many bytes.
+const BYTES_WORTH_A_REQUEST: f64 = (150 << 10) as f64;
 /// A merge task of a grid reads about this much.
 const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// A disk that reads less than this at a time is slower than one more pass over the data.
@@ -58,40 +58,30 @@ const SUB_BUCKET_ROWS: f64 = 8192.0;
 /// A sub-bucket's share of a merge's buffer. With less, blocks would be mostly headers.
 const MIN_SUB_BUCKET_BLOCK_BYTES: f64 = (3 << 10) as f64;
 
-// What things cost, fitted to one-core VMs. Only their ratios matter: see journal/cost-model.md.
-
-/// To write a byte, read it, send it and take it in.
-const BYTE_S: f64 = 13e-9;
-/// The same when the workers share a host, and no network device is involved.
-const LOOPBACK_BYTE_S: f64 = 5e-9;
-/// The part of either that a reduce task spends on a byte that it has already.
-const REDUCE_BYTE_S: f64 = 4e-9;
-/// A long read or write reaches the disk as operations of about this size.
-const BYTES_PER_DISK_OPERATION: f64 = (384 << 10) as f64;
-/// To write a byte to the local disk and read it back.
-const PASS_BYTE_S: f64 = 1.5e-9;
-/// To unpack a byte and sort it into other buckets, where that does not spare a later task the same work.
-const REPARTITION_BYTE_S: f64 = 3e-9;
-/// What a reduce-side merge loses on a byte, to its small blocks and to slow workers that keep a full share.
-const FIXED_SHARE_BYTE_S: f64 = 3.5e-9;
-const READ_S: f64 = 25e-6;
-/// To ask a source for a transfer.
-const SOURCE_S: f64 = 2e-3;
 /// For the leader to name one source to one task. It does this alone.
 const LISTING_S: f64 = 100e-9;
-/// To start a level's tasks and wait for the last.
-const LEVEL_S: f64 = 0.1;
+/// To start a stage's tasks and to hear of the last.
+const STAGE_S: f64 = 0.1;
+/// Slots fall idle one by one at the end of a stage, which so ends this many tasks later than an even split would.
+const TAIL_TASKS: f64 = 0.7;
+/// In a reduce-side merge a slow worker keeps most of its share, so its stages take this much longer.
+const FIXED_SHARE_SLOWDOWN: f64 = 1.15;
 
+/// Stages that run at the same time: a map or a reduce, and the merges that read its runs.
 #[derive(Clone, Copy, Debug)]
-pub struct Cluster {
-    pub workers: u32,
-    pub slots: u32,
-    /// The smallest worker's cap.
-    pub memory: ByteCount,
-    /// What each worker has for keeping runs off its disk.
-    pub run_memory: ByteCount,
-    pub speeds: Speeds,
-    pub shares_one_host: bool,
+pub struct Phase {
+    pub load: Load,
+    /// Of the map or the reduce.
+    pub tasks: u32,
+}
+
+impl Phase {
+    fn seconds(self, cluster: Cluster) -> f64 {
+        let tasks = f64::from(self.tasks);
+        let waves = tasks / f64::from(cluster.slots);
+        let tail = if waves > 1.0 { TAIL_TASKS / waves } else { 0.0 };
+        STAGE_S + cluster.seconds(self.load, tasks) * (1.0 + tail)
+    }
 }
 
 impl Cluster {
@@ -102,25 +92,6 @@ impl Cluster {
         let largest = task_memory.0.max(128 << 20).max(per_slot / MOST_SPLITS_PER_SLOT);
         let smallest = SMALLEST_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * ROWS_WORTH_A_TASK) as u64);
         ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(Overrides::SMALLEST_SPLIT.0), largest))
-    }
-
-    /// The time that the disks take to move `bytes`, which include `small_reads` separate places.
-    fn disk_seconds(self, bytes: f64, small_reads: f64) -> f64 {
-        let at_rate = |amount: f64, rate: Option<u64>| rate.map_or(0.0, |rate| amount / rate.max(1) as f64);
-        let operations = small_reads + bytes / BYTES_PER_DISK_OPERATION;
-        let seconds = at_rate(bytes, self.speeds.disk_bytes_per_s)
-            .max(at_rate(operations, self.speeds.disk_reads_per_s));
-        seconds / f64::from(self.workers)
-    }
-
-    /// The share of so many bytes of runs that does not fit in memory.
-    fn spilled_share(self, bytes: f64) -> f64 {
-        (1.0 - self.run_memory.0 as f64 * f64::from(self.workers) / bytes.max(1.0)).max(0.0)
-    }
-
-    /// The share of an exchange's bytes that are read by another worker than their holder.
-    fn remote_share(self) -> f64 {
-        1.0 - 1.0 / f64::from(self.workers)
     }
 
     /// The least fan-in with which this many levels reach every worker.
@@ -175,36 +146,61 @@ pub struct Shaped<'a> {
     pub level_bytes: Vec<f64>,
     /// What it writes to the disks.
     pub stored_bytes: f64,
-    pub seconds: f64,
+    /// The phase that writes its runs and merges them, and the phase that reduces them.
+    producer: Phase,
+    reducer: Phase,
+    /// Time that the loads of those phases do not account for.
+    overhead_s: f64,
     /// The topologies that were compared, each with its modelled time.
     pub considered: Vec<(Topology, f64)>,
     /// Whether the user's options ruled some out.
     pub is_overruled: bool,
 }
 
-/// Chooses each exchange's topology by itself.
-pub fn exchanges(flows: &[Flow], cluster: Cluster, splits: u32, overrides: Overrides) -> Vec<Shaped<'_>> {
-    let mut pieces = splits;
+impl Shaped<'_> {
+    fn seconds(&self, cluster: Cluster) -> f64 {
+        self.producer.seconds(cluster) + self.reducer.seconds(cluster) + self.overhead_s
+    }
+}
+
+/// Chooses the topology of each exchange in turn.
+pub fn exchanges(flows: &[Flow], cluster: Cluster, map: Phase, overrides: Overrides) -> Vec<Shaped<'_>> {
+    let mut producer = map;
     let choose = |flow| {
-        let shaped = Planner { flow, cluster, pieces }.choose(overrides);
-        pieces = shaped.exchange.ranges;
+        let shaped = Planner { flow, cluster, producer }.choose(overrides);
+        producer = shaped.reducer;
         shaped
     };
     flows.iter().map(choose).collect()
 }
 
-/// Plans one exchange, whose input is in `pieces` runs.
+/// Each exchange's producer includes the reducer of the exchange before, so only the last reducer is added.
+pub fn estimate(exchanges: &[Shaped], cluster: Cluster, result_bytes: f64) -> Estimate {
+    let last = exchanges.last().expect("a plan has an exchange").reducer;
+    let last = Phase { load: last.load + Load::write_result(result_bytes), ..last };
+    let phases = || exchanges.iter().map(|shaped| shaped.producer).chain([last]);
+    let overhead_s: f64 = exchanges.iter().map(|shaped| shaped.overhead_s).sum();
+    let total = phases().fold(Load::default(), |sum, phase| sum + phase.load);
+    Estimate {
+        seconds: overhead_s + phases().map(|phase| phase.seconds(cluster)).sum::<f64>(),
+        network_bytes: total.network_bytes as u64,
+        spilled_bytes: total.written_bytes as u64,
+    }
+}
+
+/// Plans one exchange, whose input is one run from each task of `producer`.
 #[derive(Clone, Copy)]
 struct Planner<'a> {
     flow: &'a Flow,
     cluster: Cluster,
-    pieces: u32,
+    producer: Phase,
 }
 
 /// The runs that one level of an exchange reads.
 #[derive(Clone, Copy)]
 struct Runs {
     count: f64,
+    records: f64,
     bytes: f64,
     /// After compression, as they are on the disk and on the network.
     stored_bytes: f64,
@@ -228,15 +224,16 @@ impl<'a> Planner<'a> {
             }
         };
         let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
-        let considered = candidates.iter().map(|shaped| (shaped.topology, shaped.seconds)).collect();
-        let best = candidates.into_iter().min_by(|a, b| a.seconds.total_cmp(&b.seconds));
+        let seconds = |shaped: &Shaped| shaped.seconds(self.cluster);
+        let considered = candidates.iter().map(|shaped| (shaped.topology, seconds(shaped))).collect();
+        let best = candidates.into_iter().min_by(|a, b| seconds(a).total_cmp(&seconds(b)));
         let is_overruled =
             overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
         Shaped { considered, is_overruled, ..best.expect("there is always a candidate") }
     }
 
     fn candidates(self, overrides: Overrides) -> Vec<Topology> {
-        let Self { flow, cluster, pieces, .. } = self;
+        let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         // Every worker must have enough of its own to be worth a task.
         let is_large = cluster.workers > 1
             && self.input().bytes >= (SMALLEST_TASK_BYTES * u64::from(cluster.workers)) as f64;
@@ -268,38 +265,42 @@ impl<'a> Planner<'a> {
     }
 
     fn input(self) -> Runs {
-        let Self { flow, pieces, .. } = self;
-        let bytes = flow.bytes(pieces.into(), flow.producer.combiner as f64);
-        let stored_bytes = bytes * flow.compression_ratio(pieces.into());
-        Runs { count: pieces.into(), bytes, stored_bytes, buffer: flow.producer.buffer as f64 }
+        let flow = self.flow;
+        let count = f64::from(self.producer.tasks);
+        let combiner = flow.producer.combiner as f64;
+        let bytes = flow.bytes(count, combiner);
+        let stored_bytes = bytes * flow.compression_ratio(count);
+        let records = flow.records(count, combiner);
+        Runs { count, records, bytes, stored_bytes, buffer: flow.producer.buffer as f64 }
     }
 
-    /// The load of `tasks` tasks that fetch `runs` over the network, with `requests` each, from `blocks`
-    /// separate places on the sources' disks. It includes writing the runs.
-    fn hop(self, runs: Runs, tasks: f64, requests: f64, blocks: f64) -> Load {
-        let cluster = self.cluster;
-        let slots = f64::from(cluster.slots);
-        // The other costs were fitted in proportion to `BYTE_S`, so the true cost matters only against a link's.
-        let is_paced_loopback = cluster.shares_one_host && cluster.speeds.link_bytes_per_s.is_some();
-        let byte_s = if is_paced_loopback { LOOPBACK_BYTE_S } else { BYTE_S };
-        let request_s = SOURCE_S * byte_s / BYTE_S;
-        let received = runs.stored_bytes * cluster.remote_share() / tasks.min(cluster.workers.into());
-        Load {
-            cpu_s: (runs.bytes * byte_s + tasks * requests * request_s) / tasks.min(slots)
-                + blocks * READ_S / slots,
-            link_s: cluster.speeds.link_bytes_per_s.map_or(0.0, |rate| received / rate.max(1) as f64),
-            disk_s: self.pass_disk_seconds(runs.stored_bytes, blocks),
-        }
+    /// The producer's load, with that of combining its records and writing them as `input`.
+    fn produce(self, input: Runs) -> Load {
+        self.producer.load + Load::aggregate(self.flow.combinable_records()) + self.write(input)
     }
 
-    /// The time that the disks take to write runs and to read them back from `blocks` separate places.
-    fn pass_disk_seconds(self, bytes: f64, blocks: f64) -> f64 {
-        self.cluster.disk_seconds(2.0 * bytes, blocks) * self.cluster.spilled_share(bytes)
+    fn write(self, runs: Runs) -> Load {
+        let spilled = runs.stored_bytes * self.cluster.spilled_share(runs.stored_bytes);
+        Load::encode(runs.records, runs.stored_bytes) + Load::disk_write(spilled)
+    }
+
+    /// Reading and decoding runs whose every spill is read in this many separate pieces.
+    fn read(self, runs: Runs, pieces_per_spill: f64) -> Load {
+        let spilled = self.cluster.spilled_share(runs.stored_bytes);
+        Load::decode(runs.records, runs.stored_bytes)
+            + Load::disk_read(runs.stored_bytes * spilled, runs.spills() * pieces_per_spill * spilled)
+    }
+
+    /// The work of reduce tasks on the records that they have read. Buckets that do not fit are spilled again.
+    fn reduce(self, runs: Runs, is_one_pass: bool) -> Load {
+        let bytes = runs.stored_bytes;
+        let second_pass = Load::disk_write(bytes) + Load::disk_read(bytes, 0.0);
+        Load::aggregate(runs.records) + if is_one_pass { Load::default() } else { second_pass }
     }
 
     /// A direct exchange, a grid or a tree.
     fn levels(self, topology: Topology, fan_in: u32) -> Shaped<'a> {
-        let Self { flow, cluster, pieces, .. } = self;
+        let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         let levels = topology.levels();
         let workers = f64::from(cluster.workers);
         let slots = f64::from(cluster.slots);
@@ -314,7 +315,7 @@ impl<'a> Planner<'a> {
         let mut merges = Vec::new();
         let mut level_bytes = Vec::new();
         let mut stored_bytes = runs.stored_bytes;
-        let mut seconds = 0.0;
+        let mut load = self.produce(runs);
         let mut parts = 1;
         let mut row_length = 1.0;
         for _ in 1..levels {
@@ -332,9 +333,11 @@ impl<'a> Planner<'a> {
             });
             let tasks = rows * waves * f64::from(parts);
             level_bytes.push(runs.bytes);
-            seconds +=
-                LEVEL_S + self.hop(runs, tasks, fan_in.into(), runs.spills() * f64::from(ways)).seconds();
+            load = load
+                + self.read(runs, ways.into())
+                + cluster.fetch(runs.stored_bytes, tasks * f64::from(fan_in));
             runs = self.merged(runs, rows * waves, parts);
+            load = load + self.write(runs);
             stored_bytes += runs.stored_bytes;
         }
 
@@ -343,16 +346,11 @@ impl<'a> Planner<'a> {
         let (buckets_per_range, is_one_pass) = self.buckets_for(runs, ranges, parts);
         let buckets = f64::from(buckets_per_range);
         level_bytes.push(runs.bytes);
-        let mut last_hop = self.hop(runs, ranges.into(), sources * buckets, runs.spills() * ways * buckets);
-        if !is_one_pass {
-            last_hop.cpu_s += runs.bytes * PASS_BYTE_S / slots;
-            last_hop.disk_s += cluster.disk_seconds(2.0 * runs.bytes, 0.0);
-        }
-        seconds += LEVEL_S + last_hop.seconds() + f64::from(ranges) * sources * LISTING_S;
-        // Many sources force few, long tasks, and a stage ends about one task later than an even split would.
-        let task_share = |ranges: u32| (slots / f64::from(ranges)).min(1.0);
-        let longer_by = task_share(ranges) - task_share(self.ranges_for(least_bytes, 1.0));
-        seconds += last_hop.seconds() * longer_by.max(0.0);
+        let listed_sources = f64::from(ranges) * sources;
+        let reduce = self.read(runs, ways * buckets)
+            + cluster.fetch(runs.stored_bytes, listed_sources * buckets)
+            + self.reduce(runs, is_one_pass);
+        let overhead_s = listed_sources * LISTING_S + STAGE_S * merges.len() as f64;
         let exchange = Exchange {
             name: flow.purpose.name().into(),
             ranges,
@@ -370,7 +368,9 @@ impl<'a> Planner<'a> {
             is_one_pass,
             level_bytes,
             stored_bytes,
-            seconds,
+            producer: Phase { load, tasks: pieces },
+            reducer: Phase { load: reduce, tasks: ranges },
+            overhead_s,
             considered,
             is_overruled: false,
         }
@@ -379,7 +379,7 @@ impl<'a> Planner<'a> {
     /// Each worker owns one part. The sources are divided into sets, and each merge task fetches one wave
     /// of one set's runs. Source sets make the tasks small without adding requests.
     fn reduce_side_merge(self) -> Shaped<'a> {
-        let Self { flow, cluster, pieces, .. } = self;
+        let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         let parts = cluster.workers;
         let workers = f64::from(cluster.workers);
         let slots = f64::from(cluster.slots);
@@ -399,25 +399,19 @@ impl<'a> Planner<'a> {
         let sub_buckets =
             if is_one_pass { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
 
-        let tasks = batches * workers;
-        let local_blocks = merged.spills() * f64::from(ranges / parts * buckets_per_range);
-        let passes = if is_one_pass { 1.0 } else { 2.0 };
-        let repartitioned = if sub_buckets > 1 { 0.0 } else { input.bytes };
-        let local =
-            merged.bytes * passes * PASS_BYTE_S + repartitioned * REPARTITION_BYTE_S + local_blocks * READ_S;
-        // The link is idle during the final reduce.
-        let reduce_s = input.bytes * REDUCE_BYTE_S / slots;
-        let mut last_hop = self.hop(input, tasks, fan_in.into(), input.spills() * workers);
-        last_hop.cpu_s -= reduce_s;
-        let final_reduce = Load {
-            cpu_s: reduce_s + (local + input.bytes * FIXED_SHARE_BYTE_S) / slots,
-            link_s: 0.0,
-            disk_s: self.pass_disk_seconds(merged.bytes, local_blocks) * passes,
-        };
-        let seconds = last_hop.seconds()
-            + final_reduce.seconds()
-            + tasks * f64::from(fan_in) * LISTING_S
-            + 2.0 * LEVEL_S;
+        // Merged runs are written and read by one worker.
+        let merged = Runs { stored_bytes: merged.bytes, ..merged };
+        let requests = batches * workers * f64::from(fan_in);
+        let load = self.produce(input)
+            + self.read(input, workers)
+            + cluster.fetch(input.stored_bytes, requests)
+            + self.write(merged);
+        let producer = Phase { load, tasks: pieces };
+        let load = self.read(merged, f64::from(ranges / parts * buckets_per_range))
+            + self.reduce(merged, is_one_pass);
+        let reducer = Phase { load, tasks: ranges };
+        let even_s = producer.seconds(cluster) + reducer.seconds(cluster);
+        let overhead_s = requests * LISTING_S + STAGE_S + even_s * (FIXED_SHARE_SLOWDOWN - 1.0);
         Shaped {
             flow,
             topology: Topology::ReduceSideMerge,
@@ -431,8 +425,10 @@ impl<'a> Planner<'a> {
             program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
             is_one_pass,
             level_bytes: vec![input.bytes, merged.bytes],
-            stored_bytes: input.stored_bytes + merged.bytes,
-            seconds,
+            stored_bytes: input.stored_bytes + merged.stored_bytes,
+            producer,
+            reducer,
+            overhead_s,
             considered: Vec::new(),
             is_overruled: false,
         }
@@ -442,8 +438,14 @@ impl<'a> Planner<'a> {
     fn merged(self, runs: Runs, batches: f64, parts: u32) -> Runs {
         let merger = self.flow.merger;
         let bytes = self.flow.bytes(batches, merger.combiner as f64 * f64::from(parts)).min(runs.bytes);
-        let stored_bytes = bytes * runs.stored_bytes / runs.bytes.max(1.0);
-        Runs { count: batches * f64::from(parts), bytes, stored_bytes, buffer: merger.buffer as f64 }
+        let share = bytes / runs.bytes.max(1.0);
+        Runs {
+            count: batches * f64::from(parts),
+            records: runs.records * share,
+            bytes,
+            stored_bytes: runs.stored_bytes * share,
+            buffer: merger.buffer as f64,
+        }
     }
 
     /// The buckets in each range, and whether one fits a reducer's memory. It does not if buckets that small
@@ -489,7 +491,7 @@ impl<'a> Planner<'a> {
             Purpose::Distinct => RANGES_PER_SLOT,
         };
         // One more range for each slot costs a request to every source, and shortens the stage's last task.
-        let affordable = (bytes / slots * BYTE_S / (sources * SOURCE_S)).sqrt().max(1.0);
+        let affordable = (bytes / slots / (sources * BYTES_WORTH_A_REQUEST)).sqrt().max(1.0);
         let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(most);
         ((per_slot * slots) as u32).min(flow.most_ranges)
     }

@@ -73,6 +73,18 @@ impl Flow {
         bytes(&self.parts, runs, combiner)
     }
 
+    /// How many records are in `runs` runs that each came through a combiner of this size.
+    pub fn records(&self, runs: f64, combiner: f64) -> f64 {
+        let counted: Vec<_> =
+            self.parts.iter().map(|part| Part { record_bytes: 1.0, ..part.clone() }).collect();
+        bytes(&counted, runs, combiner)
+    }
+
+    /// How many records the producers add to their combiners.
+    pub fn combinable_records(&self) -> f64 {
+        self.parts.iter().filter(|part| part.spread.is_some()).map(|part| part.records).sum()
+    }
+
     /// The size of the runs that reach the exchange, over their packed size.
     pub fn compression_ratio(&self, runs: f64) -> f64 {
         let compress =

@@ -1,6 +1,6 @@
 //! The planner's choice for rows like the rollup's, on several kinds of machine.
 
-use tidewater_model::MemoryPlan;
+use tidewater_model::{MemoryPlan, Speeds};
 
 use super::*;
 use crate::Shares;
@@ -23,14 +23,15 @@ fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: S
     let cluster = Cluster { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
-    exchanges(&flows, cluster, splits, Overrides::default())[0].topology
+    let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };
+    exchanges(&flows, cluster, map, Overrides::default())[0].topology
 }
 
 fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> Speeds {
     Speeds {
         link_bytes_per_s: Some(link_mb * 1_000_000),
         disk_bytes_per_s: Some(disk_mb * 1_000_000),
-        disk_reads_per_s: Some(reads),
+        disk_operations_per_s: Some(reads),
     }
 }
 

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
-use tidewater_model::{ByteCount, JobId, MemoryPlan, WorkerId};
+use tidewater_model::{ByteCount, JobId, MemoryPlan, Speeds, WorkerId};
 use tidewater_net::ClusterId;
 
 use self::deadline::Deadline;
@@ -194,6 +194,12 @@ pub struct Run {
     #[command(flatten)]
     pub copies: Copies,
 
+    #[command(flatten, next_help_heading = "Planning and sizing")]
+    pub limits: Limits,
+    /// With EXPLAIN, plan as if the input were this large, with the same kind of rows
+    #[arg(long, value_name = "SIZE", help_heading = "Planning and sizing")]
+    pub input_size: Option<ByteCount>,
+
     #[command(flatten, next_help_heading = "Overruling the planner")]
     pub tuning: Tuning,
 }
@@ -237,6 +243,30 @@ pub struct Tuning {
     pub compress: Option<bool>,
 }
 
+/// What the planner should assume of each worker's hardware. Nothing enforces these limits.
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Limits {
+    /// What a worker's disk can read, and write, in a second [default: 500MB]
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_DISK_BANDWIDTH")]
+    pub disk_bandwidth: Option<ByteCount>,
+    /// The operations that a worker's disk can do in a second [default: 50000]
+    #[arg(long, value_name = "N", env = "TIDEWATER_DISK_IOPS", value_parser = value_parser!(u64).range(1..))]
+    pub disk_iops: Option<u64>,
+    /// What a worker's link can send, and receive, in a second [default: 1250MB]
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_LINK_BANDWIDTH")]
+    pub link_bandwidth: Option<ByteCount>,
+}
+
+impl From<Limits> for Speeds {
+    fn from(limits: Limits) -> Self {
+        Self {
+            link_bytes_per_s: limits.link_bandwidth.map(|rate| rate.0),
+            disk_bytes_per_s: limits.disk_bandwidth.map(|rate| rate.0),
+            disk_operations_per_s: limits.disk_iops,
+        }
+    }
+}
+
 /// The size of a local cluster.
 #[derive(Clone, Copy, Debug, Args)]
 pub struct Size {
@@ -246,6 +276,9 @@ pub struct Size {
     /// The cap on each local worker's whole process [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = memory_cap)]
     pub memory: Option<ByteCount>,
+    /// The most tasks that each local worker runs at once [default: its share of this machine's cores]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1024))]
+    pub cores: Option<u32>,
     /// The most data that each local worker sends, and receives, in a second [default: no limit]
     #[arg(long, value_name = "SIZE")]
     pub network_rate: Option<ByteCount>,

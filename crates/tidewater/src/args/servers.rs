@@ -73,6 +73,8 @@ pub struct Node {
     /// The most data to send, and to receive, in a second
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_NETWORK_RATE")]
     pub network_rate: Option<ByteCount>,
+    #[command(flatten)]
+    pub limits: super::Limits,
     /// After SIGTERM, how long to go on serving the jobs that need this worker. Their work here is then redone
     #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]
     #[arg(value_parser = humantime::parse_duration)]

@@ -51,6 +51,10 @@ impl Follower {
         &self.report
     }
 
+    pub fn format(&self) -> Option<Format> {
+        self.delivery.format
+    }
+
     pub fn deadline(&self) -> Option<Deadline> {
         self.delivery.deadline
     }

@@ -32,6 +32,7 @@ pub fn serve(node: Node) -> Result<()> {
         cores: node.cores.unwrap_or(local::usable_cores() as u32),
         label: node.label,
         network_rate: node.network_rate,
+        speeds: node.limits.into(),
         trust_disk: node.trust_disk,
         grace: node.grace,
     };

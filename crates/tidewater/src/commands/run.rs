@@ -1,7 +1,8 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
 use tidewater_client::{
-    Client, Explain, InputState, JobName, Options, Overrides, Planner, Prepared, Query, check_table_names,
+    Client, Estimate, Explain, InputState, JobName, Options, Overrides, Planner, Prepared, Query,
+    check_table_names,
 };
 use tidewater_model::{Destination, Failure, FailureKind, Speeds};
 
@@ -44,7 +45,7 @@ impl Running {
         let explained = prepared.as_ref().filter(|prepared| prepared.explain != Explain::No);
         let analyzing = explained.is_some();
         if let Some(prepared) = explained {
-            print(wrap(prepared.explanation().trim_end(), screen_width(), 2))?;
+            self.explain(prepared.explanation(), prepared.estimate(), prepared.explain)?;
             if prepared.explain == Explain::Plan {
                 return Ok(());
             }
@@ -143,8 +144,9 @@ impl Running {
         if query.needs_no_cluster() {
             let link_bytes_per_s = self.args.size.network_rate.map(|rate| rate.0);
             let speeds = Speeds { link_bytes_per_s, ..Speeds::default() };
-            let explaining = query.explain_for(imagined_members(self.args.size), speeds, self.options());
-            print(wrap(while_doing(PLANNING, explaining).await?.trim_end(), screen_width(), 2))?;
+            let planning = query.plan_for(imagined_members(self.args.size), speeds, self.options());
+            let planned = while_doing(PLANNING, planning).await?;
+            self.explain(&planned.explanation, planned.estimate, Explain::Plan)?;
             return Ok(None);
         }
         let cluster = self.temporary.insert(Temporary::new()?).start(self.args.size).await?;
@@ -156,6 +158,15 @@ impl Running {
         Ok(Some((client, Some(prepared))))
     }
 
+    fn explain(&self, text: &str, estimate: Estimate, kind: Explain) -> Result<()> {
+        match self.follower.format() {
+            Some(Format::Json) if kind == Explain::Plan => {
+                Ok(print(serde_json::json!({ "estimate": estimate, "plan": text }))?)
+            }
+            _ => Ok(print(wrap(text.trim_end(), screen_width(), 2))?),
+        }
+    }
+
     fn planner(&self) -> Planner {
         Planner::new(self.args.planning.planning_timeout)
     }
@@ -165,7 +176,16 @@ impl Running {
             self.args.tuning;
         Options {
             destination: Destination { table: self.args.save.clone(), copies: self.args.copies.copies },
-            overrides: Overrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress },
+            overrides: Overrides {
+                fan_in,
+                levels,
+                merge_on_reducers,
+                task_memory,
+                split_size,
+                compress,
+                speeds: self.args.limits.into(),
+                input_size: self.args.input_size,
+            },
         }
     }
 }

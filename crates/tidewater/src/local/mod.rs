@@ -68,6 +68,7 @@ struct Roster {
     allow_paths: Vec<String>,
     /// Like the cap, it applies to each worker from its next start.
     network_rate: Option<ByteCount>,
+    cores: Option<u32>,
 }
 
 pub struct Slot {
@@ -133,6 +134,7 @@ impl LocalCluster {
         }
         roster.memory = size.memory.unwrap_or(roster.memory);
         roster.network_rate = size.network_rate.or(roster.network_rate);
+        roster.cores = size.cores.or(roster.cores);
         roster.grow_to(wanted.max(roster.addresses.len()))?;
         for slot in empty.iter().take(wanted - present) {
             fs::remove_file(departure_mark(&slot.data)).map_err(unusable(&slot.data))?;
@@ -275,15 +277,17 @@ impl Roster {
     }
 }
 
-/// The workers that a new local cluster of this size would have.
+/// The workers that a new local cluster of this size would have. If their stated cores do not fit this
+/// machine, they are planned as separate machines.
 pub fn imagined_members(size: Size) -> Vec<Member> {
     let workers = size.workers.map_or_else(default_workers, |workers| workers as usize);
+    let are_apart = size.cores.is_some_and(|cores| workers * cores as usize > usable_cores());
     let member = |number: usize| Member {
         id: WorkerId(number as u64),
-        address: String::new(),
+        address: if are_apart { format!("host-{number}:0") } else { String::new() },
         label: label(number),
         memory: size.memory.unwrap_or(DEFAULT_MEMORY),
-        cores: cores_each(workers),
+        cores: size.cores.unwrap_or(cores_each(workers)),
     };
     (1..=workers).map(member).collect()
 }

@@ -165,3 +165,30 @@ fn csv_numerals_are_numbers_and_explain_shows_their_types() {
     let plan = plan.succeeded().stdout;
     assert!(plan.contains("Inferred types: k VARCHAR, price DECIMAL(38, 15)."), "{plan}");
 }
+
+fn explain_as_json(table: &str, options: &[&str]) -> serde_json::Value {
+    let sql = format!("EXPLAIN {}", tidewater(&["scans", "sql"]).succeeded().stdout);
+    let words = ["run", &sql, "--table", table, "--format", "json"];
+    serde_json::from_str(&tidewater(&[&words[..], options].concat()).succeeded().stdout).unwrap()
+}
+
+#[test]
+fn a_cluster_that_does_not_exist_can_be_sized_and_always_gets_the_same_plan() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("scans").display().to_string();
+    tidewater(&["scans", "write", &path, "--rows", "4000000"]).succeeded();
+    let table = format!("scans={path}");
+    let cluster = ["--workers", "800", "--cores", "4", "--memory", "16GB", "--input-size", "40TB"];
+    let plan = explain_as_json(&table, &cluster);
+    assert_eq!(plan, explain_as_json(&table, &cluster));
+    assert!(plan["plan"].as_str().unwrap().contains("on separate machines"), "{plan}");
+
+    let seconds = |plan: &serde_json::Value| plan["estimate"]["seconds"].as_f64().unwrap();
+    for limit in [["--disk-bandwidth", "50MB"], ["--disk-iops", "100"], ["--link-bandwidth", "20MB"]] {
+        let limited = explain_as_json(&table, &[&cluster[..], &limit].concat());
+        assert!(seconds(&limited) > 2.0 * seconds(&plan), "{limit:?}: {limited}");
+    }
+
+    let refused = tidewater(&["run", "SELECT count(*) FROM scans", "--table", &table, "--input-size", "1TB"]);
+    assert!(refused.stderr.contains("only for EXPLAIN"), "{}", refused.stderr);
+}
