@@ -12,3 +12,27 @@ departure changes under a twelfth of them on average; the tests hold it to both.
 Workers left over at the end of a stretch first borrowed partners. With four workers, that put 15, 7,
 12 and 14 copies on them. Now they widen a set into a ring, in which everyone has the same load. With
 fewer than eight labels there are no fresh starts, since a stretch would seldom have as many of each.
+
+## A worker that comes back gets its share again
+
+**The problem.** After machines had been paused and had come back, clean nights took 30 s in place of 24. On 14 four-core VMs with
+two replicas of the input, three machines were each paused for about 20 s. They then held 1,053, 271 and 1 MB, and the others 5,600 to 8,300 MB. The map
+took 7.8 to 8.1 s in place of 6.9, and the job 13.3 to 13.7 s in place of 12.4. Pauses that ended before repair began changed nothing
+(12.8 to 13.3 s against 13.0). So the cause is repair: it replaces the worker's replicas, and nothing ever gave any back. A new worker got none either.
+
+| Option | Verdict |
+|---|---|
+| Wait ten minutes before repairing, as HDFS does | Only reasoned about. It hides short pauses, and does nothing for a replaced disk or a new machine |
+| Move every file to the copysets of the current membership | Only reasoned about. One change of membership alters the sets of about 48 workers, so it would move far more than one worker's share |
+| Fill each underloaded worker from files that its partners hold | Chosen |
+
+**Wrong guesses.** The first version took any file that two of the target's partners held. In a test with 30 workers, the number of
+different holder sets, to which the chance of losing data is proportional, went from 40 to 44 by repair and then to 52. The partners must be of one
+copyset, and files that repair has placed outside the copysets must go first. The count then returns to 40.
+The simulator also found that a repair which is planned while a move of the same file is being confirmed can put two replicas under one label.
+A survey now waits until its last entry has been applied.
+
+## Repair waits for the interrupted job
+
+Repair reads from the dead worker's partners, which are also the ones that map its input again. While a job that the death interrupted is
+running, a file that still has two replicas now waits up to 300 s and not 10 s. A file with one replica is still copied at once.

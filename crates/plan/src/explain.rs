@@ -71,7 +71,9 @@ impl Explanation<'_> {
                 .into(),
         ];
         lines.extend(
-            inferred_types(&plan.input, program).into_iter().chain(pruning(&plan.input, program))
+            inferred_types(&plan.input, program)
+                .into_iter()
+                .chain(pruning(&plan.input, program))
                 .chain(groups(program, sample))
                 .chain(strategy.reasons.iter().cloned())
                 .map(|line| format!("  {line}")),

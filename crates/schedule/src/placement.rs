@@ -61,6 +61,15 @@ impl Placement {
         self.domains
     }
 
+    /// The other members of each of a worker's copysets.
+    pub fn partners(&self, worker: WorkerId) -> Vec<Vec<WorkerId>> {
+        let ids = |set: &[u32; SET_SIZE - 1]| {
+            set.iter().map(|&at| self.members[at as usize].id).filter(|&id| id != worker).collect()
+        };
+        let own = self.members.binary_search_by_key(&worker, |holder| holder.id).into_iter();
+        own.flat_map(|at| self.members[at].partners.iter().map(ids)).collect()
+    }
+
     /// The workers to add to `holders` so that a file has `copies` copies, no two under one label.
     ///
     /// `serial` is any number that differs from file to file. Consecutive ones spread a table's files

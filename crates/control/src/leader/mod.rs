@@ -13,6 +13,7 @@ mod instalments;
 mod jobs;
 mod leases;
 mod links;
+mod rebalance;
 mod repair;
 mod reports;
 mod requests;
@@ -130,6 +131,7 @@ impl Leader {
                 reports::log_end(&cx.catalog, *id);
                 self.jobs.ended(cx, &self.links, *id);
                 self.job_ended(cx, *id);
+                self.repair.look_again();
             }
             Change::Draining(worker) => {
                 self.placement = None;
@@ -243,7 +245,7 @@ impl Leader {
 
     /// A worker's session is over, and with it everything that the worker ran or held for a job.
     fn lose(&mut self, cx: &Context, worker: WorkerId, link: &links::Link) {
-        self.repair.look_again();
+        self.repair.worker_lost(cx, worker);
         if link.is_up() {
             self.jobs.worker_lost(cx, worker, link);
         }

@@ -13,13 +13,15 @@ use tidewater_schedule::Placement;
 
 use super::jobs::Jobs;
 use super::links::Links;
+use super::rebalance::Rebalancer;
 use crate::catalog::{Command, File, FileAt, MOST_COPIES, Move, Table};
 use crate::context::Context;
 use crate::protocol::Version;
 
 /// While a file has two other copies, a dead holder has this long to come back with its own.
 const WAIT_FOR_THE_DEAD: Duration = Duration::from_secs(10);
-/// One that stopped in good order is being restarted, perhaps with its machine, and has longer.
+/// One that stopped in good order is being restarted, perhaps with its machine, and has longer. So does one that
+/// died during a job, while that job runs: the disks that repair would read are those that the job waits for.
 const WAIT_FOR_THE_STOPPED: Duration = Duration::from_secs(300);
 /// A move whose target has failed to fetch the file is given to another after this long.
 const RETRY_MOVE_AFTER: Duration = Duration::from_secs(5);
@@ -37,8 +39,11 @@ pub(super) struct Repair {
     received: Vec<(FileId, Version)>,
     /// When this leader first saw the moves that were planned at each version.
     planned_at: BTreeMap<Version, Duration>,
-    /// Until this entry is applied, a survey would plan the same moves again.
+    /// Until this entry is applied, a survey would plan from holders and moves that are out of date.
     proposed: Version,
+    /// The catalog's version when each worker was last lost. Jobs that were accepted by then were running.
+    lost_at: BTreeMap<WorkerId, Version>,
+    rebalancer: Rebalancer,
 }
 
 /// What the leader knows of one file's copies.
@@ -52,7 +57,20 @@ struct Health {
 
 impl Repair {
     pub fn new() -> Self {
-        Self { has_changed: true, received: Vec::new(), planned_at: BTreeMap::new(), proposed: Version(0) }
+        Self {
+            has_changed: true,
+            received: Vec::new(),
+            planned_at: BTreeMap::new(),
+            proposed: Version(0),
+            lost_at: BTreeMap::new(),
+            rebalancer: Rebalancer::default(),
+        }
+    }
+
+    pub fn worker_lost(&mut self, cx: &Context, worker: WorkerId) {
+        self.lost_at.retain(|&worker, _| cx.catalog.members.get(worker).is_some());
+        self.lost_at.insert(worker, cx.catalog.version);
+        self.look_again();
     }
 
     pub fn look_again(&mut self) {
@@ -70,14 +88,25 @@ impl Repair {
         // A target that has died since it spoke must not take a living holder's place.
         let tables = &cx.catalog.tables;
         self.received.retain(|&(file, _)| tables.move_of(file).is_some_and(|it| links.has_copy(it.to, file)));
+        if mem::take(&mut self.has_changed) {
+            self.propose_moves(cx, links, placement);
+        }
+        // This comes last. A move that was planned from a file's old holders could give two replicas one label.
         let finished = self.received.len().min(MOST_MOVES_IN_ENTRY * 8);
-        if finished > 0 && cx.propose(&Command::FinishMoves(self.received[..finished].to_vec())).is_some() {
+        if finished > 0
+            && let Some(version) = cx.propose(&Command::FinishMoves(self.received[..finished].to_vec()))
+        {
             self.received.drain(..finished);
+            self.proposed = version;
         }
-        if !mem::take(&mut self.has_changed) {
-            return;
+    }
+
+    fn propose_moves(&mut self, cx: &mut Context, links: &Links, placement: &Placement) {
+        let mut moves = self.plan(cx, links, placement);
+        // Planning marks a change again for as long as any file lacks a replica.
+        if !self.has_changed && cx.catalog.jobs.all_open().next().is_none() {
+            moves = self.rebalancer.plan(cx, links, placement);
         }
-        let moves = self.plan(cx, links, placement);
         if !moves.is_empty() {
             tracing::info!(files = moves.len(), "planning copies");
             self.proposed = cx.propose(&Command::PlanMoves(moves)).unwrap_or(self.proposed);
@@ -102,8 +131,8 @@ impl Repair {
             self.has_changed = true;
             let needy = if health.readable < 2 { &mut urgent } else { &mut others };
             if needy.len() < MOST_MOVES_IN_ENTRY
-                && health.is_due(cx, links, file)
-                && !self.is_moving(cx, links, file)
+                && self.is_due(cx, links, file, &health)
+                && !self.is_moving(cx, links, file, &health)
             {
                 needy.push((at, file, health));
             }
@@ -126,9 +155,24 @@ impl Repair {
         moves
     }
 
-    /// Whether the file has a move that may still be expected to finish.
-    fn is_moving(&self, cx: &Context, links: &Links, file: &File) -> bool {
-        cx.catalog.tables.move_of(file.id).is_some_and(|planned| {
+    fn is_due(&self, cx: &Context, links: &Links, file: &File, health: &Health) -> bool {
+        let interrupted_a_job = |holder| {
+            let lost_at = self.lost_at.get(&holder);
+            lost_at.is_some_and(|&at| cx.catalog.jobs.all_open().any(|job| job.accepted <= at))
+        };
+        let wait = |holder| match links.has_stopped(holder) || interrupted_a_job(holder) {
+            true => WAIT_FOR_THE_STOPPED,
+            false => WAIT_FOR_THE_DEAD,
+        };
+        let just_died = |holder| links.down_since(holder).is_some_and(|at| cx.awake - at < wait(holder));
+        let may_return = file.holders().filter(|&holder| just_died(holder)).count();
+        health.readable == 1 || (health.readable > 1 && health.sound.len() + may_return < health.wanted)
+    }
+
+    /// Whether the file has a move that adds a replica, and that may still be expected to finish.
+    fn is_moving(&self, cx: &Context, links: &Links, file: &File, health: &Health) -> bool {
+        let adds_a_replica = |planned: &&Move| planned.from.is_none_or(|from| !health.sound.contains(&from));
+        cx.catalog.tables.move_of(file.id).filter(adds_a_replica).is_some_and(|planned| {
             let age = self.planned_at.get(&planned.planned).map_or(Duration::ZERO, |&at| cx.awake - at);
             age < if links.has_copy(planned.to, file.id) { LONGEST_MOVE } else { RETRY_MOVE_AFTER }
         })
@@ -145,13 +189,6 @@ impl Health {
             readable,
             wanted: usize::from(table.copies).min(placement.domains()).clamp(1, MOST_COPIES),
         }
-    }
-
-    fn is_due(&self, cx: &Context, links: &Links, file: &File) -> bool {
-        let wait = |holder| if links.has_stopped(holder) { WAIT_FOR_THE_STOPPED } else { WAIT_FOR_THE_DEAD };
-        let just_died = |holder| links.down_since(holder).is_some_and(|at| cx.awake - at < wait(holder));
-        let may_return = file.holders().filter(|&holder| just_died(holder)).count();
-        self.readable == 1 || (self.readable > 1 && self.sound.len() + may_return < self.wanted)
     }
 
     fn choose_move(

@@ -1,5 +1,7 @@
 //! Tables: their readers, their uploads, and the collection and repair of their files.
 
+use std::collections::BTreeSet;
+
 use tidewater_control::Event;
 use tidewater_control::protocol::{LEASE, Reply, Request};
 
@@ -174,6 +176,55 @@ fn a_dead_holder_is_replaced_and_its_copies_go_when_it_returns() {
     world.restart(at);
     world.until(10 * SECOND, |world| world.files() == 120);
     assert!(world.is_whole(&table));
+}
+
+fn replicas_on(world: &World, at: usize) -> usize {
+    world.machines[at].disk.files.len()
+}
+
+#[test]
+fn a_worker_that_returns_after_repair_gets_its_share_and_its_copysets_back() {
+    let mut world = World::new(30);
+    let table = world.put("scans", 1200);
+    let copysets = |world: &mut World| {
+        let (_, manifest) = world.open("scans").unwrap();
+        let sets = manifest.files.iter().map(|file| BTreeSet::from_iter(file.holders.iter().copied()));
+        sets.collect::<BTreeSet<_>>().len()
+    };
+    let before = copysets(&mut world);
+    let at = world.follower();
+    world.crash(at);
+    world.until(30 * SECOND, |world| world.is_whole(&table));
+    world.pass(2 * SECOND);
+    let repaired = copysets(&mut world);
+    world.restart(at);
+    world.pass(30 * SECOND);
+    assert!(replicas_on(&world, at) >= 110, "{} of 120", replicas_on(&world, at));
+    assert!(world.is_whole(&table) && world.files() == 3600);
+    let after = copysets(&mut world);
+    assert!(after == before, "{before} copysets, then {repaired}, and now {after}");
+}
+
+#[test]
+fn new_workers_get_their_share_of_a_table_and_no_file_ever_lacks_a_replica() {
+    let mut world = World::new(6);
+    let table = world.put("scans", 120);
+    let added = [world.add(), world.add(), world.add()];
+    world.until(60 * SECOND, |world| {
+        assert!(table.files.iter().all(|file| world.copies(file.id) >= 3));
+        added.iter().all(|&at| replicas_on(world, at) >= 36) && world.files() == 360
+    });
+}
+
+#[test]
+fn repair_waits_for_the_job_that_a_death_interrupted_but_not_for_ever() {
+    let mut world = World::new(6);
+    let table = world.put("scans", 12);
+    world.submit(plan(100_000, 200, None));
+    world.pass(SECOND);
+    world.crash(world.follower());
+    let took = world.until(330 * SECOND, |world| world.is_whole(&table));
+    assert!(took > 60 * SECOND, "{took:?}");
 }
 
 #[test]
