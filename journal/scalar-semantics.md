@@ -1,5 +1,8 @@
 # What an operator or a function means
 
+*Arithmetic, casts, coercions and comparisons have since been moved to Spark's rules: see [spark-semantics.md](spark-semantics.md).
+What follows still holds for functions.*
+
 **The problem.** Scalar expressions were DataFusion's, unchanged, but our users come from Spark and DuckDB.
 `date_format(d, 'yyyy-MM-dd')` returned the pattern itself, so all days became one group, and `count(a) / count(*)` was 0.
 The differential test had missed both, because it generated only SQL that the two engines were known to read alike.

@@ -83,6 +83,7 @@ fn lint() -> Outcome {
 
 fn setup() -> Outcome {
     install("target/venv", "xtask/requirements.txt")?;
+    install("target/spark-4.1-venv", "xtask/spark-4.1-requirements.txt")?;
     install_for_storage()?;
     install_for_deployment()?;
     install_for_monitoring()

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Schema};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, Schema};
 use datafusion_common::config::ConfigOptions;
 use datafusion_common::{
     DataFusionError, Result, ScalarValue, internal_datafusion_err, internal_err, not_impl_datafusion_err,
@@ -18,7 +18,8 @@ use crate::like::Like;
 use crate::regex::RegexOperation;
 use crate::room::{Metered, is_string};
 use crate::scalar::{Operation, Scalar};
-use crate::{arguments, blend, functions};
+use crate::short_circuit::ShortCircuit;
+use crate::{arguments, blend, casts, functions};
 
 pub(crate) type Compiled = Arc<dyn PhysicalExpr>;
 
@@ -100,7 +101,19 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
         (Operation::Binary(symbol), [left, right]) => {
             let operator = OPERATORS.iter().find(|operator| operator.to_string() == *symbol);
             let operator = operator.ok_or_else(|| not_impl_datafusion_err!("the operator {symbol}"))?;
-            Arc::new(BinaryExpr::new(left.clone(), *operator, right.clone()).with_fail_on_overflow(true))
+            match operator {
+                Operator::And | Operator::Or => {
+                    if left.data_type(input)? != DataType::Boolean
+                        || right.data_type(input)? != DataType::Boolean
+                    {
+                        return internal_err!("{symbol} takes conditions");
+                    }
+                    ShortCircuit::compile(left.clone(), *operator, right.clone())
+                }
+                _ => Arc::new(
+                    BinaryExpr::new(left.clone(), *operator, right.clone()).with_fail_on_overflow(true),
+                ),
+            }
         }
         (Operation::Not, [value]) => Arc::new(NotExpr::new(value.clone())),
         (Operation::IsNull, [value]) => Arc::new(IsNullExpr::new(value.clone())),
@@ -113,6 +126,14 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
             let branches = branches.iter().map(|[when, then]| (when.clone(), then.clone())).collect();
             Arc::new(CaseExpr::try_new(None, branches, otherwise.first().cloned())?)
         }
+        (Operation::Cast(to) | Operation::TryCast(to), [value])
+            if let Some(cast) = casts::find(&value.data_type(input)?, &to.0) =>
+        {
+            let is_strict = matches!(operation, Operation::Cast(_));
+            let function =
+                unary(value.data_type(input)?, to.0.clone(), move |values| cast.apply(values, is_strict));
+            call(function, operands, input)?
+        }
         (Operation::Cast(to), [value]) => cast(value.clone(), input, to.0.clone())?,
         (Operation::TryCast(to), [value]) => try_cast(value.clone(), input, to.0.clone())?,
         (Operation::Call(name), _) => {
@@ -123,9 +144,6 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
             if first_is(|it| matches!(it, DataType::Float32 | DataType::Float64)) =>
         {
             call(same_type(canonical, value, input)?, operands, input)?
-        }
-        (Operation::CheckPrecision, [value]) if first_is(|it| matches!(it, DataType::Decimal128(..))) => {
-            call(same_type(check_precision, value, input)?, operands, input)?
         }
         _ => return internal_err!("{operation:?} cannot take these {} operands", operands.len()),
     })
@@ -145,20 +163,21 @@ fn same_type(
     value: &Compiled,
     input: &Schema,
 ) -> Result<Arc<ScalarUDF>> {
-    let data_type = value.data_type(input)?;
+    Ok(unary(value.data_type(input)?, value.data_type(input)?, kernel))
+}
+
+fn unary(
+    from: DataType,
+    to: DataType,
+    kernel: impl Fn(&ArrayRef) -> Result<ArrayRef> + Send + Sync + 'static,
+) -> Arc<ScalarUDF> {
     let body = move |operands: &[ColumnarValue]| match &operands[0] {
         ColumnarValue::Array(array) => kernel(array).map(ColumnarValue::Array),
         ColumnarValue::Scalar(value) => {
             ScalarValue::try_from_array(&kernel(&value.to_array()?)?, 0).map(ColumnarValue::Scalar)
         }
     };
-    Ok(Arc::new(create_udf(
-        "kernel",
-        vec![data_type.clone()],
-        data_type,
-        Volatility::Immutable,
-        Arc::new(body),
-    )))
+    Arc::new(create_udf("kernel", vec![from], to, Volatility::Immutable, Arc::new(body)))
 }
 
 /// Arrow orders floats by their bits. Adding 0 turns -0 into 0, and leaves all else as it is.
@@ -173,13 +192,6 @@ fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
             Arc::new(floats.unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x + 0.0 }))
         }
     })
-}
-
-fn check_precision(array: &ArrayRef) -> Result<ArrayRef> {
-    let decimals = array.as_primitive::<Decimal128Type>();
-    let check = decimals.validate_decimal_precision(decimals.precision());
-    check.map_err(|error| DataFusionError::Execution(format!("overflow: {error}")))?;
-    Ok(array.clone())
 }
 
 /// An error's own words, without the names of the layers that it came through.

@@ -14,6 +14,7 @@
 
 mod arguments;
 mod blend;
+mod casts;
 mod check;
 mod compile;
 mod evaluate;
@@ -29,6 +30,7 @@ mod regex;
 mod room;
 mod scalar;
 mod selection;
+mod short_circuit;
 mod sieve;
 mod string_conditions;
 

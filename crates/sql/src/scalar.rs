@@ -27,14 +27,13 @@ pub(crate) enum Operation {
     In,
     /// Takes WHEN and THEN in pairs, then ELSE if there is one. Rows see only their own branch.
     Case,
+    /// As in Spark: see [`crate::casts`].
     Cast(Type),
     TryCast(Type),
     /// A function of [`crate::functions`], by its name.
     Call(String),
     /// Turns -0 into 0 and every NaN into the greatest one, so that floats compare as SQL has it.
     Canonical,
-    /// Fails on a decimal of more digits than its type allows. Arrow checks only for 128 bits.
-    CheckPrecision,
 }
 
 impl Scalar {

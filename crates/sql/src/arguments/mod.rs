@@ -25,12 +25,10 @@ const ZONED_SECONDS: RangeInclusive<i64> = -8_334_601_056_000..=8_210_266_703_99
 /// What an operation's operand at this position must pass through first, if anything.
 pub(crate) fn guard(operation: &Operation, position: usize, operand: &DataType) -> Option<Guard> {
     let has_zone = |data_type: &DataType| matches!(data_type, DataType::Timestamp(_, Some(_)));
-    let is_zoned_cast = |to: &DataType| {
-        matches!(operand, DataType::Timestamp(..)) && (has_zone(operand) != has_zone(to)) && !to.is_numeric()
-    };
+    let is_zoned_cast = |to: &DataType| has_zone(operand) && crate::casts::find(operand, to).is_none();
     match operation {
         Operation::Call(name) => match (name.as_str(), position, operand) {
-            ("lpad" | "rpad", 1, DataType::Int64) => Some(at_least_zero),
+            ("lpad" | "rpad", 1, DataType::Int64) | ("substr", 2, DataType::Int64) => Some(at_least_zero),
             ("to_date", 0, _) if has_zone(operand) => Some(check_zoned_range),
             ("timezone", _, DataType::Timestamp(..)) => Some(check_zoned_range),
             _ => None,
@@ -41,7 +39,7 @@ pub(crate) fn guard(operation: &Operation, position: usize, operand: &DataType) 
     }
 }
 
-/// Padding to a negative length gives an empty string, as padding to zero does.
+/// A negative length gives an empty string, as a length of zero does.
 fn at_least_zero(lengths: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0))))
 }

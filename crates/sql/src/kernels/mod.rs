@@ -1,8 +1,9 @@
 //! Scalar functions of our own, for where DataFusion's give what neither Spark nor DuckDB gives.
 //!
-//! A query can call those in [`PUBLIC`] by name. The planner's `dialect` module inserts the others.
+//! A query can call those in [`PUBLIC`] by name. The planner inserts the others.
 //! A plan comes from a client, so every kernel converts its operands and trusts none of their types.
 
+mod decimal;
 mod numbers;
 mod patterns;
 mod text;
@@ -18,7 +19,19 @@ use datafusion_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImp
 
 pub(crate) const PUBLIC: [Kernel; 2] = [DIV, INITCAP];
 
-pub(crate) const DIV: Kernel = Kernel::of_numbers("div", 2, numbers::quotient_type, numbers::quotient);
+pub(crate) const DIV: Kernel = Kernel::of_numbers("div", 2, |_| DataType::Int64, numbers::quotient);
+pub(crate) const DECIMAL_ADD: Kernel = Kernel::of_decimals("decimal_add", decimal::add);
+pub(crate) const DECIMAL_SUBTRACT: Kernel = Kernel::of_decimals("decimal_subtract", decimal::subtract);
+pub(crate) const DECIMAL_MULTIPLY: Kernel = Kernel::of_decimals("decimal_multiply", decimal::multiply);
+pub(crate) const DECIMAL_DIVIDE: Kernel = Kernel::of_decimals("decimal_divide", decimal::divide);
+pub(crate) const DECIMAL_QUOTIENT: Kernel = Kernel::of_decimals("decimal_quotient", decimal::quotient);
+pub(crate) const DECIMAL_REMAINDER: Kernel = Kernel::of_decimals("decimal_remainder", decimal::remainder);
+pub(crate) const POWER: Kernel = Kernel::of_numbers("java_power", 2, |_| DataType::Float64, numbers::power);
+pub(crate) const SQUARE_ROOT: Kernel =
+    Kernel::of_numbers("square_root", 1, |_| DataType::Float64, numbers::square_root);
+pub(crate) const IF_POSITIVE: Kernel =
+    Kernel::of_numbers("if_positive", 1, |_| DataType::Float64, numbers::if_positive);
+pub(crate) const SATURATE: Kernel = Kernel::of_numbers("saturate", 1, |_| DataType::Int64, numbers::saturate);
 pub(crate) const DIVIDE: Kernel = Kernel::of_numbers("divide", 2, |_| DataType::Float64, numbers::divide);
 pub(crate) const ROUND_FLOAT: Kernel =
     Kernel::of_numbers("round_float", 2, |_| DataType::Float64, numbers::round);
@@ -31,9 +44,6 @@ pub(crate) const INTERVAL_LENGTH: Kernel = Kernel::of_numbers(
 pub(crate) const IN_CALENDAR: Kernel =
     Kernel::of_numbers("in_calendar", 1, |operands| operands[0].clone(), numbers::in_calendar);
 pub(crate) const INITCAP: Kernel = Kernel::of_text("initcap", text::initcap);
-pub(crate) const SQL_TIME_TEXT: Kernel = Kernel::of_text("sql_time_text", text::sql_time);
-pub(crate) const ISO_DATE_TEXT: Kernel = Kernel::of_text("iso_date_text", text::iso_date);
-pub(crate) const ISO_TIMESTAMP_TEXT: Kernel = Kernel::of_text("iso_timestamp_text", text::iso_timestamp);
 pub(crate) const FORMAT_PATTERN: Kernel = Kernel::of_text("format_pattern", patterns::for_formatting);
 pub(crate) const PARSE_DATE_PATTERN: Kernel =
     Kernel::of_text("parse_date_pattern", patterns::for_parsing_dates);
@@ -42,16 +52,23 @@ pub(crate) const PARSE_TIME_PATTERN: Kernel =
 pub(crate) const REGEX_PATTERN: Kernel = Kernel::of_text("regex_pattern", patterns::regex);
 pub(crate) const REPLACEMENT_PATTERN: Kernel = Kernel::of_text("replacement_pattern", patterns::replacement);
 
-const ALL: [Kernel; 14] = [
+const ALL: [Kernel; 21] = [
     DIV,
+    DECIMAL_ADD,
+    DECIMAL_SUBTRACT,
+    DECIMAL_MULTIPLY,
+    DECIMAL_DIVIDE,
+    DECIMAL_QUOTIENT,
+    DECIMAL_REMAINDER,
+    POWER,
+    SQUARE_ROOT,
+    IF_POSITIVE,
+    SATURATE,
     DIVIDE,
     ROUND_FLOAT,
     INTERVAL_LENGTH,
     IN_CALENDAR,
     INITCAP,
-    SQL_TIME_TEXT,
-    ISO_DATE_TEXT,
-    ISO_TIMESTAMP_TEXT,
     FORMAT_PATTERN,
     PARSE_DATE_PATTERN,
     PARSE_TIME_PATTERN,
@@ -92,8 +109,17 @@ impl Kernel {
         Self { name, body: Body::Numbers { operands, result_type, compute } }
     }
 
+    /// It takes two decimals, and then a NULL of the result's type.
+    const fn of_decimals(name: &'static str, compute: fn(&[ArrayRef]) -> Result<ArrayRef>) -> Self {
+        Self::of_numbers(name, 3, |operands| operands[2].clone(), compute)
+    }
+
     const fn of_text(name: &'static str, rewrite: Rewrite) -> Self {
         Self { name, body: Body::Text(rewrite) }
+    }
+
+    pub fn name(self) -> &'static str {
+        self.name
     }
 
     pub fn function(self) -> Arc<ScalarUDF> {

@@ -1,12 +1,12 @@
-//! Division, rounding, the length of an interval, and the range of the calendar.
+//! Division, powers, rounding, the length of an interval, and the range of the calendar.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, PrimitiveArray};
 use arrow::compute::{max, min, try_binary};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, DurationMicrosecondType,
-    Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit,
+    ArrowPrimitiveType, DataType, DurationMicrosecondType, Float64Type, Int64Type, IntervalMonthDayNanoType,
+    TimeUnit,
 };
 use arrow::error::ArrowError;
 use datafusion_common::{Result, exec_err};
@@ -35,25 +35,38 @@ fn pairwise<T: ArrowPrimitiveType>(
     Ok(Arc::new(try_binary::<_, _, _, T>(&left, &right, operation)?.with_data_type(data_type)))
 }
 
-/// `/` of integers or decimals. Unlike that of floats, it fails on a divisor of zero.
+/// `/` of integers. Unlike that of floats, it fails on a divisor of zero.
 pub fn divide(operands: &[ArrayRef]) -> Result<ArrayRef> {
     pairwise::<Float64Type>(operands, DataType::Float64, |dividend, divisor| dividend.div_checked(divisor))
 }
 
-pub fn quotient_type(operands: &[DataType]) -> DataType {
-    match operands.iter().any(|operand| operand.is_decimal() || *operand == DataType::UInt64) {
-        true => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
-        false => DataType::Int64,
-    }
-}
-
 /// Integer division, which truncates toward zero.
 pub fn quotient(operands: &[ArrayRef]) -> Result<ArrayRef> {
-    let types: Vec<_> = operands.iter().map(|operand| operand.data_type().clone()).collect();
-    match quotient_type(&types) {
-        DataType::Int64 => pairwise::<Int64Type>(operands, DataType::Int64, i64::div_checked),
-        decimal => pairwise::<Decimal128Type>(operands, decimal, i128::div_checked),
-    }
+    pairwise::<Int64Type>(operands, DataType::Int64, i64::div_checked)
+}
+
+/// Unlike C, Java has no answer for 1 to a power that is not finite.
+pub fn power(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    pairwise::<Float64Type>(operands, DataType::Float64, |base, exponent| {
+        Ok(if base.abs() == 1.0 && !exponent.is_finite() { f64::NAN } else { base.powf(exponent) })
+    })
+}
+
+/// DataFusion's fails on a negative number, where Spark gives NaN.
+pub fn square_root(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    Ok(Arc::new(as_type::<Float64Type>(&operands[0], &DataType::Float64)?.unary::<_, Float64Type>(f64::sqrt)))
+}
+
+/// Gives NULL for a number that has no logarithm, as Spark does.
+pub fn if_positive(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let floats = as_type::<Float64Type>(&operands[0], &DataType::Float64)?;
+    Ok(Arc::new(floats.unary_opt::<_, Float64Type>(|float| (float > 0.0 || float.is_nan()).then_some(float))))
+}
+
+/// From a whole float to the nearest BIGINT, as for Spark's `floor` and `ceil`. NaN gives 0.
+pub fn saturate(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let floats = as_type::<Float64Type>(&operands[0], &DataType::Float64)?;
+    Ok(Arc::new(floats.unary::<_, Int64Type>(|float| float as i64)))
 }
 
 /// Takes the value and the number of decimal places.
@@ -73,7 +86,8 @@ fn round_half_up(value: f64, places: i32) -> f64 {
     }
     let below = scaled.floor();
     let rounded = if value.abs() >= unscaled(below + 0.5) { below + 1.0 } else { below };
-    unscaled(rounded).copysign(value)
+    // Adding 0 turns -0 into 0.
+    unscaled(rounded).copysign(value) + 0.0
 }
 
 /// Arrow compares intervals field by field, which makes a day longer than any number of hours.

@@ -10,12 +10,11 @@ use datafusion_expr::expr::AggregateFunction;
 use datafusion_expr::{Expr, cast, when};
 use tidewater_model::{Aggregate, Function};
 
-use super::coerce::coerced_type;
 use super::context::aggregate_function;
 use super::lower::{Lowerer, text_of};
 use super::scope::{Item, Scope, column, item_named, unique};
 use super::select::Clauses;
-use super::types;
+use super::{rules, types};
 use crate::Query;
 use crate::query::{Column, Expression, SortKey, schema_of};
 use crate::scalar::Type;
@@ -32,24 +31,29 @@ pub fn cut(scope: &Scope, clauses: Clauses) -> Result<Query> {
     let order = clauses.order.iter().map(|sort| cut.lift(&sort.expr, items)).collect::<Result<Vec<_>>>()?;
 
     let columns = cut.columns();
-    let rows = Lowerer::new(scope.context, schema_of(&columns))?;
-    let lower_all = |parts: &[Part]| -> Result<Vec<_>> {
-        parts.iter().map(|part| rows.value(part.expr.clone(), part.text.clone())).collect()
+    let rows = Lowerer::new(scope.context, schema_of(&columns));
+    let lower_all = |parts: &[Part]| -> Result<(Vec<_>, Vec<_>)> {
+        parts.iter().map(|part| rows.value(&part.expr, part.text.clone())).collect()
     };
-    let (keys, arguments) = (lower_all(&cut.keys)?, lower_all(&cut.arguments)?);
+    let (keys, nominal_keys) = lower_all(&cut.keys)?;
+    let (arguments, nominal_arguments) = lower_all(&cut.arguments)?;
+    let nominal_aggregates = cut.aggregates.iter().map(|(aggregate, _)| {
+        rules::nominal_aggregate(aggregate.function, &nominal_arguments[aggregate.argument?])
+    });
+    let nominal_types = nominal_keys.into_iter().map(Some).chain(nominal_aggregates).collect();
     let group_columns = cut.group_columns(&keys, &arguments)?;
-    let groups = Lowerer::new(scope.context, schema_of(&group_columns))?;
-    let select = select.into_iter().zip(items).map(|(expr, item)| groups.value(expr, item.name.clone()));
+    let groups = Lowerer::new(scope.context, schema_of(&group_columns)).with_nominal_types(nominal_types);
+    let select = select.into_iter().zip(items).map(|(expr, item)| groups.result(&expr, item.name.clone()));
     let order = order.into_iter().zip(&clauses.order).map(|(expr, sort)| {
         Ok(SortKey {
-            expression: groups.sort_key(expr)?,
+            expression: groups.sort_key(&expr)?,
             descending: sort.descending,
             nulls_first: sort.nulls_first,
         })
     });
     Ok(Query {
-        filter: scope.filter.clone().map(|filter| rows.condition(filter, "WHERE")).transpose()?,
-        having: having.map(|having| groups.condition(having, "HAVING")).transpose()?,
+        filter: scope.filter.as_ref().map(|filter| rows.condition(filter, "WHERE")).transpose()?,
+        having: having.map(|having| groups.condition(&having, "HAVING")).transpose()?,
         select: select.collect::<Result<_>>()?,
         order: order.collect::<Result<_>>()?,
         aggregates: cut.aggregates.into_iter().map(|(aggregate, _)| aggregate).collect(),
@@ -154,7 +158,7 @@ impl<'a> Cut<'a> {
         let text = format!("{name}({}{operand}){filter_text}", if distinct { "DISTINCT " } else { "" });
 
         let mut expr = self.scope.over_table(written.clone(), "another aggregate")?;
-        let data_type = coerced_type(&expr, &self.scope.table)?;
+        let data_type = self.scope.type_of(&expr)?;
         types::result_of(function, &data_type)
             .map_err(|_| plan_datafusion_err!("{text} needs a number, but {operand} is {data_type}"))?;
         if data_type == DataType::Boolean && matches!(function, Function::Sum | Function::Avg) {

@@ -1,150 +1,195 @@
-//! Implicit casts. They are DataFusion's, but for four that fail or round on ordinary values:
-//!
-//! | Operands | DataFusion casts to | Here |
-//! |---|---|---|
-//! | a float and a decimal, as in `price > 1.5` | DECIMAL(30, 15), which has no NaN and no 1e-20 | the float |
-//! | a timestamp and a date or a string | nanoseconds, which end in 2262 | microseconds |
-//! | a timestamp made from no nanoseconds, as by `date_trunc` of a date | nanoseconds, which Spark cannot read | microseconds |
-//! | compared decimals that need over 38 digits | 38 digits, which may overflow | 76 digits |
+//! Casts, and the implicit casts that bring operands to one type by the [`rules`].
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, TimeUnit};
-use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
-use datafusion_common::{DFSchema, Result, plan_datafusion_err};
-use datafusion_expr::expr::{Between, BinaryExpr, InList};
-use datafusion_expr::{Expr, ExprSchemable, Operator, cast};
-use datafusion_optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
+use datafusion_expr::Operator;
 
-use super::dialect::{after_coercion, align_times, before_coercion};
-use super::lower::{COMPARING, text_of};
-use crate::compile::cause;
+use super::rules::{self, Digits};
+use super::typed::{DURATION, Typed, instant};
+use crate::kernels;
+use crate::scalar::{Operation, Type};
 
-/// Functions that give one of their arguments.
-const CHOOSING: [&str; 5] = ["coalesce", "nvl", "nullif", "greatest", "least"];
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
-/// Digits enough for any integer.
-const INTEGER_DIGITS: i16 = 20;
+/// What becomes of a value that a cast cannot convert.
+#[derive(Clone, Copy, PartialEq)]
+pub enum OnFailure {
+    Error,
+    Null,
+}
 
-pub fn coerce(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let mut rewriter = TypeCoercionRewriter::new(schema);
-    let coerced = expr.transform_up(|expr| {
-        let expr = before_coercion(expr, schema)?;
-        let is_coarse = takes_no_nanoseconds(&expr, schema);
-        let coerced = after_coercion(rewriter.f_up(align(expr, schema)?)?.data, schema)?;
-        Ok(Transformed::yes(match is_coarse.then(|| coerced.get_type(schema)) {
-            Some(Ok(DataType::Timestamp(TimeUnit::Nanosecond, zone))) => {
-                cast(coerced, DataType::Timestamp(TimeUnit::Microsecond, zone))
+/// Casts to a type as Spark names it. A timestamp with no zone stands for its TIMESTAMP, not its TIMESTAMP_NTZ.
+pub fn cast(operand: Typed, to: &DataType, on_failure: OnFailure) -> Result<Typed> {
+    let DataType::Timestamp(unit, None) = to else { return cast_exactly(operand, to, on_failure) };
+    Ok(cast_exactly(operand, &instant(*unit), on_failure)?.cast(to)?.with_nominal(instant(*unit)))
+}
+
+pub fn cast_exactly(operand: Typed, to: &DataType, on_failure: OnFailure) -> Result<Typed> {
+    let operand = operand.days_as_number();
+    let from = &operand.nominal;
+    let is_instant = |it: &DataType| matches!(it, DataType::Timestamp(_, Some(_)));
+    if from.is_temporal() && to.is_numeric() && !is_instant(from) {
+        return plan_err!("{from} cannot be cast to a number: for seconds, write extract(epoch FROM x)");
+    }
+    if from.is_numeric() && to.is_temporal() && !is_instant(to) {
+        return plan_err!("a number cannot be cast to {to}: for seconds since 1970, write to_timestamp(x)");
+    }
+    if from.is_numeric() && *to == DataType::Binary {
+        return plan_err!("a number cannot be cast to binary");
+    }
+    if is_length_of_time(from) && to.is_string() {
+        return plan_err!("a duration has no standard text: extract its epoch or its fields");
+    }
+    match on_failure {
+        OnFailure::Null if operand.held != *to => {
+            Typed::apply(Operation::TryCast(Type(to.clone())), vec![operand])
+        }
+        _ => operand.cast(to),
+    }
+}
+
+pub fn is_length_of_time(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Duration(_) | DataType::Interval(_))
+}
+
+/// Whether this is a duration, or an interval that certainly has no months.
+pub fn has_fixed_length(length: &Typed) -> bool {
+    match length.value() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => interval.months == 0,
+        _ => matches!(length.held, DataType::Duration(_)),
+    }
+}
+
+/// Turns days, or an interval of a fixed length, into a duration. All else is left as it is.
+pub fn as_duration(value: Typed) -> Result<Typed> {
+    match value.held {
+        DataType::Interval(_) if has_fixed_length(&value) => value.through(kernels::INTERVAL_LENGTH),
+        _ if value.is_days() => {
+            let per_day = Typed::constant(MICROSECONDS_PER_DAY)?;
+            duration_of(super::operators::binary(value.days_as_number(), Operator::Multiply, per_day)?)
+        }
+        _ => Ok(value),
+    }
+}
+
+/// Rounds a number of microseconds.
+pub fn duration_of(microseconds: Typed) -> Result<Typed> {
+    let whole = match microseconds.held {
+        DataType::Float64 => Typed::call("round", vec![microseconds])?,
+        DataType::Decimal128(..) => microseconds.cast(&DataType::Decimal128(38, 0))?,
+        _ => microseconds,
+    };
+    whole.cast(&DataType::Int64)?.cast(&DURATION)
+}
+
+/// An operand of AND, OR, NOT or WHEN.
+pub fn condition(value: Typed) -> Result<Typed> {
+    match &value.nominal {
+        DataType::Boolean | DataType::Null | DataType::Utf8 => value.cast(&DataType::Boolean),
+        other => plan_err!("a condition must be true or false, but is {other}"),
+    }
+}
+
+/// Beside a decimal, an integer literal is a decimal of just its own digits.
+pub fn narrow_literal(operand: Typed, other: &Typed) -> Result<Typed> {
+    match operand.literal_digits {
+        Some(digits) if other.nominal.is_decimal() => operand.cast(&DataType::Decimal128(digits, 0)),
+        _ => Ok(operand),
+    }
+}
+
+/// Casts values of which one is chosen to their common type.
+pub fn unify(mut values: Vec<Typed>) -> Result<Vec<Typed>> {
+    let are_days =
+        values.iter().any(Typed::is_days) && values.iter().all(|it| it.is_days() || it.held.is_null());
+    values = match values.iter().any(|value| is_length_of_time(&value.held)) {
+        true => values.into_iter().map(as_duration).collect::<Result<_>>()?,
+        false => values.into_iter().map(Typed::days_as_number).collect(),
+    };
+    let nominal = widest(values.iter().map(|value| value.nominal.clone()))?;
+    let held = held_type(&nominal, &values)?;
+    let convert = |value: Typed| {
+        let value = match (&value.held, &held) {
+            (DataType::Interval(_) | DataType::Utf8, DataType::Duration(_)) => {
+                value.through(kernels::INTERVAL_LENGTH)?
             }
-            _ => coerced,
-        }))
-    });
-    coerced.data()
-}
-
-/// Whether this is a call or an operator that neither is given nanoseconds nor asks for them.
-fn takes_no_nanoseconds(expr: &Expr, schema: &DFSchema) -> bool {
-    let is_fine = |it: &Expr| matches!(it.get_type(schema), Ok(DataType::Timestamp(TimeUnit::Nanosecond, _)));
-    match expr {
-        Expr::ScalarFunction(call) => call.name() != "to_timestamp_nanos" && !call.args.iter().any(is_fine),
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus, right }) => !is_fine(left) && !is_fine(right),
-        _ => false,
-    }
-}
-
-pub fn coerced_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
-    let data_type = coerce(expr.clone(), schema).and_then(|expr| expr.get_type(schema));
-    data_type.map_err(|error| plan_datafusion_err!("in {}: {}", text_of(expr), cause(&error)))
-}
-
-/// Casts operands that must share a type, where DataFusion would choose the wrong one.
-fn align(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    match &mut expr {
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
-            unify(vec![left, right], true, schema)?
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if *op != Operator::StringConcat => {
-            cast_to_common_type(vec![left, right], false, schema)?
-        }
-        Expr::Between(Between { expr, low, high, .. }) => unify(vec![expr, low, high], true, schema)?,
-        Expr::InList(InList { expr, list, .. }) => {
-            unify(list.iter_mut().chain([&mut **expr]).collect(), true, schema)?
-        }
-        Expr::Case(case) => {
-            let (whens, thens): (Vec<_>, Vec<_>) =
-                case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
-            unify(whens.into_iter().chain(case.expr.as_deref_mut()).collect(), true, schema)?;
-            unify(thens.into_iter().chain(case.else_expr.as_deref_mut()).collect(), false, schema)?
-        }
-        Expr::ScalarFunction(call) if CHOOSING.contains(&call.name()) => {
-            let are_compared = COMPARING.contains(&call.name());
-            let mut operands: Vec<_> = call.args.iter_mut().collect();
-            align_times(&mut operands, are_compared, schema)?;
-            cast_to_common_type(operands, false, schema)?;
-            type_nulls(&mut call.args, schema)?
-        }
-        Expr::ScalarFunction(call) if call.name() == "now" => {
-            return Ok(cast(expr, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))));
-        }
-        _ => {}
-    }
-    Ok(expr)
-}
-
-fn unify(mut operands: Vec<&mut Expr>, are_compared: bool, schema: &DFSchema) -> Result<()> {
-    align_times(&mut operands, are_compared, schema)?;
-    cast_to_common_type(operands, are_compared, schema)
-}
-
-fn cast_to_common_type(operands: Vec<&mut Expr>, are_compared: bool, schema: &DFSchema) -> Result<()> {
-    let mut types = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    types.retain(|data_type| !data_type.is_null());
-    let wide = || wide_decimal(&types).filter(|_| are_compared);
-    if let Some(common) = float(&types).or_else(|| timestamp(&types)).or_else(wide) {
-        for operand in operands {
-            *operand = cast(std::mem::take(operand), common.clone());
-        }
-    }
-    Ok(())
-}
-
-/// DataFusion finds no common type for binary and NULL.
-fn type_nulls(operands: &mut [Expr], schema: &DFSchema) -> Result<()> {
-    let types = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    let Some(known) = types.iter().find(|data_type| !data_type.is_null()) else { return Ok(()) };
-    for (operand, _) in operands.iter_mut().zip(&types).filter(|(_, data_type)| data_type.is_null()) {
-        *operand = cast(std::mem::take(operand), known.clone());
-    }
-    Ok(())
-}
-
-fn float(types: &[DataType]) -> Option<DataType> {
-    let widest = [DataType::Float64, DataType::Float32].into_iter().find(|float| types.contains(float));
-    widest.filter(|_| types.iter().all(DataType::is_numeric))
-}
-
-fn timestamp(types: &[DataType]) -> Option<DataType> {
-    let (mut finest, mut first_zone, mut found) = (TimeUnit::Second, None, false);
-    for data_type in types {
-        match data_type {
-            DataType::Timestamp(unit, zone) => {
-                (finest, first_zone, found) = (finest.max(*unit), first_zone.or(zone.clone()), true)
-            }
-            DataType::Utf8 | DataType::Date32 => finest = finest.max(TimeUnit::Microsecond),
-            _ => return None,
-        }
-    }
-    found.then_some(DataType::Timestamp(finest, first_zone))
-}
-
-fn wide_decimal(types: &[DataType]) -> Option<DataType> {
-    let (mut whole, mut fraction) = (0, 0);
-    for data_type in types {
-        let (precision, scale) = match data_type {
-            DataType::Decimal128(precision, scale) => (i16::from(*precision), *scale),
-            _ if data_type.is_integer() => (INTEGER_DIGITS, 0),
-            _ => return None,
+            (DataType::Utf8, _) => value.cast(&nominal)?,
+            _ => value,
         };
-        (whole, fraction) = (whole.max(precision - i16::from(scale)), fraction.max(scale));
+        Ok(value.cast(&held)?.with_nominal(if are_days { DURATION } else { nominal.clone() }))
+    };
+    values.into_iter().map(convert).collect()
+}
+
+pub fn unify_pair(left: Typed, right: Typed) -> Result<[Typed; 2]> {
+    Ok(unify(vec![left, right])?.try_into().ok().expect("there is one for each operand"))
+}
+
+/// Casts values that are compared with each other to their common type.
+pub fn unify_compared(values: Vec<Typed>) -> Result<Vec<Typed>> {
+    let prepare = |value: Typed| match value.held {
+        DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
+        DataType::Null => Typed::constant(ScalarValue::Boolean(None)),
+        _ => value.comparable(),
+    };
+    unify(values)?.into_iter().map(prepare).collect()
+}
+
+fn widest(mut types: impl Iterator<Item = DataType>) -> Result<DataType> {
+    types.try_fold(DataType::Null, |left, right| {
+        rules::wider_type(&left, &right).ok_or_else(|| {
+            match [&left, &right].into_iter().find(|it| it.is_temporal()) {
+                Some(time) if left.is_numeric() || right.is_numeric() => {
+                    plan_datafusion_err!(
+                        "a number cannot stand for a {time}: write a literal such as DATE '2027-01-01'"
+                    )
+                }
+                _ => plan_datafusion_err!("{left} and {right} have no common type: cast one of them"),
+            }
+        })
+    })
+}
+
+/// The type that has the decimal places of the nominal type, and room for all of the values as they are held.
+fn held_type(nominal: &DataType, values: &[Typed]) -> Result<DataType> {
+    let known = || values.iter().filter(|value| !value.held.is_null());
+    if let Some(first) = known().next()
+        && known().all(|value| value.held == first.held)
+    {
+        return Ok(first.held.clone());
     }
-    let is_too_wide = whole + i16::from(fraction) > i16::from(DECIMAL128_MAX_PRECISION);
-    is_too_wide.then_some(DataType::Decimal256(DECIMAL256_MAX_PRECISION, fraction))
+    match nominal {
+        DataType::Decimal128(..) => {
+            let digits = Digits::of(nominal).expect("it is a decimal");
+            let wider = known().filter(|value| value.literal_digits.is_none());
+            let whole = wider.filter_map(|value| Digits::of(&value.held)).map(|it| it.whole);
+            Ok(Digits { whole: whole.fold(digits.whole, i32::max), ..digits }.data_type())
+        }
+        _ if nominal.is_integer() => {
+            let numbers = known().filter(|value| value.held.is_numeric());
+            widest(numbers.map(|value| rules::nominal_type(&value.held)).chain([nominal.clone()]))
+        }
+        DataType::Timestamp(unit, _) => {
+            let zone = known().find_map(|value| match &value.held {
+                DataType::Timestamp(_, zone) => zone.clone(),
+                _ => None,
+            });
+            Ok(DataType::Timestamp(*unit, zone))
+        }
+        _ => Ok(nominal.clone()),
+    }
+}
+
+/// Spark computes with microseconds. Nanoseconds are kept.
+pub fn at_least_microseconds(time: Typed) -> Result<Typed> {
+    let fine = |data_type: &DataType| match data_type {
+        DataType::Timestamp(unit, zone) => {
+            DataType::Timestamp(TimeUnit::Microsecond.max(*unit), zone.clone())
+        }
+        DataType::Duration(unit) => DataType::Duration(TimeUnit::Microsecond.max(*unit)),
+        other => other.clone(),
+    };
+    let nominal = fine(&time.nominal);
+    let held = fine(&time.held);
+    Ok(time.cast(&held)?.with_nominal(nominal))
 }

@@ -10,7 +10,7 @@ use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
 use datafusion_expr::simplify::SimplifyContext;
 use datafusion_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Expr, HigherOrderUDF, ScalarUDF, Signature, TableSource,
-    Volatility, WindowUDF,
+    Volatility, WindowUDF, create_udf,
 };
 use datafusion_functions::core::planner::CoreFunctionPlanner;
 use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
@@ -41,6 +41,12 @@ const SYNONYMS: [(&str, &str); 5] = [
     ("regexp_matches", "regexp_like"),
 ];
 
+/// The unary operators, as functions. Only their names matter, since `dialect` lowers them.
+const UNARY_OPERATORS: [&str; 3] = ["not", "negative", "positive"];
+
+/// The name of the field that stands for TIMESTAMP_NTZ. A TIMESTAMP is held in the same type.
+pub const WITHOUT_ZONE: &str = "without zone";
+
 fn own_name(name: &str) -> &str {
     SYNONYMS.iter().find(|(synonym, _)| *synonym == name).map_or(name, |(_, own)| own)
 }
@@ -60,8 +66,12 @@ pub struct Context {
 impl Context {
     pub fn new() -> Self {
         let options = ConfigOptions::default();
+        let unary_operators = UNARY_OPERATORS.map(|name| {
+            let body = Arc::new(move |_: &[_]| internal_err!("DataFusion does not compute {name}"));
+            Arc::new(create_udf(name, Vec::new(), DataType::Null, Volatility::Immutable, body))
+        });
         Self {
-            functions: functions::all(&options),
+            functions: functions::all(&options).into_iter().chain(unary_operators).collect(),
             options,
             planners: [
                 Arc::new(CoreFunctionPlanner::default()),
@@ -190,10 +200,19 @@ impl TypePlanner for TypeNames {
             ast::DataType::Blob(None) | ast::DataType::Binary(None) | ast::DataType::Varbinary(None) => {
                 DataType::Binary
             }
-            // Spark would keep no decimal places, DuckDB three, and DataFusion ten.
             ast::DataType::Decimal(ast::ExactNumberInfo::None)
-            | ast::DataType::Numeric(ast::ExactNumberInfo::None) => {
-                return plan_err!("give {name} a precision and a scale, as in {name}(18, 2)");
+            | ast::DataType::Numeric(ast::ExactNumberInfo::None) => DataType::Decimal128(10, 0),
+            ast::DataType::TimestampNtz(None) => {
+                return Ok(Some(Arc::new(Field::new(WITHOUT_ZONE, super::typed::TIMESTAMP, true))));
+            }
+            ast::DataType::Custom(name, modifiers) if modifiers.is_empty() => {
+                match name.to_string().to_lowercase().as_str() {
+                    "byte" => DataType::Int8,
+                    "short" => DataType::Int16,
+                    "long" => DataType::Int64,
+                    "timestamp_ltz" => super::typed::TIMESTAMP,
+                    _ => return Ok(None),
+                }
             }
             ast::DataType::HugeInt => DataType::Decimal128(38, 0),
             ast::DataType::UTinyInt => DataType::UInt8,

@@ -1,201 +1,230 @@
-//! Makes operators and functions mean what Spark and DuckDB users expect, where DataFusion's do not.
+//! What each function means.
 //!
-//! - Where the two agree, or only one has the function, the answer is theirs.
-//! - Where they disagree on ordinary arguments, and there is another way to say each meaning, the
-//!   expression is refused with both ways.
-//! - The few disagreements that remain are listed in `docs/sql.md`.
-//!
-//! `coerce` calls these for each node, bottom up, so the operands already have their final types.
+//! Its arguments get Spark's implicit casts, by [`rules::parameters`]. The function itself is DataFusion's,
+//! corrected here where that gives what neither Spark nor DuckDB gives. Where those two disagree on ordinary
+//! arguments, and there is another way to say each meaning, the call is refused with both ways.
+//! `docs/sql.md` lists the differences from Spark that remain.
 
 use std::str::FromStr;
+use std::sync::Arc;
 
 use arrow::compute::DatePart;
-use arrow::datatypes::{DataType, TimeUnit};
-use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion_common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion_expr::expr::{BinaryExpr, Cast, ScalarFunction, TryCast};
-use datafusion_expr::{Expr, ExprSchemable, Operator, binary_expr, cast, lit, when};
-use datafusion_functions::{string, unicode};
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use datafusion_common::{Result, ScalarValue, plan_err};
+use datafusion_expr::type_coercion::functions::fields_with_udf;
+use datafusion_expr::{Operator, ScalarUDF};
 
-use super::lower::check_size;
+use super::coerce::{self, OnFailure};
+use super::operators::{self, binary};
+use super::rules::{self, Digits, Parameter};
+use super::typed::{TIMESTAMP, Typed, instant};
 use crate::kernels::{self, Kernel};
+use crate::scalar::Operation;
 
-/// Spark and DuckDB compute these in double precision, whatever they are given.
-const IN_DOUBLE_PRECISION: [&str; 24] = [
-    "acos", "acosh", "asin", "asinh", "atan", "atan2", "atanh", "cbrt", "cos", "cosh", "cot", "degrees",
-    "exp", "ln", "log", "log10", "log2", "power", "radians", "sin", "sinh", "sqrt", "tan", "tanh",
-];
-
-/// Digits enough for any integer.
-const INTEGER_AS_DECIMAL: DataType = DataType::Decimal128(20, 0);
-const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
-
-/// Rewrites or refuses a node before DataFusion adds its implicit casts.
-pub fn before_coercion(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    Ok(match expr {
-        Expr::BinaryExpr(binary) => operator(binary, schema)?,
-        Expr::ScalarFunction(call) => function(call, schema)?,
-        Expr::Cast(Cast { expr, field }) => {
-            Expr::Cast(Cast { expr: cast_operand(*expr, field.data_type(), schema)?.into(), field })
-        }
-        Expr::TryCast(TryCast { expr, field }) => {
-            Expr::TryCast(TryCast { expr: cast_operand(*expr, field.data_type(), schema)?.into(), field })
-        }
-        other => other,
-    })
-}
-
-/// Corrects a node's result, and the implicit casts that DataFusion has given its operands.
-pub fn after_coercion(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let expr = expr.map_children(|operand| time_as_text(operand, schema).map(Transformed::yes)).data()?;
-    let Expr::ScalarFunction(call) = &expr else { return time_as_text(expr, schema) };
-    Ok(match (call.name(), call.args.as_slice()) {
-        ("to_hex", _) => string::upper().call(vec![expr]),
-        // An instant has no zone of its own, so its fields are those in UTC.
-        ("timezone", _) => match expr.get_type(schema)? {
-            DataType::Timestamp(unit, Some(_)) => cast(expr, DataType::Timestamp(unit, Some("UTC".into()))),
-            _ => expr,
-        },
-        // Arrow gives the whole duration in that unit, and SQL only what the next larger unit leaves.
-        ("date_part", [part, value]) if matches!(value.get_type(schema)?, DataType::Duration(_)) => {
-            match date_part_of(part) {
-                Some(DatePart::Hour) => expr % lit(24),
-                Some(DatePart::Minute | DatePart::Second) => expr % lit(60),
-                Some(DatePart::Day) | None => expr,
-                Some(_) => {
-                    return plan_err!("of a duration, extract only epoch, day, hour, minute or second");
-                }
-            }
-        }
-        _ => expr,
-    })
-}
-
-/// Prepares operands that are compared with each other, or of which one is chosen.
-pub fn align_times(operands: &mut [&mut Expr], are_compared: bool, schema: &DFSchema) -> Result<()> {
-    let types = operands.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    if let Some(time) = types.iter().find(|it| it.is_temporal())
-        && types.iter().any(DataType::is_numeric)
-    {
-        return plan_err!("a number cannot stand for a {time}: write a literal such as DATE '2027-01-01'");
-    }
-    let units =
-        types.iter().filter_map(|it| if let DataType::Duration(unit) = it { Some(*unit) } else { None });
-    let finest = units.max();
-    if !(are_compared || finest.is_some()) {
-        return Ok(());
-    }
-    let common = DataType::Duration(finest.unwrap_or(TimeUnit::Second).max(TimeUnit::Microsecond));
-    let is_length = |it: &DataType| matches!(it, DataType::Duration(_) | DataType::Interval(_));
-    if !types.iter().any(is_length) {
-        return Ok(());
-    }
-    for (operand, data_type) in
-        operands.iter_mut().zip(&types).filter(|(_, it)| is_length(it) || it.is_string())
-    {
-        let mut length = std::mem::take(*operand);
-        if !matches!(data_type, DataType::Duration(_)) {
-            length = apply(kernels::INTERVAL_LENGTH, vec![length]);
-        }
-        **operand = cast(length, common.clone());
-    }
-    Ok(())
-}
-
-fn operator(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
-    use Operator::*;
-    let types = [left.get_type(schema)?, right.get_type(schema)?];
-    let is_exact = |it: &DataType| it.is_integer() || it.is_decimal() || it.is_null();
-    Ok(match (op, &types) {
-        (Divide, _) if types.iter().all(is_exact) => apply(kernels::DIVIDE, vec![*left, *right]),
-        (BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight, _)
-            if !types.iter().all(is_whole) =>
-        {
-            return plan_err!("bitwise operators take whole numbers");
-        }
-        // Arrow would drop the hours, to keep the result a date.
-        (Plus | Minus, [DataType::Date32, _]) if may_have_time_of_day(&right, &types[1]) => {
-            binary_expr(cast(*left, TIMESTAMP), op, *right)
-        }
-        (Plus, [_, DataType::Date32]) if may_have_time_of_day(&left, &types[0]) => {
-            binary_expr(cast(*right, TIMESTAMP), op, *left)
-        }
-        (RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch, _) => {
-            binary_expr(*left, op, rewrite_text(kernels::REGEX_PATTERN, *right, schema)?)
-        }
-        _ => binary_expr(*left, op, *right),
-    })
-}
-
-fn is_whole(data_type: &DataType) -> bool {
-    data_type.is_integer() || matches!(data_type, DataType::Null | DataType::Decimal128(_, 0))
-}
-
-fn may_have_time_of_day(length: &Expr, data_type: &DataType) -> bool {
-    match length {
-        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(interval)), _) => interval.nanoseconds != 0,
-        _ => matches!(data_type, DataType::Interval(_) | DataType::Duration(_)),
-    }
-}
-
-fn function(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
-    let types = call.args.iter().map(|operand| operand.get_type(schema)).collect::<Result<Vec<_>>>()?;
-    let function = call.func.clone();
+pub fn call(function: &ScalarUDF, args: Vec<Typed>) -> Result<Typed> {
     let name = function.name();
-    check_call(name, &call.args, &types)?;
-    let args = &mut call.args;
-    match (name, types.as_slice()) {
-        ("round", [float, places @ ..]) if float.is_floating() && places.iter().all(DataType::is_integer) => {
-            args.extend(places.is_empty().then(|| lit(0)));
-            return Ok(cast(apply(kernels::ROUND_FLOAT, call.args), float.clone()));
+    let parameters = rules::parameters(name);
+    let is_calendar_field = name == "date_part" && args.first().is_some_and(is_field_of_date);
+    let cast_argument = |(position, value): (usize, Typed)| match value.held {
+        // The date is the one that is written, whatever offset follows it.
+        DataType::Utf8 if is_calendar_field && position == 1 => value.cast(&DataType::Date32),
+        _ => argument(value, parameters[position.min(parameters.len() - 1)]),
+    };
+    let args = args.into_iter().enumerate().map(cast_argument).collect::<Result<Vec<_>>>()?;
+    let types: Vec<_> = args.iter().map(|value| value.held.clone()).collect();
+    check_call(name, &args, &types)?;
+    match (name, args.as_slice()) {
+        ("not", [value]) => coerce::condition(value.clone())?.negated_if(true),
+        ("negative", [value]) => operators::negative(value.clone()),
+        ("positive", [value]) => Ok(value.clone().with_nominal(value.nominal.clone())),
+        ("div", [left, right]) => binary(left.clone(), Operator::IntegerDivide, right.clone()),
+        ("nullif", [value, other]) => {
+            let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;
+            let operands = vec![is_equal, Typed::null(&value.held)?, value.clone()];
+            Ok(Typed::apply(Operation::Case, operands)?.with_nominal(value.nominal.clone()))
+        }
+        ("coalesce", [_, ..]) | ("nvl", [_, _]) => coalesce(args),
+        ("greatest" | "least", [_, ..]) => {
+            let args = coerce::unify_compared(args)?;
+            let nominal = args[0].nominal.clone();
+            Ok(Typed::call(name, args)?.with_nominal(nominal))
+        }
+        ("abs", [value]) => {
+            Ok(as_in_datafusion(function, vec![value.clone()])?.with_nominal(value.nominal.clone()))
+        }
+        ("nanvl", [_, _]) if types != [DataType::Float32, DataType::Float32] => {
+            let doubles = args.into_iter().map(|value| argument(value, Parameter::Double));
+            as_in_datafusion(function, doubles.collect::<Result<_>>()?)
+        }
+        ("round" | "ceil" | "floor" | "trunc", [value, ..]) if value.held.is_numeric() => {
+            round(function, args.into_iter().map(Typed::days_as_number).collect())
+        }
+        ("to_date", [time]) => coerce::cast(time.clone(), &DataType::Date32, OnFailure::Error),
+        ("to_timestamp", [time]) if !has_nanoseconds(&time.held) => {
+            coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
+        }
+        _ => corrected(function, args),
+    }
+}
+
+/// Gives an argument its implicit cast.
+pub fn argument(value: Typed, parameter: Parameter) -> Result<Typed> {
+    match parameter.target(&value.held) {
+        Some(to) => coerce::cast(value, &to, OnFailure::Error),
+        None if parameter == Parameter::Time => coerce::as_duration(value),
+        None => Ok(value),
+    }
+}
+
+/// Adds the casts that the function's own signature asks for.
+fn as_in_datafusion(function: &ScalarUDF, args: Vec<Typed>) -> Result<Typed> {
+    let name = function.name();
+    let fields: Vec<_> = args.iter().map(|it| Arc::new(Field::new("", it.held.clone(), true))).collect();
+    let Ok(wanted) = fields_with_udf(&fields, function) else {
+        let types: Vec<_> = args.iter().map(|it| it.held.to_string()).collect();
+        return plan_err!("{name} cannot take the arguments ({})", types.join(", "));
+    };
+    let keeps_nanoseconds = name == "to_timestamp_nanos" || args.iter().any(|it| has_nanoseconds(&it.held));
+    let args = args.into_iter().zip(wanted).map(|(value, field)| value.cast(field.data_type()));
+    let result = Typed::call(name, args.collect::<Result<_>>()?)?;
+    match result.held.clone() {
+        DataType::Utf8View | DataType::LargeUtf8 => result.cast(&DataType::Utf8),
+        DataType::Timestamp(unit, zone) => {
+            // Nanoseconds end in 2262, and Spark cannot read them.
+            let unit = if keeps_nanoseconds { unit } else { unit.min(TimeUnit::Microsecond) };
+            let held = if zone.is_some() { instant(unit) } else { DataType::Timestamp(unit, None) };
+            Ok(result.cast(&held)?.with_nominal(instant(unit)))
+        }
+        _ => Ok(result),
+    }
+}
+
+fn has_nanoseconds(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
+}
+
+/// A later value is computed only for the rows where those before it are NULL.
+fn coalesce(values: Vec<Typed>) -> Result<Typed> {
+    let mut values = coerce::unify(values)?;
+    let last = values.pop().expect("there is an argument");
+    if values.is_empty() {
+        return Ok(last);
+    }
+    let nominal = last.nominal.clone();
+    let mut operands = Vec::new();
+    for value in values {
+        operands.extend([Typed::apply(Operation::IsNull, vec![value.clone()])?.negated_if(true)?, value]);
+    }
+    operands.push(last);
+    Ok(Typed::apply(Operation::Case, operands)?.with_nominal(nominal))
+}
+
+/// `round`, `ceil`, `floor` or `trunc` of a number.
+fn round(function: &ScalarUDF, mut args: Vec<Typed>) -> Result<Typed> {
+    let name = function.name();
+    let Typed { held, nominal, .. } = args[0].clone();
+    let places = match args.get(1).map(Typed::value) {
+        None => Some(0),
+        Some(Some(ScalarValue::Int64(Some(places)))) => i32::try_from(places).ok(),
+        Some(_) => None,
+    };
+    let rounded = match (name, args.len()) {
+        ("round", 1 | 2) if held.is_floating() => {
+            args.resize(2, Typed::constant(0i64)?);
+            return Typed::call(kernels::ROUND_FLOAT.name(), args)?.cast(&held);
+        }
+        ("ceil" | "floor", 1) if held.is_floating() => {
+            return as_in_datafusion(function, args)?.through(kernels::SATURATE);
         }
         // DataFusion goes through a double, which changes integers above 2^53.
-        ("ceil" | "floor" | "trunc", [whole]) if whole.is_integer() => {
-            return Ok(cast(args.remove(0), whole.clone()));
+        ("ceil" | "floor", 1) if nominal.is_integer() => {
+            let held =
+                rules::wider_type(&rules::nominal_type(&held), &DataType::Int64).expect("both are numbers");
+            return Ok(args.remove(0).cast(&held)?.with_nominal(DataType::Int64));
         }
-        ("trunc", [whole, _]) if whole.is_integer() => args[0] = cast(args[0].clone(), INTEGER_AS_DECIMAL),
-        ("substr", [text, start, ..]) if text.is_string() && start.is_integer() => {
-            args[1] = substring_start(&args[0], &args[1])?;
+        (_, 1) if nominal.is_integer() => args.remove(0),
+        _ if Digits::of(&held).is_none() => return as_in_datafusion(function, args),
+        _ => {
+            let digits = Digits::of(&held).expect("it is an integer or a decimal");
+            // The extra digit is for a carry.
+            args[0] = args[0].clone().cast(&digits.rounded(digits.scale).data_type())?;
+            match (name, places) {
+                ("round", Some(0..)) if args.len() <= 2 => args.remove(0),
+                _ => as_in_datafusion(function, args)?,
+            }
         }
-        ("to_date", [text]) if text.is_string() => {
-            return Ok(cast(cast_operand(args.remove(0), &DataType::Date32, schema)?, DataType::Date32));
+    };
+    let result_type = |operand: &DataType| match (operand, places) {
+        (DataType::Decimal128(_, 0), _) if name != "round" => operand.clone(),
+        (DataType::Decimal128(..), _) => {
+            let digits = Digits::of(operand).expect("it is a decimal");
+            digits.rounded(places.unwrap_or(digits.scale)).data_type()
         }
+        _ => operand.clone(),
+    };
+    Ok(rounded.cast(&result_type(&rules::nominal_type(&held)))?.with_nominal(result_type(&nominal)))
+}
+
+/// Calls DataFusion's function, with its arguments or its result corrected.
+fn corrected(function: &ScalarUDF, mut args: Vec<Typed>) -> Result<Typed> {
+    let name = function.name();
+    let types: Vec<_> = args.iter().map(|value| value.held.clone()).collect();
+    match (name, types.as_slice()) {
+        ("substr", [DataType::Utf8, DataType::Int64, ..]) => args[1] = substring_start(&args[0], &args[1])?,
         ("date_part", [_, DataType::Date32 | DataType::Timestamp(..) | DataType::Time64(_)])
             if date_part_of(&args[0]).is_some() =>
         {
-            args[1] = apply(kernels::IN_CALENDAR, vec![args[1].clone()]);
+            args[1] = args[1].clone().through(kernels::IN_CALENDAR)?;
         }
-        ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone(), schema)?,
-        ("to_date", [_, ..]) => translate_patterns(kernels::PARSE_DATE_PATTERN, args, schema)?,
-        (_, [_, ..]) if name.starts_with("to_time") || name == "to_unixtime" => {
-            translate_patterns(kernels::PARSE_TIME_PATTERN, args, schema)?
+        // Arrow gives the whole duration in that unit, and SQL only what the next larger unit leaves.
+        ("date_part", [_, DataType::Duration(_)]) => {
+            let per_larger_unit = match date_part_of(&args[0]) {
+                Some(DatePart::Hour) => 24,
+                Some(DatePart::Minute | DatePart::Second) => 60,
+                Some(DatePart::Day) | None => return as_in_datafusion(function, args),
+                Some(_) => {
+                    return plan_err!("of a duration, extract only epoch, day, hour, minute or second");
+                }
+            };
+            return binary(
+                as_in_datafusion(function, args)?,
+                Operator::Modulo,
+                Typed::constant(per_larger_unit)?,
+            );
+        }
+        ("power", [DataType::Float64, DataType::Float64]) => return Typed::call(kernels::POWER.name(), args),
+        ("sqrt", [DataType::Float64]) => return Typed::call(kernels::SQUARE_ROOT.name(), args),
+        ("ln" | "log" | "log2" | "log10", _) if types.iter().all(DataType::is_floating) => {
+            args = args.into_iter().map(|value| value.through(kernels::IF_POSITIVE)).collect::<Result<_>>()?
+        }
+        ("isnan", _) => {
+            return as_in_datafusion(function, args)?
+                .binary(Operator::IsNotDistinctFrom, Typed::constant(true)?);
+        }
+        ("to_hex", _) => return Typed::call("upper", vec![as_in_datafusion(function, args)?]),
+        ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
+        ("to_date", [_, _, ..]) => translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?,
+        (_, [_, _, ..]) if name.starts_with("to_time") || name == "to_unixtime" => {
+            translate_patterns(kernels::PARSE_TIME_PATTERN, &mut args)?
         }
         (_, [_, _, ..]) if name.starts_with("regexp_") => {
-            args[1] = rewrite_text(kernels::REGEX_PATTERN, args[1].clone(), schema)?;
+            args[1] = rewrite_text(kernels::REGEX_PATTERN, args[1].clone())?;
             if name == "regexp_replace" && args.len() > 2 {
-                args[2] = rewrite_text(kernels::REPLACEMENT_PATTERN, args[2].clone(), schema)?;
+                args[2] = rewrite_text(kernels::REPLACEMENT_PATTERN, args[2].clone())?;
                 // DataFusion rejects an empty string of flags.
-                if args.get(3).and_then(text_constant) == Some("") {
+                if args.get(3).and_then(Typed::text).is_some_and(|flags| flags.is_empty()) {
                     args.truncate(3);
                 }
             }
         }
-        _ if IN_DOUBLE_PRECISION.contains(&name) => {
-            for (operand, _) in args.iter_mut().zip(&types).filter(|(_, it)| **it == DataType::Float32) {
-                *operand = cast(std::mem::take(operand), DataType::Float64);
-            }
-        }
         _ => {}
     }
-    Ok(Expr::ScalarFunction(call))
+    as_in_datafusion(function, args)
 }
 
 /// Refuses the calls that would silently give a Spark user or a DuckDB user something else than was meant.
-fn check_call(name: &str, args: &[Expr], types: &[DataType]) -> Result<()> {
+fn check_call(name: &str, args: &[Typed], types: &[DataType]) -> Result<()> {
     let refusal = match (name, types) {
-        ("div", _) if !types.iter().all(is_whole) => {
-            "integer division takes whole numbers: for others, write trunc(a / b) or floor(a / b)"
-        }
         ("log", [_]) => {
             "log(x) is the natural logarithm in Spark and has base 10 in DuckDB: write ln(x) or log10(x)"
         }
@@ -205,11 +234,11 @@ fn check_call(name: &str, args: &[Expr], types: &[DataType]) -> Result<()> {
         }
         // Arrow does not carry hours into days when it adds a duration to an interval.
         ("date_part", [_, DataType::Interval(_)])
-            if date_part_of(&args[0]).is_some() && args[1].as_literal().is_none() =>
+            if date_part_of(&args[0]).is_some() && args[1].value().is_none() =>
         {
             "of a computed interval, extract only epoch"
         }
-        ("regexp_replace", [_, _, _]) if !text_constant(&args[1]).is_some_and(matches_at_most_once) => {
+        ("regexp_replace", [_, _, _]) if !args[1].text().is_some_and(|it| matches_at_most_once(&it)) => {
             "regexp_replace replaces every match in Spark and only the first in DuckDB: add a fourth argument, \
              'g' for every match or '' for the first"
         }
@@ -223,7 +252,7 @@ fn check_call(name: &str, args: &[Expr], types: &[DataType]) -> Result<()> {
         ("to_char", [DataType::Duration(_), _]) => {
             "a duration cannot be formatted: extract its epoch or its fields"
         }
-        ("from_unixtime", [_, _]) if text_constant(&args[1]).is_some_and(is_date_pattern) => {
+        ("from_unixtime", [_, _]) if args[1].text().is_some_and(|it| is_date_pattern(&it)) => {
             "the second argument of from_unixtime is a time zone: write date_format(from_unixtime(x), pattern)"
         }
         ("character_length", [DataType::Binary]) => "length takes a string, not binary: cast it to one first",
@@ -256,83 +285,51 @@ fn is_date_pattern(text: &str) -> bool {
     ["yy", "MM", "dd", "HH", "%"].iter().any(|field| text.contains(field))
 }
 
-fn translate_patterns(kernel: Kernel, args: &mut [Expr], schema: &DFSchema) -> Result<()> {
+/// Takes the text to parse, and then its patterns.
+fn translate_patterns(kernel: Kernel, args: &mut [Typed]) -> Result<()> {
+    if args[0].held.is_numeric() {
+        args[0] = argument(args[0].clone(), Parameter::Text)?;
+    }
     for pattern in &mut args[1..] {
-        *pattern = rewrite_text(kernel, std::mem::take(pattern), schema)?;
+        *pattern = rewrite_text(kernel, pattern.clone())?;
     }
     Ok(())
 }
 
 /// A negative start counts from the end. A start of 0 is the first character, as in Spark.
-fn substring_start(text: &Expr, start: &Expr) -> Result<Expr> {
-    if matches!(start, Expr::Literal(ScalarValue::Int64(Some(1..)), _)) {
+fn substring_start(text: &Typed, start: &Typed) -> Result<Typed> {
+    if matches!(start.value(), Some(ScalarValue::Int64(Some(1..)))) {
         return Ok(start.clone());
     }
-    let start = cast(start.clone(), DataType::Int64);
-    let length = cast(unicode::character_length().call(vec![text.clone()]), DataType::Int64);
-    let from_end = length + start.clone() + lit(1i64);
-    let mut cases = when(start.clone().lt(lit(0i64)), from_end);
-    check_size(cases.when(start.clone().eq(lit(0i64)), lit(1i64)).otherwise(start)?)
+    let zero = Typed::constant(0i64)?;
+    let one = Typed::constant(1i64)?;
+    let length = Typed::call("character_length", vec![text.clone()])?.cast(&DataType::Int64)?;
+    let operands = vec![
+        start.clone().binary(Operator::Lt, zero.clone())?,
+        length.binary(Operator::Plus, start.clone())?.binary(Operator::Plus, one.clone())?,
+        start.clone().binary(Operator::Eq, zero)?,
+        one,
+        start.clone(),
+    ];
+    Typed::apply(Operation::Case, operands)
 }
 
-/// Refuses a cast that the query spells out, or gives the operand that it should have.
-fn cast_operand(operand: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
-    let from = operand.get_type(schema)?;
-    match to {
-        // Arrow would expose the stored count of days or microseconds, where Spark counts seconds.
-        _ if from.is_temporal() && to.is_numeric() => {
-            plan_err!("{from} cannot be cast to a number: for seconds, write extract(epoch FROM x)")
-        }
-        _ if from.is_numeric() && to.is_temporal() => {
-            plan_err!("a number cannot be cast to {to}: for seconds since 1970, write to_timestamp(x)")
-        }
-        DataType::Binary if from.is_numeric() => plan_err!("a number cannot be cast to binary"),
-        DataType::Date32 => rewrite_text(kernels::ISO_DATE_TEXT, operand, schema),
-        DataType::Timestamp(..) => rewrite_text(kernels::ISO_TIMESTAMP_TEXT, operand, schema),
-        _ => Ok(operand),
+/// Applies a kernel to an operand if that is a string. A bad constant is refused before anything runs.
+pub fn rewrite_text(kernel: Kernel, operand: Typed) -> Result<Typed> {
+    match operand.value() {
+        _ if !operand.held.is_string() => Ok(operand),
+        Some(value) => Typed::constant(kernel.of_constants(&[value])?),
+        None => operand.through(kernel),
     }
-}
-
-/// Makes a cast from a time to a string give SQL's form of it. Any other expression is left as it is.
-fn time_as_text(expr: Expr, schema: &DFSchema) -> Result<Expr> {
-    let (Expr::Cast(Cast { expr: time, field }) | Expr::TryCast(TryCast { expr: time, field })) = &expr
-    else {
-        return Ok(expr);
-    };
-    let to = field.data_type().clone();
-    if !to.is_string() {
-        return Ok(expr);
-    }
-    match time.get_type(schema)? {
-        DataType::Timestamp(..) | DataType::Time32(_) | DataType::Time64(_) => {
-            Ok(cast(apply(kernels::SQL_TIME_TEXT, vec![expr]), to))
-        }
-        DataType::Duration(_) | DataType::Interval(_) => {
-            plan_err!("a duration has no standard text: extract its epoch or its fields")
-        }
-        _ => Ok(expr),
-    }
-}
-
-/// Applies a kernel to an operand if that is a string. A constant is done at once, so that a bad pattern
-/// is refused before anything runs.
-fn rewrite_text(kernel: Kernel, operand: Expr, schema: &DFSchema) -> Result<Expr> {
-    match operand {
-        _ if !operand.get_type(schema)?.is_string() => Ok(operand),
-        Expr::Literal(value, _) => kernel.of_constants(&[value]).map(lit),
-        _ => Ok(apply(kernel, vec![operand])),
-    }
-}
-
-fn apply(kernel: Kernel, operands: Vec<Expr>) -> Expr {
-    kernel.function().call(operands)
-}
-
-fn text_constant(expr: &Expr) -> Option<&str> {
-    expr.as_literal()?.try_as_str()?
 }
 
 /// None for `epoch`, which is DataFusion's own. `EXTRACT('hour' FROM x)` leaves the quotes in the name.
-fn date_part_of(name: &Expr) -> Option<DatePart> {
-    DatePart::from_str(text_constant(name)?.trim_matches(['\'', '"'])).ok()
+fn date_part_of(name: &Typed) -> Option<DatePart> {
+    DatePart::from_str(name.text()?.trim_matches(['\'', '"'])).ok()
+}
+
+fn is_field_of_date(name: &Typed) -> bool {
+    use DatePart::*;
+    date_part_of(name)
+        .is_some_and(|part| !matches!(part, Hour | Minute | Second | Millisecond | Microsecond | Nanosecond))
 }

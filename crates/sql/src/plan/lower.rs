@@ -1,4 +1,4 @@
-//! From DataFusion's logical expressions to [`Scalar`]s.
+//! From DataFusion's logical expressions to [`Scalar`](crate::scalar::Scalar)s, typed from the leaves up.
 //!
 //! Only constants are folded. DataFusion's simplifier is left out, because its algebra can change
 //! which rows fail and what NaN does, and a query's few expressions gain little from it.
@@ -6,120 +6,124 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Schema, SchemaRef, TimeUnit};
 use datafusion_common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion_common::{DFSchema, Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
+use datafusion_common::{Result, ScalarValue, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::{Between, BinaryExpr, Case, InList, Like, ScalarFunction};
 use datafusion_expr::simplify::ExprSimplifyResult;
-use datafusion_expr::{Expr, ExprSchemable, Operator, Volatility, binary_expr, cast, lit};
+use datafusion_expr::{Expr, Operator, Volatility};
 
-use super::coerce::coerce;
-use super::context::Context;
+use super::coerce::{self, OnFailure};
+use super::context::{Context, WITHOUT_ZONE};
+use super::operators::{binary, negative};
 use super::scope::column;
 use super::syntax::MOST_DEPTH;
-use super::types;
-use crate::compile::{cause, compile};
+use super::typed::{MAX_NODES, Typed, instant};
+use super::{dialect, types};
+use crate::compile::cause;
 use crate::query::{Column, Expression};
-use crate::room;
-use crate::scalar::{Literal, Operation, Scalar, Type};
+use crate::scalar::{Operation, Type};
 
-/// Aliases, BETWEEN and COALESCE repeat their operands, so a short text can make a vast expression.
-const MOST_NODES: usize = 50_000;
-
-/// Functions that DataFusion can only rewrite, not evaluate.
-const REWRITTEN: [&str; 5] = ["coalesce", "nvl", "now", "current_date", "current_time"];
-
-/// Functions that compare their arguments.
-pub const COMPARING: [&str; 3] = ["nullif", "greatest", "least"];
+/// Functions that read the query's clock.
+const CLOCKS: [&str; 3] = ["now", "current_date", "current_time"];
 
 /// Lowers expressions over one set of columns.
 pub struct Lowerer<'a> {
     context: &'a Context,
-    schema: DFSchema,
-    nodes: Cell<usize>,
+    input: SchemaRef,
+    /// For each column, its nominal type if that does not follow from the type that it is held in.
+    nominal: Vec<Option<DataType>>,
+    /// Of all the expressions so far, as they were written and as they were lowered.
+    written_nodes: Cell<usize>,
+    lowered_nodes: Cell<usize>,
 }
 
 impl<'a> Lowerer<'a> {
-    pub fn new(context: &'a Context, input: SchemaRef) -> Result<Self> {
-        Ok(Self { context, schema: input.try_into()?, nodes: Cell::new(0) })
+    pub fn new(context: &'a Context, input: SchemaRef) -> Self {
+        Self { context, input, nominal: Vec::new(), written_nodes: Cell::new(0), lowered_nodes: Cell::new(0) }
     }
 
-    /// A key, an argument or a result, in a type that the engine holds.
-    pub fn value(&self, expr: Expr, name: String) -> Result<Expression> {
-        let (mut scalar, found) = self.typed(expr, &name)?;
-        let Some(held) = types::logical(&found) else {
+    pub fn with_nominal_types(self, nominal: Vec<Option<DataType>>) -> Self {
+        Self { nominal, ..self }
+    }
+
+    /// The type that an expression is held in.
+    pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
+        self.lower(expr).map(|value| value.held).map_err(|error| within(&text_of(expr), &error))
+    }
+
+    /// A key or an argument, in a type that the engine holds, and its nominal type.
+    pub fn value(&self, expr: &Expr, name: String) -> Result<(Expression, DataType)> {
+        self.expression(
+            expr,
+            name,
+            |value| if value.is_days() { Ok(value) } else { coerce::as_duration(value) },
+        )
+    }
+
+    pub fn result(&self, expr: &Expr, name: String) -> Result<Expression> {
+        Ok(self.expression(expr, name, coerce::as_duration)?.0)
+    }
+
+    pub fn sort_key(&self, expr: &Expr) -> Result<Expression> {
+        Ok(self.expression(expr, text_of(expr), Typed::comparable)?.0)
+    }
+
+    pub fn condition(&self, expr: &Expr, clause: &str) -> Result<Expression> {
+        Ok(self.expression(expr, format!("{clause} {}", text_of(expr)), coerce::condition)?.0)
+    }
+
+    fn expression(
+        &self,
+        expr: &Expr,
+        name: String,
+        finish: fn(Typed) -> Result<Typed>,
+    ) -> Result<(Expression, DataType)> {
+        let value = self.lower(expr).and_then(finish).map_err(|error| within(&name, &error))?;
+        count_nodes(&self.lowered_nodes, value.nodes)?;
+        let Some(held) = types::logical(&value.held) else {
+            let found = value.held;
             return not_impl_err!(
                 "{name} is of type {found}, which cannot be grouped, aggregated or returned"
             );
         };
-        if held != found {
-            scalar = apply(Operation::Cast(Type(held.clone())), vec![scalar]);
-        }
-        Ok(Expression { column: Column { name, data_type: Type(held) }, scalar })
+        let nominal = if held == value.held { value.nominal.clone() } else { held.clone() };
+        let scalar = value.cast(&held)?.scalar;
+        Ok((Expression { column: Column { name, data_type: Type(held) }, scalar }, nominal))
     }
 
-    pub fn sort_key(&self, expr: Expr) -> Result<Expression> {
-        let name = text_of(&expr);
-        let Expression { column, scalar } = self.value(expr, name)?;
-        Ok(Expression { scalar: comparable(scalar, &column.data_type.0), column })
-    }
-
-    pub fn condition(&self, expr: Expr, clause: &str) -> Result<Expression> {
-        let name = format!("{clause} {}", text_of(&expr));
-        let scalar = match self.typed(expr, &name)? {
-            (scalar, DataType::Boolean) => scalar,
-            (scalar, DataType::Null) => apply(Operation::Cast(Type(DataType::Boolean)), vec![scalar]),
-            (_, other) => return plan_err!("{name} must be true or false, but is {other}"),
-        };
-        Ok(Expression { column: Column { name, data_type: Type(DataType::Boolean) }, scalar })
-    }
-
-    /// Compiles the scalar as a worker will, so that what cannot be compiled is refused here.
-    fn typed(&self, expr: Expr, name: &str) -> Result<(Scalar, DataType)> {
-        let input = self.schema.as_arrow();
-        let typed = coerce(expr, &self.schema).and_then(|expr| {
-            let scalar = self.lower(&expr)?;
-            let data_type = compile(&scalar, input)?.data_type(input)?;
-            Ok((scalar, data_type))
-        });
-        typed.map_err(|error| plan_datafusion_err!("in {name}: {}", cause(&error)))
-    }
-
-    fn lower(&self, expr: &Expr) -> Result<Scalar> {
-        if self.nodes.replace(self.nodes.get() + 1) > MOST_NODES {
-            return plan_err!("the query's expressions are too large");
-        }
-        let unary = |operation, value: &Expr| Ok(apply(operation, vec![self.lower(value)?]));
+    fn lower(&self, expr: &Expr) -> Result<Typed> {
+        count_nodes(&self.written_nodes, 1)?;
+        let is_null = |value: &Expr| Typed::apply(Operation::IsNull, vec![self.lower(value)?]);
         let is = |value: &Expr, operator, truth: bool| {
-            self.lower(&binary_expr(value.clone(), operator, lit(truth)))
+            binary(self.lower(value)?, operator, Typed::constant(truth)?)
         };
         match expr {
-            Expr::Column(column) => Ok(Scalar::Column(self.schema.index_of_column(column)?)),
-            Expr::Literal(value, _) if !value.data_type().is_nested() => {
-                Literal::new(value).map(Scalar::Literal)
-            }
+            Expr::Column(column) => self.column(&column.name),
+            Expr::Literal(value, _) if !value.data_type().is_nested() => literal(value),
             Expr::Alias(alias) => self.lower(&alias.expr),
-            Expr::BinaryExpr(binary) => self.binary(binary, &expr.get_type(&self.schema)?),
-            Expr::Not(value) => unary(Operation::Not, value),
-            Expr::IsNull(value) | Expr::IsUnknown(value) => unary(Operation::IsNull, value),
-            Expr::IsNotNull(value) | Expr::IsNotUnknown(value) => {
-                Ok(negate_if(true, unary(Operation::IsNull, value)?))
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                binary(self.lower(left)?, *op, self.lower(right)?)
             }
+            Expr::Not(value) => coerce::condition(self.lower(value)?)?.negated_if(true),
+            Expr::IsNull(value) | Expr::IsUnknown(value) => is_null(value),
+            Expr::IsNotNull(value) | Expr::IsNotUnknown(value) => is_null(value)?.negated_if(true),
             Expr::IsTrue(value) => is(value, Operator::IsNotDistinctFrom, true),
             Expr::IsFalse(value) => is(value, Operator::IsNotDistinctFrom, false),
             Expr::IsNotTrue(value) => is(value, Operator::IsDistinctFrom, true),
             Expr::IsNotFalse(value) => is(value, Operator::IsDistinctFrom, false),
-            Expr::Cast(to) => unary(Operation::Cast(Type(to.field.data_type().clone())), &to.expr),
-            Expr::TryCast(to) => unary(Operation::TryCast(Type(to.field.data_type().clone())), &to.expr),
-            Expr::Negative(value) => self.negative(value),
+            Expr::Cast(to) => cast(self.lower(&to.expr)?, &to.field, OnFailure::Error),
+            Expr::TryCast(to) => cast(self.lower(&to.expr)?, &to.field, OnFailure::Null),
+            Expr::Negative(value) => negative(self.lower(value)?),
             Expr::Between(Between { expr, negated, low, high }) => {
-                let within = expr.clone().gt_eq(*low.clone()).and(expr.clone().lt_eq(*high.clone()));
-                Ok(negate_if(*negated, self.lower(&within)?))
+                let value = self.lower(expr)?;
+                let is_above = binary(value.clone(), Operator::GtEq, self.lower(low)?)?;
+                let is_below = binary(value, Operator::LtEq, self.lower(high)?)?;
+                binary(is_above, Operator::And, is_below)?.negated_if(*negated)
             }
             Expr::InList(InList { expr, list, negated }) => {
-                let operands = [&**expr].into_iter().chain(list).map(|operand| self.compared(operand));
-                Ok(negate_if(*negated, apply(Operation::In, operands.collect::<Result<_>>()?)))
+                let operands = self.lower_all([&**expr].into_iter().chain(list))?;
+                Typed::apply(Operation::In, coerce::unify_compared(operands)?)?.negated_if(*negated)
             }
             Expr::Like(like) => self.like(like),
             Expr::Case(case) => self.case(case),
@@ -128,116 +132,113 @@ impl<'a> Lowerer<'a> {
         }
     }
 
-    fn compared(&self, operand: &Expr) -> Result<Scalar> {
-        Ok(comparable(self.lower(operand)?, &operand.get_type(&self.schema)?))
+    fn lower_all<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<Typed>> {
+        exprs.into_iter().map(|expr| self.lower(expr)).collect()
     }
 
-    fn binary(&self, BinaryExpr { left, op, right }: &BinaryExpr, result: &DataType) -> Result<Scalar> {
-        let operands = match result {
-            DataType::Boolean => vec![self.compared(left)?, self.compared(right)?],
-            _ => vec![self.lower(left)?, self.lower(right)?],
-        };
-        let scalar = apply(Operation::Binary(op.to_string()), operands);
-        // A narrower result has the digits for any operands. Only the widest is cut short.
-        Ok(match result {
-            DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => {
-                apply(Operation::CheckPrecision, vec![scalar])
-            }
-            _ => scalar,
+    fn column(&self, name: &str) -> Result<Typed> {
+        let position = self.input.index_of(name)?;
+        let held = self.input.field(position).data_type();
+        if held.is_nested() {
+            return not_impl_err!(
+                "{name} is of type {held}, which cannot be read, grouped, aggregated or returned"
+            );
+        }
+        let column = Typed::column(position, held);
+        Ok(match self.nominal.get(position) {
+            Some(Some(nominal)) => column.with_nominal(nominal.clone()),
+            _ => column,
         })
     }
 
-    /// DataFusion's own negation wraps.
-    fn negative(&self, value: &Expr) -> Result<Scalar> {
-        let data_type = value.get_type(&self.schema)?;
-        let (operator, constant) = match data_type {
-            DataType::Null => return self.lower(value),
-            // 0 - 0 is not -0.
-            _ if data_type.is_floating() => (Operator::Multiply, ScalarValue::new_negative_one(&data_type)?),
-            _ => (Operator::Minus, ScalarValue::new_zero(&data_type)?),
-        };
-        let operands = vec![Scalar::Literal(Literal::new(&constant)?), self.lower(value)?];
-        let negated = apply(Operation::Binary(operator.to_string()), operands);
-        // Subtraction gives a decimal one more digit.
-        Ok(apply(Operation::Cast(Type(data_type)), vec![negated]))
-    }
-
-    fn like(&self, like: &Like) -> Result<Scalar> {
+    fn like(&self, like: &Like) -> Result<Typed> {
         if like.escape_char.is_some_and(|escape| escape != '\\') {
             return not_impl_err!("LIKE with an escape other than the backslash");
         }
         let operator = if like.case_insensitive { Operator::ILikeMatch } else { Operator::LikeMatch };
-        let text =
-            |operand: &Expr| Ok(apply(Operation::Cast(Type(DataType::Utf8)), vec![self.lower(operand)?]));
-        let operands =
-            [&like.expr, &like.pattern].into_iter().map(|operand| text(operand)).collect::<Result<_>>()?;
-        Ok(negate_if(like.negated, apply(Operation::Binary(operator.to_string()), operands)))
+        let text = |operand: &Expr| coerce::cast(self.lower(operand)?, &DataType::Utf8, OnFailure::Error);
+        text(&like.expr)?.binary(operator, text(&like.pattern)?)?.negated_if(like.negated)
     }
 
-    fn case(&self, case: &Case) -> Result<Scalar> {
+    fn case(&self, case: &Case) -> Result<Typed> {
+        let subject = case.expr.as_deref().map(|subject| self.lower(subject)).transpose()?;
+        let thens = case.when_then_expr.iter().map(|(_, then)| &**then);
+        let branches = coerce::unify(self.lower_all(thens.chain(case.else_expr.as_deref()))?)?;
+        let nominal = branches.first().map_or(DataType::Null, |branch| branch.nominal.clone());
+        let mut branches = branches.into_iter();
         let mut operands = Vec::new();
-        for (when, then) in &case.when_then_expr {
-            operands.push(match &case.expr {
-                Some(value) => self.lower(&binary_expr(*value.clone(), Operator::Eq, *when.clone()))?,
-                None => self.lower(when)?,
+        for (when, _) in &case.when_then_expr {
+            operands.push(match &subject {
+                Some(subject) => {
+                    count_nodes(&self.written_nodes, subject.nodes)?;
+                    binary(subject.clone(), Operator::Eq, self.lower(when)?)?
+                }
+                None => match self.lower(when)? {
+                    number if number.held.is_numeric() => number.cast(&DataType::Boolean)?,
+                    condition => coerce::condition(condition)?,
+                },
             });
-            operands.push(self.lower(then)?);
+            operands.extend(branches.next());
         }
-        operands.extend(case.else_expr.as_ref().map(|otherwise| self.lower(otherwise)).transpose()?);
-        Ok(apply(Operation::Case, operands))
+        operands.extend(branches);
+        Ok(Typed::apply(Operation::Case, operands)?.with_nominal(nominal))
     }
 
-    fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<Scalar> {
+    fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<Typed> {
         let name = func.name();
         if func.signature().volatility == Volatility::Volatile {
             return plan_err!(
                 "{name}() is volatile: work that is done again after a fault must give the same answer"
             );
         }
-        if REWRITTEN.contains(&name)
-            && let ExprSimplifyResult::Simplified(expr) = func.simplify(args.clone(), &self.context.clock)?
+        if CLOCKS.contains(&name)
+            && args.is_empty()
+            && let ExprSimplifyResult::Simplified(expr) = func.simplify(Vec::new(), &self.context.clock)?
         {
-            return self.lower(&expr);
+            let reading = self.lower(&expr)?;
+            return if name == "now" { reading.cast(&instant(TimeUnit::Microsecond)) } else { Ok(reading) };
         }
-        let operands = args
-            .iter()
-            .map(|arg| if COMPARING.contains(&name) { self.compared(arg) } else { self.lower(arg) });
-        Ok(apply(Operation::Call(name.into()), operands.collect::<Result<_>>()?))
+        dialect::call(func, self.lower_all(args)?)
     }
 }
 
-/// Folds constants. One that fails is left alone, since a CASE may keep every row from it.
-fn apply(operation: Operation, operands: Vec<Scalar>) -> Scalar {
-    let is_constant = operands.iter().all(|operand| matches!(operand, Scalar::Literal(_)));
-    let scalar = Scalar::Apply(operation, operands);
-    let folded = is_constant.then(|| constant(&scalar).and_then(|value| Literal::new(&value)));
-    folded.and_then(Result::ok).map_or(scalar, Scalar::Literal)
+fn count_nodes(count: &Cell<usize>, more: usize) -> Result<()> {
+    count.set(count.get() + more);
+    if count.get() > MAX_NODES { plan_err!("the query's expressions are too large") } else { Ok(()) }
 }
 
-fn constant(scalar: &Scalar) -> Result<ScalarValue> {
-    let options = RecordBatchOptions::new().with_row_count(Some(1));
-    let row = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), Vec::new(), &options)?;
-    room::begin(room::SLICE_BYTES);
-    ScalarValue::try_from_array(&compile(scalar, &row.schema())?.evaluate(&row)?.into_array(1)?, 0)
+fn within(name: &str, error: &datafusion_common::DataFusionError) -> datafusion_common::DataFusionError {
+    plan_datafusion_err!("in {name}: {}", cause(error))
 }
 
-fn negate_if(negated: bool, scalar: Scalar) -> Scalar {
-    if negated { apply(Operation::Not, vec![scalar]) } else { scalar }
+/// In Spark, an integer is an INT if it fits one, then a BIGINT, and then a decimal.
+fn literal(value: &ScalarValue) -> Result<Typed> {
+    let digits = |magnitude: u64| magnitude.max(1).ilog10() as u8 + 1;
+    let constant = Typed::constant(value.clone())?;
+    Ok(match *value {
+        ScalarValue::Int64(Some(integer)) => Typed {
+            nominal: if i32::try_from(integer).is_ok() { DataType::Int32 } else { DataType::Int64 },
+            literal_digits: Some(digits(integer.unsigned_abs())),
+            ..constant
+        },
+        ScalarValue::UInt64(Some(integer)) => constant.with_nominal(DataType::Decimal128(digits(integer), 0)),
+        _ => constant,
+    })
 }
 
-fn comparable(scalar: Scalar, data_type: &DataType) -> Scalar {
-    match data_type {
-        DataType::Float32 | DataType::Float64 => apply(Operation::Canonical, vec![scalar]),
-        _ => scalar,
+fn cast(operand: Typed, to: &FieldRef, on_failure: OnFailure) -> Result<Typed> {
+    match to.name() == WITHOUT_ZONE {
+        true => coerce::cast_exactly(operand, to.data_type(), on_failure),
+        false => coerce::cast(operand, to.data_type(), on_failure),
     }
 }
 
 /// The value of a constant.
-pub fn whole_number(expr: Expr, context: &Context) -> Result<Option<i64>> {
-    let lowerer = Lowerer::new(context, Arc::new(Schema::empty()))?;
-    match constant(&lowerer.typed(cast(expr, DataType::Int64), "a constant")?.0)? {
-        ScalarValue::Int64(number) => Ok(number),
-        other => plan_err!("{other} is not a whole number"),
+pub fn whole_number(expr: &Expr, context: &Context) -> Result<Option<i64>> {
+    let number = Lowerer::new(context, Arc::new(Schema::empty())).lower(expr)?;
+    match coerce::cast(number, &DataType::Int64, OnFailure::Error)?.value() {
+        Some(ScalarValue::Int64(number)) => Ok(number),
+        _ => plan_err!("{} is not a whole number", text_of(expr)),
     }
 }
 
@@ -260,7 +261,7 @@ pub fn check_size(expr: Expr) -> Result<Expr> {
     let mut pending = vec![(&expr, 1)];
     while let Some((node, depth)) = pending.pop() {
         nodes += 1;
-        if nodes > MOST_NODES || depth > MOST_DEPTH {
+        if nodes > MAX_NODES || depth > MOST_DEPTH {
             return plan_err!("an expression is too large once its aliases are written out");
         }
         node.apply_children(|child| {

@@ -1,24 +1,27 @@
 //! From text to a [`Query`](crate::Query). This runs in the client only.
 //!
-//! DataFusion parses the statement, and plans and types each scalar expression. The clauses are put
+//! DataFusion parses the statement, and plans each scalar expression. The clauses are put
 //! together here, since a query has only one shape:
 //!
 //! 1. `syntax` finds the chain of SELECTs down to the table, and refuses all else.
 //! 2. `scope` resolves names, and folds the inner SELECTs into expressions over the table.
 //! 3. `select` reads the outermost SELECT's clauses.
 //! 4. `aggregation` cuts each expression where grouping happens.
-//! 5. `coerce` adds the implicit casts on both sides, with `dialect` correcting what DataFusion means
-//!    by each operator and function, and `lower` turns the result into plain data.
+//! 5. `lower` turns the expressions on both sides into plain data, with Spark's types and meanings. `rules`
+//!    has the tables of types, `coerce` the casts, `operators` the operators and `dialect` the functions.
 
 mod aggregation;
 mod coerce;
 mod context;
 mod dialect;
 mod lower;
+mod operators;
 mod parameters;
+mod rules;
 mod scope;
 mod select;
 mod syntax;
+mod typed;
 pub(crate) mod types;
 
 pub(crate) use select::MOST_SETS;

@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion_common::{Column, DFSchema, DataFusionError, Result, not_impl_err, plan_err};
 use datafusion_expr::{Expr, when};
@@ -14,9 +14,8 @@ use datafusion_sql::sqlparser::ast::{
     SelectItemQualifiedWildcardKind, VisitMut, VisitorMut,
 };
 
-use super::coerce::coerced_type;
 use super::context::Context;
-use super::lower::check_size;
+use super::lower::{Lowerer, check_size};
 use super::syntax::{Layer, number};
 
 const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
@@ -70,7 +69,7 @@ impl<'a> Scope<'a> {
         let (mut fields, mut definitions) = (Vec::new(), Vec::new());
         for item in scope.items(&layer.select)? {
             let definition = scope.over_table(item.expr, "a subquery")?;
-            fields.push(Field::new(item.name, coerced_type(&definition, &scope.table)?, true));
+            fields.push(Field::new(item.name, scope.type_of(&definition)?, true));
             definitions.push(definition);
         }
         Ok(Self { schema: Schema::new(fields).try_into()?, definitions, ..scope })
@@ -88,6 +87,11 @@ impl<'a> Scope<'a> {
             _ => Ok(Transformed::no(expr)),
         });
         check_size(restated.data()?)
+    }
+
+    /// The type of an expression over the table.
+    pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
+        Lowerer::new(self.context, self.table.inner().clone()).type_of(expr)
     }
 
     pub fn items(&self, select: &Select) -> Result<Vec<Item>> {
@@ -248,6 +252,16 @@ impl Resolver<'_> {
             ast::Expr::BinaryOp { left, op: ast::BinaryOperator::DuckIntegerDivide, right } => {
                 *expr = call_of("div", [&**left, &**right])
             }
+            // DataFusion would check the operand's type by its own rules, before any implicit cast is added.
+            ast::Expr::UnaryOp { op, expr: operand } => match (op, &**operand) {
+                (ast::UnaryOperator::Minus, ast::Expr::Interval(_)) => {}
+                (ast::UnaryOperator::Minus, ast::Expr::Value(value))
+                    if matches!(value.value, ast::Value::Number(..)) => {}
+                (ast::UnaryOperator::Minus, operand) => *expr = call_of("negative", [operand]),
+                (ast::UnaryOperator::Plus, operand) => *expr = call_of("positive", [operand]),
+                (ast::UnaryOperator::Not, operand) => *expr = call_of("not", [operand]),
+                _ => {}
+            },
             ast::Expr::Function(call) => match as_operator(call) {
                 Some(operation) => *expr = operation,
                 None => respell_call(call)?,
@@ -258,7 +272,7 @@ impl Resolver<'_> {
     }
 }
 
-fn call_of(name: &str, operands: [&ast::Expr; 2]) -> ast::Expr {
+fn call_of<const N: usize>(name: &str, operands: [&ast::Expr; N]) -> ast::Expr {
     let args = operands.map(|operand| FunctionArg::Unnamed(FunctionArgExpr::Expr(operand.clone())));
     let list =
         ast::FunctionArgumentList { duplicate_treatment: None, args: args.into(), clauses: Vec::new() };

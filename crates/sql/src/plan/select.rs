@@ -172,7 +172,7 @@ impl Reader<'_> {
 
     fn row_count(&self, expr: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
         let Some(expr) = expr else { return Ok(None) };
-        match whole_number(self.scope.plan(expr, &[])?, self.scope.context) {
+        match whole_number(&self.scope.plan(expr, &[])?, self.scope.context) {
             Ok(count) if count.is_none_or(|count| count >= 0) => Ok(count.map(i64::unsigned_abs)),
             _ => plan_err!("{clause} takes a whole number that is not negative, unlike {expr}"),
         }

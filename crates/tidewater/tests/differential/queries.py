@@ -195,7 +195,7 @@ class DialectGenerator(Generator):
         if types.is_integer(kind):
             forms += [(f"{c} / {self.random.choice([2, 7, -3])}", pa.float64()), (f"{c} // 3", kind), (f"trunc({c})", kind)]
         if types.is_decimal(kind) and kind.precision <= 12:
-            forms += [(f"{c} / 3", pa.float64()), (f"{c} / 0.25", pa.float64())]
+            forms += [(f"{c} / 3e0", pa.float64()), (f"{c} / 0.25e0", pa.float64())]
         if types.is_string(kind):
             forms += [(sql, kind) for sql in [f"substr({c}, -3)", f"substr({c}, -2, 1)", f"regexp_replace({c}, '\\w', '_', 'g')"]]
         return Term(*self.random.choice(forms)) if forms and self.chance(0.6) else super().term(columns)

@@ -1,5 +1,6 @@
 """Every scalar function and operator on ordinary arguments, listed by who must give the same answers.
 
+Arithmetic, casts, coercions and comparisons have a test of their own, in `crates/sql/tests/spark`.
 The columns are in `scalars.ROWS`. A pair is our expression and its equivalent in the other engine.
 """
 
@@ -39,21 +40,21 @@ to_timestamp(n * 1000000); current_date = CAST(now() AS DATE)
 """
 
 DUCKDB = r"""
-price / m; price / 3.0; n / 0.3; single / 3; single * 3; single = 0.1; n // m; big // m; n // 2 * 2; NULL // m
+n // m; big // m; n // 2 * 2; NULL // m
 CAST(big AS HUGEINT) * 1000 // m; xor(n, m); xor(n, 1) + 1; trunc(price); trunc(x); trunc(big); trunc(price, 1); trunc(n, -1)
-gcd(n, m); lcm(n, m); isnan(x); ln(n * n); concat(s, n); left(s, -2); right(s, -2); chr(300); strpos(s, 'l'); to_hex(n)
+gcd(n, m); lcm(n, m); ln(n * n); concat(s, n); left(s, -2); right(s, -2); chr(300); strpos(s, 'l'); to_hex(n)
 starts_with(s, 'he'); ends_with(s, 'lo'); s ~ '\w+$'; regexp_matches(s, '^\w+$'); regexp_matches(s, '\d'); regexp_matches(s, 'H', 'i')
 regexp_replace(s, 'l', 'L', 'g'); regexp_replace(s, 'l', 'L', ''); regexp_replace(s, '(h)(.)', '\2x\1', 'g')
 regexp_replace(s, '[^\w\s]', '_', 'g'); regexp_replace(s, '\W', '$x', 'g'); regexp_replace(s, '\b', '|', 'g')
 regexp_matches(s, '\<a'); regexp_replace(s, 'l', '\\', 'g')
-d - DATE '2024-01-01'; week(d); extract(isodow FROM d); extract(second FROM ts); extract(second FROM ts - start)
+week(d); extract(isodow FROM d); extract(second FROM ts); extract(second FROM ts - start)
 extract(millisecond FROM ts); extract(epoch FROM ts); extract(epoch FROM ts - start); make_time(1, 2, 3)
-CAST(CAST(ts AS TIME) AS STRING); CAST(CAST(ts AS TIMESTAMPTZ) AS STRING); ts AT TIME ZONE 'America/New_York'
+CAST(CAST(ts AS TIME) AS STRING); ts AT TIME ZONE 'America/New_York'
 hour(ts AT TIME ZONE 'America/New_York'); timezone('Asia/Tokyo', CAST(ts AS TIMESTAMPTZ))
 """
 
 SPARK = r"""
-div(n, m); CAST(price AS INT); CAST(x AS INT); round(x, 2); round(x, 1); ceil(big); floor(big); nvl(n, m); signum(x); nanvl(x, 1)
+div(n, m); CAST(price AS INT); CAST(x AS INT); round(x, 2); round(x, 1); ceil(big); floor(big); nvl(n, m); signum(x); isnan(x); nanvl(x, 1)
 substr(s, 0, 2); initcap(s); btrim(s, 'ho'); lpad(s, 7); octet_length(s); position('l', s); find_in_set('b', s)
 substring_index(s, 'l', 1); regexp_like(s, 'l+'); regexp_count(s, 'l'); regexp_instr(s, 'l'); regexp_replace(s, '^(.)(.)', '$2x$1')
 date_format(d, 'yyyy-MM-dd'); date_format(ts, 'yyyyMMdd HH:mm:ss.SSS'); date_format(ts, 'd/M/yy h:mm a'); date_format(d, 'HH')
@@ -62,6 +63,13 @@ to_date(loose); to_date(ts); to_date(date_format(d, 'dd/MM/yyyy'), 'dd/MM/yyyy')
 to_timestamp('5 Mar 2024 1:02 PM', 'd MMM yyyy h:mm a'); to_timestamp('2024-03-05 01:02:03.500', 'yyyy-MM-dd HH:mm:ss.SSS')
 to_timestamp('2024-03-05 01:02:03+02:00', 'yyyy-MM-dd HH:mm:ssXXX'); to_timestamp('05/03/2024', 'dd/MM/yyyy')
 digits > 9; CAST(loose AS TIMESTAMP); to_date('2024030513', 'yyyyMMddHH'); CAST(from_unixtime(n * 1000000) AS STRING)
+"""
+
+# Each is computed for each group of `id % 2`. Sums are held in wider types than Spark's, which must not show.
+SPARK_AGGREGATES = """
+sum(n) / sum(m); sum(price) / count(*); sum(price) / sum(m); sum(price) / 3; sum(n) / 3.0; sum(price) * 1.2345678 / sum(small)
+sum(price * price) / sum(price); max(price) / max(small + 1); 100.0 * count(n) / count(*); div(sum(n), sum(m)); sum(n) % 7 + 0.5
+round(sum(price) / sum(n), 3); coalesce(sum(n), 0) / 7; max(d - DATE '2024-01-01'); sum(m) > 0.5; CAST(sum(n) / 4 AS STRING)
 """
 
 DUCKDB_EQUIVALENTS = [
@@ -85,10 +93,9 @@ DUCKDB_EQUIVALENTS = [
 # Each must end with exit code 2, and with these words in its message.
 REFUSED = {
     "n ^ 3": "xor(a, b) or power(a, b)",
-    "price // 2": "whole numbers",
     "div(x, 2)": "whole numbers",
     "price & 1": "whole numbers",
-    "extract(day FROM ts - start + INTERVAL 1 HOUR)": "only epoch",
+    "extract(day FROM ts - start + INTERVAL 1 MONTH)": "only epoch",
     "log(x)": "ln(x) or log10(x)",
     "extract(dow FROM d)": "isodow",
     "date_part('DAYOFWEEK', d)": "isodow",
@@ -113,11 +120,10 @@ REFUSED = {
     "to_date(n)": "yyyyMMdd",
     "CAST(ts AS BIGINT)": "epoch",
     "TRY_CAST(ts - start AS DOUBLE)": "epoch",
-    "CAST(n AS TIMESTAMP)": "to_timestamp",
+    "CAST(n AS TIMESTAMP_NTZ)": "to_timestamp",
     "CAST(n AS DATE)": "cannot be cast",
     "CAST(n AS BINARY)": "binary",
     "CAST(ts - start AS STRING)": "duration",
-    "CAST(price AS DECIMAL)": "precision",
     "d > 20240101": "DATE '",
     "d IN (19787)": "DATE '",
     "coalesce(d, 0)": "DATE '",

@@ -71,11 +71,16 @@ def values(table):
     return [plain(value) for value in table.sort_by("id")["v"].to_pylist()]
 
 
+def select(expression):
+    if expression in cases.listed(cases.SPARK_AGGREGATES):
+        return f"SELECT id % 2 AS id, {expression} AS v FROM t GROUP BY 1"
+    return f"SELECT DISTINCT id, {expression} AS v FROM t"
+
+
 def run(expression):
     """Gives the values, or else the exit code and the message."""
     with tempfile.TemporaryDirectory(dir=".") as folder:
-        sql = f"SELECT DISTINCT id, {expression} AS v FROM t"
-        command = [harness.BINARY, "run", sql, "--table", "t=t.parquet", "--output", folder]
+        command = [harness.BINARY, "run", select(expression), "--table", "t=t.parquet", "--output", folder]
         done = subprocess.run(command, capture_output=True, text=True, timeout=harness.HANG_S)
         return values(pq.read_table(folder)) if done.returncode == 0 else (done.returncode, done.stderr)
 
@@ -97,7 +102,7 @@ def main():
 
     both = cases.listed(cases.SPARK_AND_DUCKDB)
     comparisons = [(case, "DuckDB", case) for case in both + cases.listed(cases.DUCKDB)]
-    comparisons += [(case, "Spark", case) for case in both + cases.listed(cases.SPARK)]
+    comparisons += [(case, "Spark", case) for case in both + cases.listed(cases.SPARK) + cases.listed(cases.SPARK_AGGREGATES)]
     comparisons += [(case, "DuckDB", equivalent) for case, equivalent in cases.DUCKDB_EQUIVALENTS]
     expressions = sorted({case for case, _, _ in comparisons} | set(cases.REFUSED))
     with ThreadPoolExecutor(2) as pool:
@@ -107,7 +112,7 @@ def main():
     for case, engine, equivalent in comparisons:
         ours = outcomes[case]
         try:
-            theirs = values(engines[engine](f"SELECT id, {equivalent} AS v FROM t"))
+            theirs = values(engines[engine](select(equivalent).replace("DISTINCT id,", "id,")))
         except Exception as error:
             complaints.append(f"{equivalent}\n  {engine} failed: {str(error)[:200]}")
             continue

@@ -1,0 +1,233 @@
+//! Casts of dates and timestamps, among themselves and to and from text and numbers of seconds.
+
+use std::fmt::{self, Write};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use datafusion_common::Result;
+
+use super::{format, numbers, parse, reinterpret};
+
+const SECONDS_PER_DAY: i64 = 86_400;
+const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+/// The Gregorian calendar repeats after 400 years.
+const DAYS_PER_400_YEARS: i64 = 146_097;
+const MAX_OFFSET_SECONDS: i64 = 18 * 3600;
+
+/// How many decimal places of a second a time has.
+fn scale_of(time: &DataType) -> u32 {
+    match time {
+        DataType::Timestamp(unit, _) | DataType::Time32(unit) | DataType::Time64(unit) => match unit {
+            TimeUnit::Second => 0,
+            TimeUnit::Millisecond => 3,
+            TimeUnit::Microsecond => 6,
+            TimeUnit::Nanosecond => 9,
+        },
+        other => unreachable!("{other} is not a time"),
+    }
+}
+
+fn ticks_per_second(time: &DataType) -> i64 {
+    10i64.pow(scale_of(time))
+}
+
+/// The stored counts of days or of ticks.
+fn ticks(times: &ArrayRef) -> Result<Int64Array> {
+    let stored =
+        if times.data_type().primitive_width() == Some(4) { DataType::Int32 } else { DataType::Int64 };
+    Ok(cast(&reinterpret(times, &stored)?, &DataType::Int64)?.as_primitive().clone())
+}
+
+/// Converts between dates and timestamps of any unit. It rounds toward the past.
+pub fn rescale(times: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let per_day =
+        |it: &DataType| if *it == DataType::Date32 { 1 } else { SECONDS_PER_DAY * ticks_per_second(it) };
+    let old = per_day(times.data_type());
+    let new = per_day(to);
+    let ticks = ticks(times)?;
+    let ticks = match old.cmp(&new) {
+        std::cmp::Ordering::Equal => ticks,
+        std::cmp::Ordering::Less => ticks.unary_opt(|ticks| ticks.checked_mul(new / old)),
+        std::cmp::Ordering::Greater => ticks.unary(|ticks| ticks.div_euclid(old / new)),
+    };
+    match to {
+        DataType::Date32 => reinterpret(&cast(&ticks, &DataType::Int32)?, to),
+        _ => reinterpret(&ticks, to),
+    }
+}
+
+pub fn timestamp_to_seconds(timestamps: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let per_second = ticks_per_second(timestamps.data_type());
+    let ticks = ticks(timestamps)?;
+    if to.is_integer() {
+        return Ok(cast(&ticks.unary::<_, Int64Type>(|ticks| ticks.div_euclid(per_second)), to)?);
+    }
+    if to.is_decimal() {
+        let decimals = ticks.unary::<_, Decimal128Type>(i128::from);
+        return Ok(cast(
+            &decimals.with_precision_and_scale(19, scale_of(timestamps.data_type()) as i8)?,
+            to,
+        )?);
+    }
+    Ok(cast(&ticks.unary::<_, Float64Type>(|ticks| ticks as f64 / per_second as f64), to)?)
+}
+
+/// What is finer than a tick is dropped.
+pub fn seconds_to_timestamp(seconds: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let per_second = ticks_per_second(to);
+    let ticks: Int64Array = match *seconds.data_type() {
+        DataType::Float32 | DataType::Float64 => cast(seconds, &DataType::Float64)?
+            .as_primitive::<Float64Type>()
+            .unary_opt(|seconds| numbers::truncate(seconds * per_second as f64)),
+        DataType::Decimal128(_, scale) => {
+            let factor = 10i128.pow(scale_of(to).saturating_sub(scale as u32));
+            let divisor = 10i128.pow((scale as u32).saturating_sub(scale_of(to)));
+            let decimals = seconds.as_primitive::<Decimal128Type>();
+            decimals.unary_opt(|seconds| (seconds.checked_mul(factor)? / divisor).try_into().ok())
+        }
+        _ => cast(seconds, &DataType::Int64)?
+            .as_primitive::<Int64Type>()
+            .unary_opt(|it| it.checked_mul(per_second)),
+    };
+    reinterpret(&ticks, to)
+}
+
+pub fn format_date(days: i64, out: &mut String) -> fmt::Result {
+    // Only the day within its 400 years goes to chrono, whose range is smaller than a date's.
+    let within = DateTime::from_timestamp(days.rem_euclid(DAYS_PER_400_YEARS) * SECONDS_PER_DAY, 0)
+        .ok_or(fmt::Error)?;
+    let year = i64::from(within.year()) + 400 * days.div_euclid(DAYS_PER_400_YEARS);
+    let sign = match year {
+        ..0 => "-",
+        0..=9999 => "",
+        _ => "+",
+    };
+    write!(out, "{sign}{:04}-{:02}-{:02}", year.abs(), within.month(), within.day())
+}
+
+/// Writes a timestamp as `2027-01-01 06:00:00.5`, and a time of day as the second part of that.
+pub fn time_to_text(times: &ArrayRef, _: &DataType) -> Result<ArrayRef> {
+    let has_date = matches!(times.data_type(), DataType::Timestamp(..));
+    let places = scale_of(times.data_type()) as usize;
+    let per_second = ticks_per_second(times.data_type());
+    format::<Int64Type>(&(Arc::new(ticks(times)?) as ArrayRef), |ticks, out| {
+        let days = ticks.div_euclid(per_second).div_euclid(SECONDS_PER_DAY);
+        if has_date {
+            format_date(days, out)?;
+            out.push(' ');
+        } else if days != 0 {
+            return Err(fmt::Error);
+        }
+        let seconds = ticks.div_euclid(per_second).rem_euclid(SECONDS_PER_DAY);
+        write!(out, "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
+        if ticks % per_second != 0 {
+            write!(out, ".{:0places$}", ticks.rem_euclid(per_second))?;
+            out.truncate(out.trim_end_matches('0').len());
+        }
+        Ok(())
+    })
+}
+
+/// The text that is still to be read.
+struct Cursor<'a>(&'a str);
+
+impl<'a> Cursor<'a> {
+    fn skip(&mut self, any: &[char]) -> bool {
+        self.0.strip_prefix(any).map(|rest| self.0 = rest).is_some()
+    }
+
+    fn digits(&mut self) -> &'a str {
+        let (digits, rest) = self.0.split_at(self.0.bytes().take_while(u8::is_ascii_digit).count());
+        self.0 = rest;
+        digits
+    }
+
+    fn number(&mut self, digit_count: RangeInclusive<usize>) -> Option<i64> {
+        Some(self.digits()).filter(|digits| digit_count.contains(&digits.len()))?.parse().ok()
+    }
+
+    /// A separator and one or two digits. If the text has ended, the field has its least value.
+    fn field(&mut self, separators: &[char], allowed: RangeInclusive<i64>) -> Option<i64> {
+        match self.0.is_empty() {
+            true => Some(*allowed.start()),
+            false => self.skip(separators).then(|| self.number(1..=2))?.filter(|it| allowed.contains(it)),
+        }
+    }
+
+    /// Reads `yyyy`, `yyyy-m` or `yyyy-m-d`, and gives the days since 1970.
+    fn date(&mut self, max_year_digits: usize) -> Option<i64> {
+        let sign = if self.0.starts_with('-') { -1 } else { 1 };
+        self.skip(&['+', '-']);
+        let year = sign * self.number(4..=max_year_digits)?;
+        let month = self.field(&['-'], 1..=12)?;
+        let day = self.field(&['-'], 1..=31)?;
+        let within = NaiveDate::from_ymd_opt(year.rem_euclid(400) as i32, month as u32, day as u32)?;
+        Some(i64::from(within.to_epoch_days()) + DAYS_PER_400_YEARS * year.div_euclid(400))
+    }
+}
+
+/// Whatever follows a space or a `T` after the day is ignored.
+pub fn parse_date(text: &str) -> Option<i32> {
+    let mut cursor = Cursor(text);
+    let days = cursor.date(7)?;
+    (cursor.0.is_empty() || cursor.skip(&[' ', 'T'])).then_some(days)?.try_into().ok()
+}
+
+/// A type with no zone ignores a zone in the text, as Spark's TIMESTAMP_NTZ does.
+pub fn text_to_timestamp(text: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let per_second = ticks_per_second(to);
+    let is_instant = matches!(to, DataType::Timestamp(_, Some(_)));
+    parse::<Int64Type>(text, to, |text| {
+        let mut cursor = Cursor(text);
+        let mut seconds = cursor.date(6)? * SECONDS_PER_DAY;
+        seconds += cursor.field(&[' ', 'T'], 0..=23)? * 3600;
+        seconds += cursor.field(&[':'], 0..=59)? * 60;
+        seconds += cursor.field(&[':'], 0..=59)?;
+        let fraction = if cursor.skip(&['.']) { cursor.digits() } else { "" };
+        let nanoseconds = fraction
+            .bytes()
+            .chain([b'0'; 9])
+            .take(9)
+            .fold(0, |all, digit| all * 10 + i64::from(digit - b'0'));
+        if !cursor.0.is_empty() {
+            let offset = zone_offset(cursor.0.trim_start_matches(' '), seconds)?;
+            seconds -= if is_instant { offset } else { 0 };
+        }
+        let ticks = i128::from(seconds) * i128::from(per_second);
+        (ticks + i128::from(nanoseconds / (NANOSECONDS_PER_SECOND / per_second))).try_into().ok()
+    })
+}
+
+/// The seconds by which a zone, such as `Z`, `-05:00`, `UTC+1` or `Asia/Tokyo`, is ahead at a local time.
+fn zone_offset(zone: &str, local_seconds: i64) -> Option<i64> {
+    let offset = ["UTC", "GMT", "UT"].iter().find_map(|prefix| zone.strip_prefix(prefix));
+    if zone == "Z" || offset == Some("") {
+        return Some(0);
+    }
+    let offset = offset.unwrap_or(zone);
+    let mut cursor = Cursor(offset);
+    if !cursor.skip(&['+', '-']) {
+        let zone: Tz = zone.parse().ok()?;
+        let at = |local: NaiveDateTime| zone.offset_from_local_datetime(&local).earliest();
+        let local = DateTime::from_timestamp(local_seconds, 0)?.naive_utc();
+        // A time that the clocks skipped has the offset from before they changed.
+        let offset = at(local).or_else(|| at(local.checked_sub_signed(TimeDelta::days(1))?))?;
+        return Some(offset.fix().local_minus_utc().into());
+    }
+    let digits = cursor.digits();
+    let number: i64 = digits.parse().ok()?;
+    let [hours, minutes, seconds] = match digits.len() {
+        1 | 2 => [number, cursor.field(&[':'], 0..=59)?, cursor.field(&[':'], 0..=59)?],
+        4 => [number / 100, number % 100, 0],
+        6 => [number / 10_000, number / 100 % 100, number % 100],
+        _ => return None,
+    };
+    let total = hours * 3600 + minutes * 60 + seconds;
+    let is_valid = cursor.0.is_empty() && minutes.max(seconds) < 60 && total <= MAX_OFFSET_SECONDS;
+    is_valid.then_some(if offset.starts_with('-') { -total } else { total })
+}

@@ -1,0 +1,139 @@
+//! Arithmetic on decimals: the exact result, rounded half up to the result's scale, or an overflow.
+//!
+//! Each row is tried in 128 bits, and then in 256, which hold any product of two decimals.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray};
+use arrow::compute::try_binary;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, i256};
+use arrow::error::ArrowError;
+use datafusion_common::{Result, exec_err};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Operator {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    /// Division that truncates to a whole number.
+    Quotient,
+    Remainder,
+}
+
+pub fn add(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    compute(Operator::Add, operands)
+}
+
+pub fn subtract(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    compute(Operator::Subtract, operands)
+}
+
+pub fn multiply(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    compute(Operator::Multiply, operands)
+}
+
+pub fn divide(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    compute(Operator::Divide, operands)
+}
+
+pub fn quotient(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    compute(Operator::Quotient, operands)
+}
+
+pub fn remainder(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    compute(Operator::Remainder, operands)
+}
+
+/// Takes the two operands, and then an array of the result's type.
+#[inline(always)]
+fn compute(operator: Operator, operands: &[ArrayRef]) -> Result<ArrayRef> {
+    let [(_, left_scale), (_, right_scale), (precision, scale)] =
+        [digits(&operands[0])?, digits(&operands[1])?, digits(&operands[2])?];
+    let common = left_scale.max(right_scale);
+    let exponents = match operator {
+        Operator::Multiply => [0, 0, left_scale + right_scale - scale],
+        Operator::Divide => {
+            let shift = scale + right_scale - left_scale;
+            [shift.max(0), (-shift).max(0), 0]
+        }
+        Operator::Quotient => [common - left_scale, common - right_scale, -scale],
+        _ => [common - left_scale, common - right_scale, common - scale],
+    };
+    let narrow = Factors::<i128>::new(exponents);
+    let Some(wide) = Factors::<i256>::new(exponents) else {
+        return exec_err!("{} cannot be the result for these decimals", operands[2].data_type());
+    };
+    let divides = matches!(operator, Operator::Divide | Operator::Quotient | Operator::Remainder);
+    let limit = 10u128.pow(precision);
+    let result_type = operands[2].data_type();
+    let [left, right] = [0, 1].map(|at| operands[at].as_primitive::<Decimal128Type>());
+    let results = try_binary::<_, _, _, Decimal128Type>(left, right, |left, right| {
+        if divides && right == 0 {
+            return Err(ArrowError::DivideByZero);
+        }
+        let result = narrow.as_ref().and_then(|factors| factors.apply(operator, left, right));
+        let result =
+            result.or_else(|| wide.apply(operator, i256::from_i128(left), i256::from_i128(right))?.to_i128());
+        result.filter(|result| result.unsigned_abs() < limit).ok_or_else(|| overflow(result_type))
+    })?;
+    Ok(Arc::new(results.with_data_type(result_type.clone())))
+}
+
+#[cold]
+fn overflow(result_type: &DataType) -> ArrowError {
+    ArrowError::ArithmeticOverflow(format!("the result does not fit {result_type}"))
+}
+
+/// The precision and the scale.
+fn digits(decimals: &ArrayRef) -> Result<(u32, i32)> {
+    match *decimals.data_type() {
+        DataType::Decimal128(precision @ ..=DECIMAL128_MAX_PRECISION, scale) => {
+            Ok((precision.into(), scale.into()))
+        }
+        ref other => exec_err!("{other} is not a decimal"),
+    }
+}
+
+/// The powers of ten by which the operands are multiplied, and by which the exact result is divided.
+struct Factors<T> {
+    left: T,
+    right: T,
+    result: T,
+}
+
+impl<T: ArrowNativeTypeOp> Factors<T> {
+    fn new([left, right, result]: [i32; 3]) -> Option<Self> {
+        let power = |exponent: i32| T::usize_as(10).pow_checked(exponent.try_into().ok()?).ok();
+        Some(Self { left: power(left)?, right: power(right)?, result: power(result)? })
+    }
+
+    /// None if a step overflows. A divisor is not zero.
+    #[inline(always)]
+    fn apply(&self, operator: Operator, left: T, right: T) -> Option<T> {
+        let scaled =
+            |value: T, factor: T| if factor == T::ONE { Some(value) } else { value.mul_checked(factor).ok() };
+        let left = scaled(left, self.left)?;
+        let right = scaled(right, self.right)?;
+        let exact = match operator {
+            Operator::Add => left.add_checked(right).ok()?,
+            Operator::Subtract => left.sub_checked(right).ok()?,
+            Operator::Multiply => left.mul_checked(right).ok()?,
+            Operator::Divide => divide_half_up(left, right)?,
+            Operator::Quotient => left.div_checked(right).ok()?,
+            Operator::Remainder => left.mod_checked(right).ok()?,
+        };
+        if self.result == T::ONE { Some(exact) } else { divide_half_up(exact, self.result) }
+    }
+}
+
+fn divide_half_up<T: ArrowNativeTypeOp>(dividend: T, divisor: T) -> Option<T> {
+    let magnitude = |value: T| if value < T::ZERO { value.neg_checked().ok() } else { Some(value) };
+    let quotient = dividend.div_checked(divisor).ok()?;
+    let remainder = magnitude(dividend.sub_wrapping(quotient.mul_wrapping(divisor)))?;
+    if remainder < magnitude(divisor)?.sub_wrapping(remainder) {
+        return Some(quotient);
+    }
+    let is_negative = (dividend < T::ZERO) != (divisor < T::ZERO);
+    if is_negative { quotient.sub_checked(T::ONE) } else { quotient.add_checked(T::ONE) }.ok()
+}
