@@ -19,5 +19,6 @@ ENV TIDEWATER_DATA=/var/lib/tidewater
 EXPOSE 7440 7441 7442 7443
 # With no shell in between, SIGTERM reaches the worker. Give it time: docker stop --timeout 35
 # A worker that crashes must be restarted: docker run --restart on-failure
+# A container's own /dev/shm does not outlive a restart, so mount a folder of the host's /run there.
 ENTRYPOINT ["tidewater"]
 CMD ["--help"]

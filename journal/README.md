@@ -87,6 +87,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 |---|---|---|
 | [The replicated log](consensus.md) | Every worker votes, with elections that stay quiet at 1,000 | `e358610` |
 | [Restarting from a disk that may be old](old-disks.md) | Survey the others before voting | `e358610` |
+| [Restarting a process in a bare majority](process-restarts.md) | A marker in tmpfs, and a majority that knows of no later incarnation | |
 | [A damaged or missing log](damaged-logs.md) | A watermark tells corruption from a torn tail, and files are quarantined | `235ddfd` |
 | [Recovering from the loss of a majority](lost-majority.md) | A barrier entry on two labels before "saved", and an export that adds up | `5b056f4` |
 | [Copies on disk, moved in one mebibyte](store.md) | Checksums between the pages, and no buffer held for a stalled peer | `553d6bd` |

@@ -13,6 +13,7 @@ data:
 
     [node]
     data = "/var/lib/tidewater"
+    runtime-dir = "/run/tidewater"
     listen = "0.0.0.0:7440"
     health = "0.0.0.0:7443"
     # The founders. Keep this list as it is when replicas are added.
@@ -42,7 +43,7 @@ metadata:
   name: tidewater
 spec:
   serviceName: tidewater
-  # Five survive a restart of one while another is down. Three do not.
+  # Five survive the replacement of one pod while another is down. Three do not.
   replicas: 5
   # No founder is ready until all of them run. Updates still go one pod at a time.
   podManagementPolicy: Parallel
@@ -113,9 +114,13 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/tidewater}
+            - {name: runtime, mountPath: /run/tidewater}
             - {name: settings, mountPath: /etc/tidewater/settings, readOnly: true}
             - {name: keys, mountPath: /etc/tidewater/keys, readOnly: true}
       volumes:
+        # For the restart marker. It outlives a container, but not its pod.
+        - name: runtime
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: settings
           configMap: {name: tidewater}
         - name: keys

@@ -18,7 +18,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_model::{Member, WorkerId};
 
-use crate::message::{Body, Knock, Message, Says, Token, Transmit};
+use crate::message::{Body, Knock, Message, Says, Survey, Token, Transmit};
 use crate::roster::{Boot, Seat};
 use crate::saved::{Ballot, ClusterId, Identity, Position, Saved, Snapshot};
 use crate::{Config, Output, Roster};
@@ -85,10 +85,9 @@ impl Blank {
                 self.door = Some(at);
             }
             Body::Welcome { boot, identity } if boot == self.boot() && identity.id.0 != 0 => {
-                let (ballot, snapshot) = Default::default();
-                self.seat = Some(Saved { identity, ballot, snapshot, entries: Vec::new() });
+                self.seat = Some(Saved::new(identity, Ballot::default(), Snapshot::default()));
             }
-            Body::Peer { to, says: Says::Survey { round, .. }, .. } => {
+            Body::Peer { to, says: Says::Survey(Survey { round, .. }), .. } => {
                 self.send(&reply_to, Body::Vacant { round, seat: to }, output);
             }
             // The leader may be calling a seat that was given to this process.
@@ -125,12 +124,11 @@ impl Blank {
             |(id, seat): (u64, Seat)| Seat { member: Member { id: WorkerId(id), ..seat.member }, ..seat };
         let seats: Vec<Seat> = (1..).zip(listed).map(number).collect();
         let id = seats.iter().find(|seat| seat.member.address == self.config.me.address)?.member.id;
-        Some(Saved {
-            identity: Identity { cluster: ClusterId(self.random.random()), id },
-            ballot: Ballot { term: 1, vote: 0, commit: 1 },
-            snapshot: Snapshot::pack(Position { term: 1, index: 1 }, &Roster::found(id, seats), &[]),
-            entries: Vec::new(),
-        })
+        Some(Saved::new(
+            Identity { cluster: ClusterId(self.random.random()), id },
+            Ballot { term: 1, vote: 0, commit: 1 },
+            Snapshot::pack(Position { term: 1, index: 1 }, &Roster::found(id, seats), &[]),
+        ))
     }
 
     fn boot(&self) -> Boot {

@@ -6,6 +6,7 @@
 //! - `replica::membership`: the leader admits, promotes and removes workers, in batches.
 //! - `replica::election`: elections that stay quick and quiet at any size.
 //! - `replica::survey`: a restarted worker finds out what its disk may have forgotten.
+//! - `incarnation`: a restart of only the process needs no more than a majority for that.
 //! - `replica::leader`: proposals, confirmed reads, and when a leader must give way.
 //! - `replica::pace`: large entries leave a few at a time, so that heartbeats do not wait behind them.
 //!
@@ -15,6 +16,7 @@
 //! Left out: forwarding of proposals, reads at followers, and peers that lie.
 
 mod blank;
+mod incarnation;
 mod log;
 mod message;
 mod replay;
@@ -33,7 +35,7 @@ use blank::Blank;
 pub use message::{BadMessage, MAX_MESSAGE, Message, Transmit};
 use replica::Replica;
 pub use roster::Roster;
-pub use saved::{Saved, Write};
+pub use saved::{Saved, Write, WriteId};
 
 /// The largest command that may be proposed, and the most that may be uncommitted at once.
 pub const MAX_COMMAND: usize = 4 << 20;
@@ -52,14 +54,44 @@ pub struct Config {
     pub seed: u64,
     /// The operator's word that the disk is not an old copy, so that it may vote without a survey.
     pub trust_disk: bool,
+    /// The machine's memory shows that the log ends with the last write that was reported durable here, or with
+    /// the one that was under way after it.
+    pub is_log_current: bool,
+    #[cfg(feature = "forgery")]
+    pub omitted_check: Option<ClaimCheck>,
     /// The log is folded into a snapshot once it has outgrown both this and the last snapshot.
     pub compact_after: ByteCount,
 }
 
 impl Config {
     pub fn new(me: Member, peers: Vec<String>, seed: u64) -> Self {
-        Self { me, peers, former_cluster: None, seed, trust_disk: false, compact_after: ByteCount::kib(512) }
+        Self {
+            me,
+            peers,
+            former_cluster: None,
+            seed,
+            trust_disk: false,
+            is_log_current: false,
+            #[cfg(feature = "forgery")]
+            omitted_check: None,
+            compact_after: ByteCount::kib(512),
+        }
     }
+
+    fn makes_check(&self, _check: ClaimCheck) -> bool {
+        #[cfg(feature = "forgery")]
+        if self.omitted_check == Some(_check) {
+            return false;
+        }
+        true
+    }
+}
+
+/// The grounds on which a worker's claim to have forgotten nothing is rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimCheck {
+    LaterIncarnation,
+    ChangedRoster,
 }
 
 #[derive(Clone, Debug)]
@@ -246,6 +278,11 @@ impl Consensus {
     /// Whether it has restarted, and too few have answered for it to know what its disk may have forgotten.
     pub fn is_unproven(&self) -> bool {
         self.replica().is_some_and(Replica::is_unproven)
+    }
+
+    /// Whether it has restarted, and may vote because a majority has confirmed that it forgot nothing.
+    pub fn has_resumed(&self) -> bool {
+        self.replica().is_some_and(Replica::has_resumed)
     }
 
     /// Whether a write has been waiting so long that this worker has stopped following the log.

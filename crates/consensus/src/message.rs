@@ -5,12 +5,14 @@
 //! memory once.
 
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Member, WorkerId};
 
+use crate::incarnation::{Claim, Incarnation};
 use crate::roster::Boot;
 use crate::saved::{ClusterId, Entry, Identity, Position, Snapshot};
 
@@ -86,21 +88,41 @@ pub(crate) enum Says {
     Removed,
     /// I have restarted: please survey the cluster for me.
     Ask(Asker),
-    /// With `invite`, whoever needs a survey may ask the sender for one.
-    Survey {
-        round: u64,
-        commit: Position,
-        invite: bool,
-    },
+    Survey(Survey),
     Report {
         round: u64,
         report: Report,
+        /// All that the sender knows, or none if the surveyor knows the same.
+        incarnations: Bytes,
     },
     Verdict {
         boot: Boot,
-        term: u64,
-        floor: Position,
+        verdict: Verdict,
+        /// All that the survey found.
+        incarnations: Bytes,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub round: u64,
+    pub commit: Position,
+    /// Whoever needs a survey may ask the sender for one.
+    pub invite: bool,
+    /// To be recorded before the answer is sent.
+    pub new_incarnations: Bytes,
+    /// Of all the incarnations that the sender knows, the new ones included.
+    pub incarnations_checksum: u64,
+}
+
+/// What is known of a worker's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    /// It may have forgotten anything.
+    Unknown,
+    /// Its log is the last one that its machine wrote.
+    Claimed(Claim),
+    Proven,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +130,7 @@ pub(crate) struct Asker {
     pub boot: Boot,
     /// Whether every vote and acknowledgement from before its restart has expired.
     pub aged: bool,
+    pub standing: Standing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +138,24 @@ pub(crate) struct Report {
     pub term: u64,
     pub last: Position,
     pub roster_version: u64,
+    pub standing: Standing,
+    /// For how long this process has been running without leading. None while it leads.
+    pub following_for: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    ClaimConfirmed,
+    ClaimRejected,
+    /// The most that the asker can have forgotten.
+    Bounds {
+        term: u64,
+        floor: Position,
+        /// The floor that the fewest answers that suffice would have given.
+        least_floor: Position,
+        /// What was recorded for it, if its standing was unknown.
+        incarnation: Option<Incarnation>,
+    },
 }
 
 /// The kinds of Raft message that may come from a peer. A message's kind is its position here.
@@ -223,14 +264,20 @@ impl Message {
     }
 
     fn payloads(&mut self) -> impl Iterator<Item = &mut Bytes> {
-        let raft = match &mut self.body {
-            Body::Peer { says: Says::Raft(raft), .. } => Some(raft),
-            _ => None,
+        let (raft, incarnations) = match &mut self.body {
+            Body::Peer { says: Says::Raft(raft), .. } => (Some(raft), None),
+            Body::Peer { says: Says::Survey(survey), .. } => (None, Some(&mut survey.new_incarnations)),
+            Body::Peer {
+                says: Says::Report { incarnations, .. } | Says::Verdict { incarnations, .. },
+                ..
+            } => (None, Some(incarnations)),
+            _ => (None, None),
         };
-        raft.into_iter().flat_map(|RaftMessage { entries, snapshot, .. }| {
+        let of_raft = raft.into_iter().flat_map(|RaftMessage { entries, snapshot, .. }| {
             let entries = entries.iter_mut().map(|entry| &mut entry.data);
             entries.chain(snapshot.iter_mut().map(|snapshot| &mut snapshot.data))
-        })
+        });
+        of_raft.chain(incarnations)
     }
 }
 

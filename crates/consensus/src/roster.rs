@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::{Member, WorkerId};
 
 /// Tells one start of a process from every other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Boot(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::WorkerId;
 
 use crate::Roster;
+use crate::incarnation::Claim;
+use crate::roster::Boot;
 
 /// Drawn by the founder, so that two clusters that reuse addresses never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,11 +79,26 @@ impl Snapshot {
     }
 }
 
+/// Tells one write from every other, and so one state of a log from every other.
+///
+/// To be able to set [`crate::Config::is_log_current`], keep two of these in the machine's memory, outside the
+/// process. Set the *pending* one before each write, and the *durable* one after it but before it is reported.
+/// A log is current if it ends with either. If one is torn by a kill, the other still matches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId {
+    pub(crate) boot: Boot,
+    pub(crate) serial: u64,
+}
+
 /// One change to the disk, to be made whole or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
+    pub(crate) id: WriteId,
     pub(crate) identity: Identity,
     pub(crate) ballot: Ballot,
+    pub(crate) claim: Option<Claim>,
+    /// None if they have not changed.
+    pub(crate) incarnations: Option<Bytes>,
     pub(crate) snapshot: Option<Snapshot>,
     /// These replace any at or after the first one's index.
     pub(crate) entries: Vec<Entry>,
@@ -93,6 +110,14 @@ impl Write {
         self.snapshot.is_some()
     }
 
+    pub fn id(&self) -> WriteId {
+        self.id
+    }
+
+    pub fn worker(&self) -> WorkerId {
+        self.identity.id
+    }
+
     pub fn cluster(&self) -> u64 {
         self.identity.cluster.0
     }
@@ -101,8 +126,11 @@ impl Write {
 /// The sum of a disk's writes. Any prefix of them will do: it is then an old disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Saved {
+    pub(crate) last_write: WriteId,
     pub(crate) identity: Identity,
     pub(crate) ballot: Ballot,
+    pub(crate) claim: Option<Claim>,
+    pub(crate) incarnations: Bytes,
     pub(crate) snapshot: Snapshot,
     pub(crate) entries: Vec<Entry>,
 }
@@ -110,7 +138,10 @@ pub struct Saved {
 impl Saved {
     /// What a disk that held `before` holds after `write`.
     pub fn after(before: Option<Self>, write: Write) -> Self {
-        let Write { identity, ballot, snapshot, entries: appended } = write;
+        let Write { id: last_write, identity, ballot, claim, incarnations, snapshot, entries: appended } =
+            write;
+        let incarnations =
+            incarnations.or_else(|| Some(before.as_ref()?.incarnations.clone())).unwrap_or_default();
         let (snapshot, mut entries) = match (snapshot, before) {
             (None, Some(before)) => (before.snapshot, before.entries),
             (snapshot, _) => (snapshot.unwrap_or_default(), Vec::new()),
@@ -119,7 +150,25 @@ impl Saved {
             entries.truncate(entries.partition_point(|entry| entry.at.index < first.at.index));
         }
         entries.extend(appended);
-        Self { identity, ballot, snapshot, entries }
+        Self { last_write, identity, ballot, claim, incarnations, snapshot, entries }
+    }
+
+    /// What a worker starts from when it has just been given its id.
+    pub(crate) fn new(identity: Identity, ballot: Ballot, snapshot: Snapshot) -> Self {
+        let last_write = WriteId::default();
+        Self {
+            last_write,
+            identity,
+            ballot,
+            claim: None,
+            incarnations: Bytes::new(),
+            snapshot,
+            entries: Vec::new(),
+        }
+    }
+
+    pub fn last_write(&self) -> WriteId {
+        self.last_write
     }
 
     pub fn id(&self) -> WorkerId {

@@ -13,6 +13,8 @@ use tidewater_net::{Credentials, NOBODY};
 pub struct Config {
     /// The folder for the log, table files and runs. It is made if need be.
     pub data: PathBuf,
+    /// A folder in tmpfs, for the restart marker.
+    pub runtime_dir: PathBuf,
     pub listen: SocketAddr,
     /// Where to answer probes over HTTP, if anywhere.
     pub health: Option<SocketAddr>,

@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::log_file::LogFile;
+use crate::startup::MarkedLog;
 
 const VITALS_EVERY: Duration = Duration::from_secs(1);
 const LOG_RETRY: Duration = Duration::from_millis(200);
@@ -72,7 +72,7 @@ impl Hands {
         slots: u32,
         executors: Arc<Executors>,
         store: Arc<Store>,
-        log: LogFile,
+        log: MarkedLog,
         data_runtime: Handle,
         events: Events,
         speeds: Speeds,
@@ -219,7 +219,7 @@ impl Shared {
 
 /// A write that fails is tried until it works. Meanwhile consensus sees a stalled disk, the
 /// worker gives up its runs to make room, and the cluster goes on without it.
-fn write_log(mut log: LogFile, writes: &Receiver<Write>, events: &Events) {
+fn write_log(mut log: MarkedLog, writes: &Receiver<Write>, events: &Events) {
     for write in writes {
         let mut failures = 0u64;
         while let Err(error) = log.write(&write) {

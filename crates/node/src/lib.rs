@@ -29,6 +29,7 @@ mod load;
 mod log_file;
 mod outbox;
 mod probes;
+mod restart_marker;
 mod salvage;
 mod startup;
 mod stderr;
@@ -59,6 +60,7 @@ pub use crate::folder::{Layout, departure_mark, mark_departure};
 use crate::hands::{Events, Hands, tell};
 use crate::load::Prober;
 pub use crate::log_file::LogContents;
+pub use crate::restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use crate::salvage::LogImage;
 pub use crate::stderr::QueuedStderr;
 
@@ -171,7 +173,7 @@ async fn live(
     let executors = Executors::new(executors).map_err(unusable)?;
     let mut seat = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
     seat.trust_disk = config.trust_disk;
-    let (log, saved) = startup::open_log(&folder.layout, &mut seat).map_err(unusable)?;
+    let (log, saved) = startup::open_log(&folder.layout, &config.runtime_dir, &mut seat).map_err(unusable)?;
     let (crash_notes, previous_note) = CrashNoteWriter::start(&config.data)?;
     previous_note.into_iter().for_each(|found| tell(&events, found));
 

@@ -21,7 +21,7 @@ use crate::folder::Layout;
 
 /// An empty file, whose name says how the log is encoded. Raise the number with any change to what consensus
 /// or the catalog writes there, plans and reports included.
-const FORMAT_MARK: &str = "format-6";
+const FORMAT_MARK: &str = "format-7";
 /// The watermark and its checksum.
 const WATERMARK_BYTES: u64 = 16;
 /// A record's length and checksum.

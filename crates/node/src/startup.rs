@@ -12,20 +12,46 @@
 //! So before such a worker starts, it *quarantines* its table files by hard-linking them into a folder
 //! from which nothing is ever deleted, beside a copy of the damaged log.
 
+use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use tidewater_consensus::{Config, Saved};
+use tidewater_consensus::{Config, Saved, Write};
 use tidewater_net::ClusterId;
 use tidewater_store::{CopyName, list_copies};
 
 use crate::folder::{Layout, QUARANTINED_LOG_PREFIX, make_durably};
 use crate::log_file::{LogContents, LogFile};
+use crate::restart_marker::RestartMarker;
 use crate::salvage::LogImage;
 
+/// The log's file, and the restart marker that is kept in step with it.
+pub(crate) struct MarkedLog {
+    file: LogFile,
+    runtime_dir: PathBuf,
+    /// Opened once the worker has an id. It is None inside if there is no place for one.
+    marker: OnceCell<Option<RestartMarker>>,
+}
+
+impl MarkedLog {
+    /// Returns once the write is durable. After an error, only the same write may be tried again.
+    pub fn write(&mut self, write: &Write) -> io::Result<()> {
+        let open = || RestartMarker::open(&self.runtime_dir, ClusterId(write.cluster()), write.worker());
+        let marker = self.marker.get_or_init(open);
+        marker.iter().for_each(|marker| marker.set_pending(write.id()));
+        self.file.write(write)?;
+        marker.iter().for_each(|marker| marker.set_durable(write.id()));
+        Ok(())
+    }
+}
+
 /// Opens the log, and restricts `config` to what is safe with the state in which it was found.
-pub(crate) fn open_log(layout: &Layout, config: &mut Config) -> io::Result<(LogFile, Option<Saved>)> {
+pub(crate) fn open_log(
+    layout: &Layout,
+    runtime_dir: &Path,
+    config: &mut Config,
+) -> io::Result<(MarkedLog, Option<Saved>)> {
     let mut contents = LogContents::read(&layout.log())?;
     let copies = list_copies(&layout.files())?;
     let cluster = cluster_of(layout, &contents, &copies)?;
@@ -51,7 +77,21 @@ pub(crate) fn open_log(layout: &Layout, config: &mut Config) -> io::Result<(LogF
     if is_lost {
         quarantine(layout, &contents, &copies)?;
     }
-    Ok((LogFile::resume(layout, &contents)?, contents.saved))
+    let file = LogFile::resume(layout, &contents)?;
+    let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new() };
+    if let Some(saved) = &contents.saved {
+        let marker = log
+            .marker
+            .get_or_init(|| RestartMarker::open(runtime_dir, ClusterId(saved.cluster()), saved.id()));
+        config.is_log_current =
+            !contents.is_damaged && marker.as_ref().is_some_and(|it| it.confirm(saved.last_write()));
+        if !config.is_log_current {
+            tracing::info!(
+                "this machine has no record that it wrote this log last, so the log may be an old copy"
+            );
+        }
+    }
+    Ok((log, contents.saved))
 }
 
 /// The cluster that the log, the folder's mark and the table files name. They must not disagree.

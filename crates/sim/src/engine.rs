@@ -123,6 +123,8 @@ impl Hand {
         }
         let mut world = self.sim.world();
         let write = world.process(self.pid).writing.take().expect("it is what this was started for");
+        world.mark_write(self.pid.at, write.id());
+        world.machines[self.pid.at].reported_write = Some(write.id());
         world.write_log(self.pid.at, write);
         world.tell(self.pid.at, Event::Written);
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use tidewater_consensus::Saved;
 use tidewater_control::Event;
 use tidewater_control::protocol::{Reply, Request};
 
@@ -16,8 +17,9 @@ use tidewater_model::WorkerId;
 use crate::clients::Client;
 use crate::executor::Sim;
 use crate::machine::{Disk, Machine, Process};
+use crate::marker::Marker;
 use crate::world::World;
-use crate::{Promise, Weather};
+use crate::{Promise, Rollback, Weather};
 
 #[derive(Default)]
 pub struct Troubles {
@@ -96,7 +98,7 @@ const FAULTS: [(Fault, &str); 19] = [
 ];
 
 /// A silent worker is declared dead within this time, or this long after a new leader is elected.
-const DEATH_BOUND: Duration = Duration::from_secs(5);
+pub const DEATH_BOUND: Duration = Duration::from_secs(5);
 
 /// Starts faults until the given time. Each run has its own few kinds, which then meet often.
 pub async fn make_trouble(sim: Sim, until: Duration) {
@@ -314,7 +316,7 @@ async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
             }
         }
         Fault::OldDisk => {
-            let backup = sim.world().machines[victims[0]].disk.clone();
+            let backup = back_up(sim, victims[0]).await;
             linger(sim).await;
             restore(sim, victims[0], backup);
             catch_up(sim, victims).await;
@@ -370,10 +372,53 @@ async fn catch_up(sim: &Sim, victims: &[usize]) {
     sim.until(|world| victims.iter().all(|&at| world.is_seated(at) || world.machines[at].is_gone)).await;
 }
 
-fn restore(sim: &Sim, at: usize, backup: Disk) {
+/// A disk as it was, and the memory of the machine that it was in.
+struct Backup(Disk, Marker);
+
+async fn back_up(sim: &Sim, at: usize) -> Backup {
+    let is_copied = sim.with(|world| world.scenario.rollback == Rollback::AfterCopy);
+    if is_copied {
+        sim.world().kill(at);
+    }
+    let backup = sim.with(|world| Backup(world.machines[at].disk.clone(), world.machines[at].marker));
+    if is_copied {
+        sim.world().machines[at].marker = Marker::default();
+        sim.world().machines[at].may_have_voted = false;
+        sim.world().start(at);
+        if sim.chance(0.7) {
+            catch_up(sim, &[at]).await;
+        }
+        // Members that join now never hear of the copy's start.
+        if sim.chance(0.3) {
+            let count = sim.world().random.random_range(1..=4);
+            let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
+            restart(sim, &joiners).await;
+            catch_up(sim, &joiners).await;
+            sim.world().note("joins while a copy ran", at);
+        }
+    }
+    backup
+}
+
+fn restore(sim: &Sim, at: usize, Backup(disk, marker): Backup) {
     let mut world = sim.world();
-    world.cut_power(at);
-    world.swap_disk(at, backup);
+    let rollback = world.scenario.rollback;
+    if rollback == Rollback::AfterReboot {
+        world.cut_power(at)
+    } else {
+        world.kill(at)
+    }
+    let machine = &mut world.machines[at];
+    let last_write = |disk: &Disk| disk.log.as_ref().map(Saved::last_write);
+    machine.is_disk_old = ![machine.reported_write, last_write(&machine.disk)].contains(&last_write(&disk));
+    if rollback == Rollback::AfterCopy {
+        machine.marker = marker;
+        machine.is_disk_old &= machine.may_have_voted;
+    }
+    if machine.is_disk_old {
+        world.note("disks that had forgotten something", at);
+    }
+    world.swap_disk(at, disk);
     world.start(at);
 }
 
@@ -432,9 +477,15 @@ async fn mourn(sim: &Sim, victims: &[usize]) {
 }
 
 async fn ambush(sim: &Sim, machines: &[usize]) {
+    let link = machines[machines.len() / 2];
+    let first_joiner = sim.with(|world| world.machines.len());
+    let backup = back_up(sim, link).await;
+    // Any that joined meanwhile take the place of those who could tell that the disk is old.
+    let joiners = first_joiner..sim.with(|world| world.machines.len());
+    let mut machines: Vec<_> = machines.iter().copied().filter(|&at| at != link).chain(joiners).collect();
+    machines.insert(machines.len().div_ceil(2), link);
     let (witnesses, rest) = machines.split_at(machines.len() / 2);
-    let (link, laggards) = (rest[0], &rest[1..]);
-    let backup = sim.world().machines[link].disk.clone();
+    let laggards = &rest[1..];
     let cuts = sim.world().cut(laggards, &machines[..=witnesses.len()], true);
     sim.sleep_ms(3000..8000).await;
     sim.world().mend(&cuts);

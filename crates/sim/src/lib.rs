@@ -4,6 +4,7 @@
 //! Around it are models of what the worker's process would give it:
 //!
 //! - `world`, `machine` and `network` are the machines, their disks and the wires;
+//! - `marker` is what a machine's memory knows of its log, and checks that no old disk is taken for current;
 //! - `engine` runs attempts on runs with true contents, and keeps files;
 //! - `clients` submit, retry, cancel, upload, read and drop;
 //! - `faults` crash, pause, cut off, wipe and corrupt, and `poison` makes tasks crash their workers;
@@ -22,6 +23,7 @@ mod executor;
 mod faults;
 mod ledger;
 mod machine;
+mod marker;
 mod network;
 mod poison;
 mod scenario;
@@ -34,7 +36,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use poison::Poison;
-pub use scenario::{Bug, Scenario, Weather};
+pub use scenario::{Bug, Rollback, Scenario, Weather};
 pub use slow::SlowResources;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
-use tidewater_consensus::{Config, Consensus, Saved, Write};
+use tidewater_consensus::{Config, Consensus, Saved, Write, WriteId};
 use tidewater_control::{Action, Control, CrashCause, Event, Ticket, Vitals};
 use tidewater_model::{AttemptId, ByteCount, FileId, JobId, Member, Resource, RunMove, WorkerId};
 
 use crate::engine::{Errand, Run};
+use crate::marker::Marker;
 use crate::world::{Call, Happening, World};
 use crate::{Bug, Promise};
 
@@ -30,6 +31,13 @@ pub struct Machine {
     pub member: Member,
     pub process: Option<Process>,
     pub disk: Disk,
+    pub marker: Marker,
+    /// The last write that a process was told is durable.
+    pub reported_write: Option<WriteId>,
+    /// Whether any process has been allowed to vote since this was last cleared.
+    pub may_have_voted: bool,
+    /// Its disk lacks something that its worker has acted on, and no survey has made up for that yet.
+    pub is_disk_old: bool,
     /// With no process, it still refuses connections unless it is off.
     pub is_off: bool,
     /// It was drained or destroyed, and nothing starts it again.
@@ -99,6 +107,10 @@ impl World {
             },
             process: None,
             disk: Disk::default(),
+            marker: Marker::default(),
+            reported_write: None,
+            may_have_voted: false,
+            is_disk_old: false,
             is_off: true,
             is_gone: false,
             hung: 0,
@@ -149,6 +161,10 @@ impl World {
         let peers = (0..at.max(self.scenario.workers)).map(|peer| peer.to_string()).collect();
         let mut config = Config::new(self.machines[at].member.clone(), peers, pid.boot);
         config.trust_disk = self.has_bug(Bug::OldDiskVotes);
+        config.is_log_current = self.confirm_log(at);
+        if let Some(Bug::ClaimUnchecked(check)) = self.scenario.bug {
+            config.omitted_check = Some(check);
+        }
         config.compact_after = ByteCount::kib([1, 8, 512][self.random.random_range(0..3)]);
         let crash_note = self.recover_crash_note(at);
         let machine = &mut self.machines[at];
@@ -183,7 +199,10 @@ impl World {
     pub fn kill(&mut self, at: usize) {
         self.resume(at);
         let Some(process) = self.machines[at].process.take() else { return };
-        if let Some(write) = process.writing.filter(|_| self.chance(0.5)) {
+        let Some(write) = process.writing else { return };
+        let has_reached_log = self.chance(0.5);
+        self.mark_interrupted_write(at, write.id(), has_reached_log);
+        if has_reached_log {
             self.write_log(at, write);
         }
     }
@@ -192,6 +211,7 @@ impl World {
         self.kill(at);
         let machine = &mut self.machines[at];
         machine.is_off = true;
+        machine.marker = Marker::default();
         machine.crash = None;
         for (_, undo) in machine.unsynced.drain(..).rev().take_while(|(until, _)| self.now < *until) {
             match undo {
@@ -202,8 +222,9 @@ impl World {
         }
     }
 
-    /// The machine must be off.
+    /// The machine must have no process.
     pub fn swap_disk(&mut self, at: usize, disk: Disk) {
+        self.machines[at].unsynced.clear();
         let old = std::mem::replace(&mut self.machines[at].disk, disk);
         for (id, _) in old.files.into_iter().filter(|(_, copy)| copy.is_sound) {
             if !self.has_sound_copy(at, id) {
@@ -284,6 +305,7 @@ impl World {
             process.alarm = due;
             self.schedule(due - now, Happening::Timeout(pid));
         }
+        self.check_trust(at);
         if after != before && after.1.is_some() && after.1 == id {
             self.note("elections", format_args!("machine {at} leads term {}", after.0));
         }

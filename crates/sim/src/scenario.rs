@@ -6,6 +6,8 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
+use tidewater_consensus::ClaimCheck;
+
 use crate::{Poison, SlowResources};
 
 /// How bad things get. Every promise is owed in all of them, but only a storm may fail a job whose
@@ -36,12 +38,28 @@ pub enum Bug {
     StaleLeaderCommits,
     /// A restarted worker votes without a survey.
     OldDiskVotes,
+    /// Any log counts as current if the machine has not rebooted.
+    BootIdTrusted,
+    /// The restart marker goes on vouching for the write before the last.
+    MarkerLags,
+    /// A restarted worker's claim is confirmed without one of the checks.
+    ClaimUnchecked(ClaimCheck),
     /// An attempt waits for a silent peer for ever.
     WaitWithNoDeadline,
     /// A retry reaches the cluster under a new id.
     RequestIdLost,
     /// The runs of a job that has ended are kept.
     RunsKept,
+}
+
+/// How a worker comes to start from an old disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rollback {
+    AfterReboot,
+    /// Its folder is replaced while the machine keeps running.
+    InPlace,
+    /// A copy of its folder runs on another machine, and then the original is started again.
+    AfterCopy,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +75,9 @@ pub struct Scenario {
     pub only: Option<&'static str>,
     /// Whether workers that would crash are asked to stop instead.
     pub is_gentle: bool,
+    pub rollback: Rollback,
+    /// Whether just under half of the machines are destroyed before anything else happens.
+    pub has_bare_majority: bool,
     /// What some of the jobs do to their workers.
     pub poison: Option<Poison>,
     /// Whether every exchange is a reduce-side merge.
@@ -98,6 +119,8 @@ impl Scenario {
             racks,
             only: None,
             is_gentle: false,
+            rollback: Rollback::AfterReboot,
+            has_bare_majority: false,
             poison: None,
             merges_on_reducers: false,
             slow_resources: None,

@@ -30,6 +30,13 @@ pub async fn play(sim: Sim) {
         }
         sim.sleep_ms(50..100).await;
     }
+    if scenario.has_bare_majority {
+        for at in scenario.workers / 2 + 1..scenario.workers {
+            sim.world().cut_power(at);
+            sim.world().machines[at].is_gone = true;
+        }
+        sim.sleep(faults::DEATH_BOUND).await;
+    }
     let until = sim.now() + scenario.length;
     sim.spawn(async move |sim| watchdog(sim, until + ENDING_BOUND).await);
     let mut client = Client::new(sim.clone());

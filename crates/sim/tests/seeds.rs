@@ -13,7 +13,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, thread};
 
-use tidewater_sim::{Bug, Poison, Promise, Scenario, SlowResources, Summary, Weather, run};
+use tidewater_consensus::ClaimCheck;
+use tidewater_sim::{Bug, Poison, Promise, Rollback, Scenario, SlowResources, Summary, Weather, run};
 
 /// Does `each` for every seed, on all cores. A cluster of a thousand takes about 1.4 GB.
 fn for_seeds(seeds: Range<u64>, each: impl Fn(Scenario) + Sync) {
@@ -175,6 +176,61 @@ fn a_cluster_that_is_slow_everywhere_excludes_nobody() {
     });
 }
 
+fn with_bare_majority(scenario: Scenario) -> Scenario {
+    let workers = scenario.workers.min(30) | 1;
+    Scenario {
+        workers,
+        weather: Weather::Storm,
+        only: Some("crashes"),
+        racks: None,
+        has_bare_majority: true,
+        ..scenario
+    }
+}
+
+#[test]
+fn a_bare_majority_survives_any_restarts_of_its_processes() {
+    for_seeds(40_000..41_000, |scenario| {
+        check(Scenario { is_gentle: scenario.seed.is_multiple_of(4), ..with_bare_majority(scenario) })
+            .unwrap();
+    });
+}
+
+/// Half of the seeds have only old disks, at the worst moment, and half have every other fault too.
+fn with_rollbacks(rollback: Rollback, scenario: Scenario) -> Scenario {
+    let only = scenario.seed.is_multiple_of(2).then_some("ambushes");
+    Scenario { workers: scenario.workers.min(30), weather: Weather::Storm, only, rollback, ..scenario }
+}
+
+#[test]
+fn a_folder_that_was_rolled_back_or_copied_never_votes() {
+    for rollback in [Rollback::InPlace, Rollback::AfterCopy] {
+        let counts = Mutex::new(BTreeMap::<_, u64>::new());
+        for_seeds(41_000..42_500, |scenario| {
+            let summary = check(with_rollbacks(rollback, scenario)).unwrap();
+            let mut counts = counts.lock().unwrap();
+            summary.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
+        });
+        let counts = counts.into_inner().unwrap();
+        for what in ["disks that had forgotten something", "restart markers torn", "joins", "workers drained"]
+        {
+            println!("{rollback:?}: {} {what}", counts[what]);
+        }
+    }
+}
+
+#[test]
+fn each_safeguard_of_a_restart_is_needed() {
+    for (bug, rollback) in [
+        (Bug::BootIdTrusted, Rollback::InPlace),
+        (Bug::MarkerLags, Rollback::InPlace),
+        (Bug::ClaimUnchecked(ClaimCheck::LaterIncarnation), Rollback::AfterCopy),
+        (Bug::ClaimUnchecked(ClaimCheck::ChangedRoster), Rollback::AfterCopy),
+    ] {
+        check_caught_in(bug, Promise::Saved, |scenario| with_rollbacks(rollback, scenario));
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for_seeds(0..200, |scenario| assert_eq!(run(scenario), run(scenario), "seed {}", scenario.seed));
@@ -183,7 +239,11 @@ fn a_seed_replays_exactly() {
 
 /// The bug must break `promise`, in a seed that passes without it.
 fn check_caught(bug: Bug, promise: Promise) {
-    let scenarios = (0..3000).map(Scenario::from_seed).filter(|scenario| scenario.workers < 10);
+    check_caught_in(bug, promise, |scenario| scenario);
+}
+
+fn check_caught_in(bug: Bug, promise: Promise, adapt: impl Fn(Scenario) -> Scenario) {
+    let scenarios = (0..3000).map(Scenario::from_seed).map(adapt).filter(|scenario| scenario.workers < 10);
     for scenario in scenarios {
         if let Ok(Err(violation)) = catch_unwind(|| run(Scenario { bug: Some(bug), ..scenario }))
             && violation.promise == promise

@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
-use crate::Write;
+use crate::incarnation::{Claim, Incarnations};
 use crate::log::{self, Log};
 use crate::message::Transmit;
+use crate::roster::Boot;
 use crate::saved::{Ballot, Entry, Identity};
+use crate::{Write, WriteId};
 
 /// Enough for a candidate to address a large cluster twice over. More are dropped, as if lost.
 const MAX_HELD_MESSAGES: usize = 4096;
@@ -19,6 +21,9 @@ pub(super) struct Disk {
     durable: Ballot,
     /// The ballot of the latest write, or of the next if the term or vote has changed since.
     latest: Ballot,
+    /// The same for the claim.
+    claim: Option<Claim>,
+    last_write: WriteId,
     writing: Option<Batch>,
     next: Option<Batch>,
 }
@@ -28,6 +33,7 @@ struct Batch {
     since: Duration,
     ballot: Ballot,
     replaces_all: bool,
+    has_incarnations: bool,
     first_entry: Option<u64>,
     bytes: usize,
     /// The latest of Raft's numbered outputs that is durable once this is.
@@ -36,8 +42,15 @@ struct Batch {
 }
 
 impl Disk {
-    pub fn new(ballot: Ballot) -> Self {
-        Self { durable: ballot, latest: ballot, writing: None, next: None }
+    pub fn new(ballot: Ballot, claim: Option<Claim>, boot: Boot) -> Self {
+        Self {
+            durable: ballot,
+            latest: ballot,
+            claim,
+            last_write: WriteId { boot, serial: 0 },
+            writing: None,
+            next: None,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -66,6 +79,16 @@ impl Disk {
             self.latest = Ballot { commit: self.latest.commit, ..ballot };
             self.next(now);
         }
+    }
+
+    pub fn note_claim(&mut self, now: Duration, claim: Option<Claim>) {
+        if std::mem::replace(&mut self.claim, claim) != claim {
+            self.next(now);
+        }
+    }
+
+    pub fn note_incarnations(&mut self, now: Duration) {
+        self.next(now).has_incarnations = true;
     }
 
     pub fn note_commit(&mut self, now: Duration, index: u64) {
@@ -97,7 +120,13 @@ impl Disk {
         }
     }
 
-    pub fn start_write(&mut self, identity: Identity, ballot: Ballot, log: &Log) -> Option<Write> {
+    pub fn start_write(
+        &mut self,
+        identity: Identity,
+        ballot: Ballot,
+        log: &Log,
+        incarnations: &Incarnations,
+    ) -> Option<Write> {
         if self.writing.is_some() {
             return None;
         }
@@ -106,7 +135,18 @@ impl Disk {
         let snapshot = batch.replaces_all.then(|| log.latest_snapshot().clone());
         let first = snapshot.as_ref().map(|snapshot| snapshot.at.index + 1).or(batch.first_entry);
         let entries = first.into_iter().flat_map(|first| log.entries_from(first)).cloned().collect();
-        Some(Write { identity, ballot, snapshot, entries })
+        let incarnations =
+            (batch.replaces_all || batch.has_incarnations).then(|| incarnations.encoded().clone());
+        self.last_write.serial += 1;
+        Some(Write {
+            id: self.last_write,
+            identity,
+            ballot,
+            claim: self.claim,
+            incarnations,
+            snapshot,
+            entries,
+        })
     }
 
     /// Releases the messages that waited for it, and gives the number of the last durable output.

@@ -66,6 +66,7 @@ impl Replica {
         self.note_candidacy();
         let term = (self.role() == StateRole::Leader).then_some(self.term());
         if self.leadership.take_if(|leadership| Some(leadership.term) != term).is_some() {
+            self.following_since = self.now;
             self.note_leader();
         }
         if let (Some(term), None) = (term, &self.leadership) {

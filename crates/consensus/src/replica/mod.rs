@@ -9,6 +9,7 @@ mod leader;
 mod membership;
 mod pace;
 mod survey;
+mod trust;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,9 +26,11 @@ use self::disk::Disk;
 use self::election::Election;
 use self::leader::Leadership;
 use self::pace::Load;
-use self::survey::{Surveys, Trust};
+use self::survey::Surveys;
+use self::trust::Trust;
+use crate::incarnation::{Incarnation, Incarnations};
 use crate::log::{self, Log};
-use crate::message::{Body, Message, RaftMessage, Says, Transmit};
+use crate::message::{Body, Message, RaftMessage, Says, Survey, Transmit};
 use crate::roster::{Boot, Change};
 use crate::saved::{Ballot, Entry, Identity, Position, Saved, Snapshot};
 use crate::{Config, Event, MAX_COMMAND, Output, Roster, Write};
@@ -65,7 +68,10 @@ pub(crate) struct Replica {
     election: Election,
     leadership: Option<Leadership>,
     trust: Trust,
+    incarnations: Incarnations,
     surveys: Surveys,
+    /// When this process started, or last stopped leading.
+    following_since: Duration,
     /// When it may next tell the cluster that the roster has its details wrong.
     knock_at: Duration,
 }
@@ -73,18 +79,22 @@ pub(crate) struct Replica {
 impl Replica {
     /// A worker whose id was given to this very process, so that it has nothing to have forgotten.
     pub fn fresh(config: Config, saved: Saved, now: Duration, output: &mut Output) -> Self {
-        let mut replica = Self::new(config, saved, Trust::whole(), now, output);
+        let mut replica = Self::new(config, saved, Trust::whole(Incarnation::default()), now, output);
         replica.disk.rewrite(now);
         replica
     }
 
     pub fn restart(config: Config, saved: Saved, now: Duration, output: &mut Output) -> Self {
-        let trust = if config.trust_disk { Trust::whole() } else { Trust::Unproven { started: now } };
+        let trust = if config.trust_disk {
+            Trust::whole(saved.claim.map(|claim| claim.incarnation).unwrap_or_default())
+        } else {
+            Trust::Unproven { started: now, claim: saved.claim.filter(|_| config.is_log_current) }
+        };
         Self::new(config, saved, trust, now, output)
     }
 
     fn new(mut config: Config, saved: Saved, trust: Trust, now: Duration, output: &mut Output) -> Self {
-        let Saved { identity, ballot, snapshot, entries } = saved;
+        let Saved { last_write: _, identity, ballot, claim, incarnations, snapshot, entries } = saved;
         config.me.id = identity.id;
         let settings = raft::Config {
             id: identity.id.0,
@@ -101,7 +111,10 @@ impl Replica {
         let (roster, applied) = (Arc::new(roster), snapshot.at);
         let log = Log::new(ballot, snapshot, roster.clone(), entries);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
+        // Dropping a claim is not worth a write: the machine's memory cannot vouch for the log until the next.
+        let claim = claim.filter(|_| config.is_log_current);
         let mut replica = Self {
+            disk: Disk::new(ballot, claim, Boot(config.seed)),
             random: SmallRng::seed_from_u64(!config.seed),
             node: RawNode::new(&settings, log, &logger).expect("the settings and the roster are sound"),
             config,
@@ -116,13 +129,15 @@ impl Replica {
             outbox: Vec::new(),
             is_removed: false,
             events: vec![Event::Joined(identity.id)],
-            disk: Disk::new(ballot),
             election: Election::new(ballot.term),
             leadership: None,
             trust,
+            incarnations: Incarnations::default(),
             surveys: Surveys::default(),
+            following_since: now,
             knock_at: now,
         };
+        replica.incarnations.merge(&incarnations, &replica.roster);
         replica.announce_snapshot(state);
         replica.settle(output);
         replica.stand_soon();
@@ -163,6 +178,7 @@ impl Replica {
         self.now = self.now.max(now);
         self.expire_leadership();
         self.expire_election();
+        self.lower_floor_if_due();
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
@@ -179,7 +195,7 @@ impl Replica {
             Body::Knock(knock) => self.hear_knock(*knock),
             Body::Challenge { at, token } => self.hear_challenge(at, token),
             Body::Welcome { .. } => {}
-            Body::Vacant { round, seat } => self.hear_report(seat, round, None),
+            Body::Vacant { round, seat } => self.hear_report(seat, round, None, &[]),
             Body::Peer { cluster, .. } if cluster != self.identity.cluster => {}
             Body::Peer { from, says, .. } if self.roster.has_removed(from) && says != Says::Removed => {
                 self.dismiss(from, reply_to);
@@ -187,7 +203,7 @@ impl Replica {
             Body::Peer { from, to, says, .. } if to == self.id() && from != to => {
                 self.hear(from, reply_to, says)
             }
-            Body::Peer { to, says: Says::Survey { round, .. }, .. } => {
+            Body::Peer { to, says: Says::Survey(Survey { round, .. }), .. } => {
                 self.send_to(reply_to, Body::Vacant { round, seat: to });
             }
             Body::Peer { .. } => {}
@@ -216,9 +232,11 @@ impl Replica {
             Says::Forgot { term } => self.hear_forgot(from, term),
             Says::Stand => self.hear_stand(),
             Says::Ask(asker) => self.hear_ask(from, asker),
-            Says::Survey { round, commit, invite } => self.hear_survey(from, round, commit, invite),
-            Says::Report { round, report } => self.hear_report(from, round, Some(report)),
-            Says::Verdict { boot, term, floor } => self.hear_verdict(boot, term, floor),
+            Says::Survey(survey) => self.hear_survey(from, survey),
+            Says::Report { round, report, incarnations } => {
+                self.hear_report(from, round, Some(report), &incarnations)
+            }
+            Says::Verdict { boot, verdict, incarnations } => self.hear_verdict(boot, verdict, &incarnations),
         }
     }
 
@@ -260,7 +278,7 @@ impl Replica {
 
     pub fn poll_write(&mut self) -> Option<Write> {
         let ballot = self.ballot();
-        self.disk.start_write(self.identity, ballot, self.node.store())
+        self.disk.start_write(self.identity, ballot, self.node.store(), &self.incarnations)
     }
 
     pub fn handle_written(&mut self, now: Duration) {
@@ -281,6 +299,7 @@ impl Replica {
         }
         let released = self.leadership.as_mut().map(|leadership| leadership.pace.release(self.now));
         released.into_iter().flatten().for_each(|transmit| self.post(transmit, false));
+        self.disk.note_claim(self.now, self.claim());
         self.note_applied();
         self.announce_leader();
         self.announce_reads();
@@ -415,6 +434,13 @@ impl Replica {
     fn send(&mut self, to: WorkerId, says: Says) {
         if let Some(transmit) = self.address(to, says) {
             self.post(transmit, false);
+        }
+    }
+
+    /// For a message that speaks of more than the term, even at a leader.
+    fn send_when_durable(&mut self, to: WorkerId, says: Says) {
+        if let Some(transmit) = self.address(to, says) {
+            self.disk.send_when_durable(transmit, &mut self.outbox);
         }
     }
 

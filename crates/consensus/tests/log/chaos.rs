@@ -7,18 +7,19 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use tidewater_consensus::Saved;
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{Cluster, Original, ms};
 
 struct Chaos {
     cluster: Cluster,
     backups: Vec<Option<Saved>>,
+    originals: Vec<Option<Original>>,
     /// The one machine whose disk is old or empty and that has yet to catch up.
     amnesiac: Option<usize>,
 }
 
 impl Chaos {
     fn strike(&mut self) {
-        let Self { cluster, backups, amnesiac } = self;
+        let Self { cluster, backups, originals, amnesiac } = self;
         let size = cluster.machines.len();
         let [mut at, other] = [(); 2].map(|()| cluster.random.random_range(0..size));
         if cluster.random.random_bool(0.3) {
@@ -28,7 +29,7 @@ impl Chaos {
             let roster = process.roster();
             roster.members().filter(|member| roster.is_settled() && roster.is_voter(member.id)).count()
         });
-        match cluster.random.random_range(0..16) {
+        match cluster.random.random_range(0..if cluster.keeps_markers { 22 } else { 16 }) {
             0 => cluster.kill(at),
             1 | 2 => cluster.start(at),
             3 => (0..size).for_each(|at| cluster.start(at)),
@@ -47,6 +48,12 @@ impl Chaos {
                 cluster.restart_with(at, None);
             }
             15 if size < backups.len() => drop(cluster.add()),
+            16 => cluster.machines[at].marker = None,
+            17 | 18 if voters > 1 => originals[at] = Some(cluster.run_copy_elsewhere(at)),
+            19..22 if amnesiac.is_none() && voters > 2 && originals[at].is_some() => {
+                *amnesiac = Some(at);
+                cluster.start_original(at, originals[at].take().unwrap());
+            }
             _ => {}
         }
     }
@@ -90,10 +97,15 @@ impl Chaos {
     }
 }
 
-fn check(seed: u64, removes: bool) {
+fn check(seed: u64, removes: bool, keeps_markers: bool) {
     let size = 2 + seed as usize % 6;
-    let mut chaos =
-        Chaos { cluster: Cluster::found(size, seed), backups: vec![None; size + 3], amnesiac: None };
+    let mut chaos = Chaos {
+        cluster: Cluster::found(size, seed),
+        backups: vec![None; size + 3],
+        originals: vec![None; size + 3],
+        amnesiac: None,
+    };
+    chaos.cluster.keeps_markers = keeps_markers;
     chaos.cluster.mischief = [0.0, 0.01, 0.1][seed as usize / 6 % 3];
     for _ in 0..60 {
         chaos.strike();
@@ -117,23 +129,29 @@ fn check(seed: u64, removes: bool) {
 
 #[test]
 fn seeds_that_once_failed() {
-    [1273, 1278, 2946, 4230, 4518, 5328].into_iter().for_each(|seed| check(seed, false));
-    [776, 958, 1207, 1403, 1919, 2204].into_iter().for_each(|seed| check(seed, true));
+    [1273, 1278, 2946, 4230, 4518, 5328].into_iter().for_each(|seed| check(seed, false, false));
+    [776, 958, 1207, 1403, 1919, 2204].into_iter().for_each(|seed| check(seed, true, false));
 }
 
 #[test]
 fn the_log_never_forks_and_always_recovers() {
-    check_seeds(false);
+    check_seeds(false, false);
 }
 
 #[test]
 fn nor_while_live_workers_are_removed() {
-    check_seeds(true);
+    check_seeds(true, false);
 }
 
-fn check_seeds(removes: bool) {
+#[test]
+fn nor_when_processes_restart_and_folders_are_copied() {
+    check_seeds(false, true);
+    check_seeds(true, true);
+}
+
+fn check_seeds(removes: bool, keeps_markers: bool) {
     let seeds = std::env::var("TIDEWATER_SEEDS").map_or(600, |count| count.parse().unwrap());
-    let fails = |seed: &u64| catch_unwind(AssertUnwindSafe(|| check(*seed, removes))).is_err();
+    let fails = |seed: &u64| catch_unwind(AssertUnwindSafe(|| check(*seed, removes, keeps_markers))).is_err();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let share = |first| (first..seeds).step_by(threads).filter(fails).take(3).collect::<Vec<u64>>();
     let failed: Vec<u64> = std::thread::scope(|scope| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidewater_consensus::{Config, Consensus, Event, Message, ReadId, Saved, Write};
+use tidewater_consensus::{Config, Consensus, Event, Message, ReadId, Saved, Write, WriteId};
 use tidewater_model::{ByteCount, Member, WorkerId};
 
 pub const fn ms(count: u64) -> Duration {
@@ -17,6 +17,8 @@ pub const fn ms(count: u64) -> Duration {
 pub struct Machine {
     pub process: Option<Consensus>,
     pub disk: Option<Saved>,
+    /// The last write, if the machine remembers it.
+    pub marker: Option<WriteId>,
     pub write_time: Duration,
     pub frozen_until: Duration,
     pub cores: u32,
@@ -28,6 +30,16 @@ pub struct Machine {
     reads: Vec<(ReadId, usize)>,
 }
 
+impl Machine {
+    fn write(&mut self, write: Write) {
+        self.marker = Some(write.id());
+        self.disk = Some(Saved::after(self.disk.take(), write));
+    }
+}
+
+/// A machine that has been left idle while a copy of its folder runs at its address.
+pub type Original = (Option<Saved>, Option<WriteId>);
+
 pub struct Cluster {
     pub now: Duration,
     pub random: SmallRng,
@@ -37,6 +49,8 @@ pub struct Cluster {
     /// The chance of each of losing, repeating and long delaying a message.
     pub mischief: f64,
     pub trust_disks: bool,
+    /// Whether only the process restarts at a start. If not, the machine reboots.
+    pub keeps_markers: bool,
     pub committed: Vec<u64>,
     pub messages: u64,
     pub reads_answered: u64,
@@ -63,6 +77,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             mischief: 0.0,
             trust_disks: false,
+            keeps_markers: false,
             committed: Vec::new(),
             messages: 0,
             reads_answered: 0,
@@ -87,6 +102,8 @@ impl Cluster {
         let peers = (0..self.founders).map(|at| at.to_string()).collect();
         let mut config = Config::new(me, peers, self.random.random());
         (config.trust_disk, config.compact_after) = (self.trust_disks, ByteCount::kib(2));
+        config.is_log_current =
+            self.keeps_markers && machine.marker == machine.disk.as_ref().map(Saved::last_write);
         machine.process = Some(Consensus::new(config, machine.disk.clone(), self.now));
         machine.removed = false;
         self.drain(at);
@@ -96,7 +113,7 @@ impl Cluster {
     pub fn kill(&mut self, at: usize) {
         let machine = &mut self.machines[at];
         if let Some((_, write)) = machine.writing.take().filter(|_| self.random.random()) {
-            machine.disk = Some(Saved::after(machine.disk.take(), write));
+            machine.write(write);
         }
         (machine.process, machine.state, machine.reads) = (None, Vec::new(), Vec::new());
     }
@@ -105,6 +122,19 @@ impl Cluster {
         self.kill(at);
         self.machines[at].disk = disk;
         self.start(at);
+    }
+
+    pub fn run_copy_elsewhere(&mut self, at: usize) -> Original {
+        self.kill(at);
+        let original = (self.machines[at].disk.clone(), self.machines[at].marker.take());
+        self.start(at);
+        original
+    }
+
+    pub fn start_original(&mut self, at: usize, (disk, marker): Original) {
+        self.kill(at);
+        self.machines[at].marker = marker;
+        self.restart_with(at, disk);
     }
 
     pub fn isolate(&mut self, at: usize) {
@@ -233,7 +263,7 @@ impl Cluster {
                 (*began + machine.write_time).max(machine.frozen_until) <= self.now
             };
             if let Some((_, write)) = machine.writing.take_if(is_done) {
-                machine.disk = Some(Saved::after(machine.disk.take(), write));
+                machine.write(write);
                 self.call(at, Consensus::handle_written);
             }
             if self.machines[at].process.as_ref().is_some_and(|process| process.poll_timeout() <= self.now) {

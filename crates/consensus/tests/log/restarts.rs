@@ -144,3 +144,73 @@ fn a_rolling_restart_goes_on_while_a_minority_is_down() {
         cluster.until("caught up", ms(12_000), |cluster| cluster.process(at).is_caught_up());
     }
 }
+
+fn with_markers(size: usize) -> Cluster {
+    let mut cluster = Cluster::found(size, 1);
+    cluster.keeps_markers = true;
+    cluster.commit(ms(100));
+    cluster
+}
+
+#[test]
+fn a_bare_majority_survives_restarts_of_its_processes() {
+    for size in [3, 5, 9, 101] {
+        let mut cluster = with_markers(size);
+        let alive = size / 2 + 1;
+        (alive..size).for_each(|at| cluster.kill(at));
+        for at in 0..alive.min(4) {
+            cluster.start(at);
+            println!("one of {alive} of {size}: {:?}", cluster.commit(ms(6000)));
+        }
+        (0..alive).for_each(|at| cluster.start(at));
+        println!("all {alive} of {size}: {:?}", cluster.commit(ms(6000)));
+    }
+}
+
+#[test]
+fn a_worker_that_has_rebooted_before_can_restart_in_a_bare_majority() {
+    let mut cluster = with_markers(3);
+    cluster.machines.iter_mut().for_each(|machine| machine.marker = None);
+    (0..3).for_each(|at| cluster.start(at));
+    cluster.commit(ms(3000));
+    cluster.kill(2);
+    cluster.start(1);
+    cluster.commit(ms(6000));
+}
+
+#[test]
+fn an_original_does_not_vote_away_what_its_copy_committed() {
+    let mut cluster = with_markers(3);
+    let original = cluster.run_copy_elsewhere(1);
+    cluster.until("whole", ms(2000), Cluster::is_whole);
+    cluster.isolate(2);
+    cluster.commit(ms(1000));
+    cluster.cuts.clear();
+    cluster.isolate(0);
+    cluster.start_original(1, original);
+    cluster.start(2);
+    assert_eq!(cluster.try_commit(ms(60_000)), None);
+    cluster.cuts.clear();
+    cluster.commit(ms(5000));
+}
+
+/// `holders` of nine hold an entry that was not committed. All restart, and four die before the election.
+fn four_of_nine_die_before_the_election(mut cluster: Cluster, holders: usize) {
+    cluster.cuts.extend((holders..9).map(|follower| (0, follower)));
+    cluster.propose(0);
+    cluster.run(ms(100));
+    cut_power(&mut cluster);
+    cluster.cuts.clear();
+    (0..9).for_each(|at| cluster.start(at));
+    cluster.until("proven", ms(3000), |cluster| (4..9).all(|at| !cluster.process(at).is_unproven()));
+    assert_eq!(cluster.leader(), None);
+    (0..4).for_each(|at| cluster.kill(at));
+    cluster.commit(ms(15_000));
+}
+
+#[test]
+fn five_of_nine_elect_a_leader_if_the_longest_logs_die_just_after_a_restart() {
+    four_of_nine_die_before_the_election(with_markers(9), 4);
+    // After a reboot, an entry that four hold may have been committed with the help of an old disk.
+    four_of_nine_die_before_the_election(Cluster::found(9, 1), 3);
+}

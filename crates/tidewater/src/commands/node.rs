@@ -24,6 +24,7 @@ pub fn serve(node: Node) -> Result<()> {
         credentials,
         allowed: node.door.locks.allowed(is_loopback(node.listen))?,
         data: node.data,
+        runtime_dir: node.runtime_dir,
         listen: node.listen,
         health: node.health,
         advertise: node.advertise,

@@ -32,7 +32,7 @@ use tidewater_client::Client;
 use tidewater_format::Allowed;
 use tidewater_model::{ByteCount, Failure, FailureKind, Member, WorkerId};
 use tidewater_net::ClusterId;
-use tidewater_node::{Layout, departure_mark, mark_departure};
+use tidewater_node::{DEFAULT_RUNTIME_DIR, Layout, departure_mark, mark_departure, remove_restart_markers};
 
 pub use process::{die_with, hold};
 pub use start::Started;
@@ -251,6 +251,9 @@ impl LocalCluster {
             && process::await_end(supervisor, DYING)?
         {}
         kill(&self.slots())?;
+        if let Some(cluster) = self.id() {
+            remove_restart_markers(DEFAULT_RUNTIME_DIR.as_ref(), cluster);
+        }
         Ok(running)
     }
 

@@ -117,7 +117,7 @@ impl Supervisor {
         command.args(["--memory", &roster.memory.0.to_string()]);
         command.args(["--cores", &roster.cores.unwrap_or(cores_each(roster.addresses.len())).to_string()]);
         command.args(roster.network_rate.map(|rate| format!("--network-rate={}", rate.0)));
-        command.env_remove("TIDEWATER_HEALTH");
+        command.env_remove("TIDEWATER_HEALTH").env_remove("TIDEWATER_RUNTIME_DIR");
         command.env_remove("TIDEWATER_CREDENTIALS").env_remove("TIDEWATER_ALLOW_PATH");
         if let Some(folder) = &roster.credentials {
             command.arg("--credentials").arg(folder);

@@ -25,7 +25,7 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
     save_trips(&cluster);
     let worker = cluster.leader();
     worker.kill();
-    let (ours, theirs) = (worker.data_dir.join("log/format-6"), worker.data_dir.join("log/format-1"));
+    let (ours, theirs) = (worker.data_dir.join("log/format-7"), worker.data_dir.join("log/format-1"));
     fs::rename(&ours, &theirs).unwrap();
     cluster.run(&["cluster", "up"]).ended_with(1, "another format");
     fs::rename(theirs, ours).unwrap();
@@ -164,15 +164,16 @@ fn jobs_beside_a_very_long_list_of_files_stay_within_the_cap() {
 }
 
 #[test]
-fn a_restart_while_another_of_three_is_down_says_what_to_do() {
+fn a_reboot_while_another_of_three_is_down_says_what_to_do() {
     let cluster = Cluster::start(3);
     save_trips(&cluster);
     let workers = cluster.workers();
     workers[..2].iter().for_each(Worker::kill);
+    let empty_memory = tempfile::tempdir_in(tidewater_node::DEFAULT_RUNTIME_DIR).unwrap();
     let restart = |more: &[&str]| {
         let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
         let node = ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--label", "second"];
-        Running::start(command(&node).args(more))
+        Running::start(command(&node).arg("--runtime-dir").arg(empty_memory.path()).args(more))
     };
     let unproven = restart(&[]);
     eventually("the advice", || {

@@ -37,7 +37,12 @@ fn start(name: &str, root: &Path, keys: &Path) -> Running {
         fs::copy(keys.join(source), loaded.join(name)).unwrap();
     }
     let (root, loaded) = (root.to_str().unwrap(), loaded.to_str().unwrap());
-    let place = |word: &str| word.replace("/etc/tidewater", root).replace("%S", root).replace("%d", loaded);
+    let place = |word: &str| {
+        word.replace("/etc/tidewater", root)
+            .replace("%S", root)
+            .replace("%t/tidewater", "/dev/shm")
+            .replace("%d", loaded)
+    };
     let words: Vec<_> = values("ExecStart=").flat_map(|line| shlex::split(line).unwrap()).collect();
     Running::start(Command::new(&words[0]).args(words[1..].iter().map(|word| place(word))).env_clear())
 }

@@ -30,6 +30,8 @@ pub struct Machines {
     pub addresses: Vec<String>,
     labels: Vec<String>,
     root: TempDir,
+    /// Holds a folder for each machine's memory.
+    memory: TempDir,
 }
 
 impl Machines {
@@ -41,6 +43,7 @@ impl Machines {
             addresses: (1..=labels.len()).map(|host| format!("{network}{host}:7440")).collect(),
             labels: labels.iter().map(|label| label.to_string()).collect(),
             root: scratch(),
+            memory: tempfile::tempdir_in(tidewater_node::DEFAULT_RUNTIME_DIR).unwrap(),
         };
         (0..labels.len()).for_each(|worker| machines.restart(worker));
         machines.await_all_up();
@@ -55,6 +58,12 @@ impl Machines {
         self.path(&format!("data-{worker}")).into()
     }
 
+    pub fn runtime_dir(&self, worker: usize) -> PathBuf {
+        let folder = self.memory.path().join(worker.to_string());
+        fs::create_dir_all(&folder).unwrap();
+        folder
+    }
+
     /// Starts a worker's process with these peers, and leaves it to the caller.
     pub fn spawn(&self, worker: usize, peers: &[String]) -> Running {
         Running::start(&mut self.node(worker, peers))
@@ -64,7 +73,7 @@ impl Machines {
         let mut node = command(&["node", "--memory", "64MiB", "--cores", "1"]);
         node.args(["--listen", &self.addresses[worker], "--label", &self.labels[worker]]);
         node.args(["--health", &self.health_address(worker)]);
-        node.arg("--data").arg(self.data(worker));
+        node.arg("--data").arg(self.data(worker)).arg("--runtime-dir").arg(self.runtime_dir(worker));
         node.args(peers.iter().flat_map(|peer| ["--peers", peer]));
         node
     }

@@ -7,6 +7,7 @@ mod logs;
 mod machines;
 mod ownership;
 mod recovery;
+mod restarts;
 
 use std::collections::BTreeMap;
 use std::fs;
