@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{Consensus, ReadId};
 use tidewater_model::{JobId, WorkerId};
 
-use crate::catalog::{Catalog, Command};
+use crate::catalog::{Catalog, Command, OpenJob};
 use crate::event::{Action, Ticket};
 use crate::message::{Body, Envelope, Kind, Message};
 use crate::protocol::{Reply, Version};
@@ -27,12 +27,18 @@ pub(crate) struct Context {
     pub leader: Option<WorkerId>,
     pub consensus: Consensus,
     pub catalog: Catalog,
-    /// When this worker learnt of each open job. No wall clock is trusted, and this lets any later
-    /// leader say how long a job has taken.
-    pub accepted_at: BTreeMap<JobId, Duration>,
+    /// No wall clock is trusted, so each worker times each open job. Any later leader can then say how long it
+    /// has taken.
+    job_clocks: BTreeMap<JobId, JobClock>,
     pub actions: VecDeque<Action>,
     /// Between the leader and the worker in its own process.
     pub loopback: VecDeque<Envelope>,
+}
+
+/// A job had this age at that time.
+struct JobClock {
+    age: Duration,
+    at: Duration,
 }
 
 impl Context {
@@ -46,7 +52,7 @@ impl Context {
             leader: None,
             consensus,
             catalog: Catalog::default(),
-            accepted_at: BTreeMap::new(),
+            job_clocks: BTreeMap::new(),
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
         }
@@ -92,6 +98,12 @@ impl Context {
     }
 
     pub fn age(&self, job: JobId) -> Duration {
-        self.accepted_at.get(&job).map_or(Duration::ZERO, |&at| self.now - at)
+        self.job_clocks.get(&job).map_or(Duration::ZERO, |clock| clock.age + (self.now - clock.at))
+    }
+
+    /// Times exactly the open jobs, each from no less than the age that the log records for it.
+    pub fn update_job_clocks(&mut self) {
+        let clock = |open: &OpenJob| JobClock { age: self.age(open.job.id).max(open.age), at: self.now };
+        self.job_clocks = self.catalog.jobs.all_open().map(|open| (open.job.id, clock(open))).collect();
     }
 }

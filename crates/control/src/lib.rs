@@ -203,8 +203,7 @@ impl Control {
             }
             LogEvent::Restore(snapshot) => {
                 cx.catalog = decode_from_log(&snapshot);
-                let open = cx.catalog.jobs.all_open().map(|open| open.job.id);
-                cx.accepted_at = open.map(|id| (id, cx.now - cx.age(id))).collect();
+                cx.update_job_clocks();
                 self.draining |= cx.catalog.members.is_draining(cx.me);
                 self.worker.catalog_replaced(cx);
             }
@@ -236,8 +235,7 @@ impl Control {
         let reply = cx.catalog.apply(at, decode_from_log(command), &mut changes);
         for change in &changes {
             match *change {
-                Change::JobAccepted(id) => drop(cx.accepted_at.insert(id, cx.now)),
-                Change::JobEnded(id) => drop(cx.accepted_at.remove(&id)),
+                Change::JobAccepted(_) | Change::JobEnded(_) | Change::JobsAged => cx.update_job_clocks(),
                 Change::Draining(id) => self.draining |= id == cx.me,
                 Change::Files | Change::FileMoved { .. } | Change::CrashLogged(_) => {}
             }

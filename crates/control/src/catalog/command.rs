@@ -1,6 +1,8 @@
 //! The log's entries. A change to their encoding, or to the catalog's, needs a new format number in
 //! the `node` crate's `log_file`.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
@@ -62,6 +64,8 @@ pub(crate) enum Command {
         worker: WorkerId,
         report: CrashReport,
     },
+    /// How long each open job has taken so far, so that its time bound outlives restarts.
+    RecordAges(Vec<(JobId, Duration)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,6 +134,7 @@ impl Command {
                 | Self::Recap { .. }
                 | Self::Ahead { .. }
                 | Self::RecordCrash { .. }
+                | Self::RecordAges(_)
         )
     }
 }

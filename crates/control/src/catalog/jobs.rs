@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,8 @@ pub(crate) struct OpenJob {
     pub job: NewJob,
     pub redone: RedoneReport,
     pub crashes: CrashHistory,
+    /// As last recorded.
+    pub age: Duration,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -193,7 +196,13 @@ impl Jobs {
         self.check_queue(job.id, job.plan.len())?;
         self.open.insert(
             job.id,
-            OpenJob { accepted: at, job, redone: RedoneReport::default(), crashes: CrashHistory::default() },
+            OpenJob {
+                accepted: at,
+                job,
+                redone: RedoneReport::default(),
+                crashes: CrashHistory::default(),
+                age: Duration::ZERO,
+            },
         );
         Ok(())
     }
@@ -211,6 +220,10 @@ impl Jobs {
 
     pub(super) fn recap(&mut self, id: JobId, redone: RedoneReport) {
         self.open.entry(id).and_modify(|open| open.redone = redone);
+    }
+
+    pub(super) fn record_age(&mut self, id: JobId, age: Duration) {
+        self.open.entry(id).and_modify(|open| open.age = open.age.max(age));
     }
 
     /// Returns the open jobs that the report concerns.

@@ -43,6 +43,7 @@ pub(crate) enum Change {
     JobEnded(JobId),
     /// A worker has crashed while it ran a task of this job.
     CrashLogged(JobId),
+    JobsAged,
     /// Some file has gained or lost a holder, an owner or its last reference.
     Files,
     FileMoved {
@@ -75,6 +76,11 @@ impl Catalog {
             }
             Command::RecordCrash { worker, report } => {
                 changes.extend(self.jobs.record_crash(worker, report).into_iter().map(Change::CrashLogged));
+                Ok(())
+            }
+            Command::RecordAges(ages) => {
+                ages.into_iter().for_each(|(id, age)| self.jobs.record_age(id, age));
+                changes.push(Change::JobsAged);
                 Ok(())
             }
             Command::BeginUpload { id, as_of, copies } => self.jobs.begin_upload(id, as_of, copies, at),

@@ -138,6 +138,7 @@ impl Leader {
                 self.jobs.worker_draining(cx, *worker);
             }
             Change::CrashLogged(id) => self.jobs.crash_logged(cx, *id),
+            Change::JobsAged => {}
             Change::Files => self.repair.look_again(),
             Change::FileMoved { file, holders } => self.jobs.file_moved(cx, *file, holders),
         }

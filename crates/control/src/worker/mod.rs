@@ -122,7 +122,7 @@ impl Worker {
             Change::JobEnded(_) => self.attempts.drop_ended_jobs(cx),
             Change::FileMoved { .. } => self.attempts.files_moved(),
             Change::Files => self.keeper.look_again(),
-            Change::Draining(_) | Change::JobAccepted(_) | Change::CrashLogged(_) => {}
+            Change::Draining(_) | Change::JobAccepted(_) | Change::CrashLogged(_) | Change::JobsAged => {}
         }
     }
 

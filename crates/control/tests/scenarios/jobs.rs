@@ -86,6 +86,20 @@ fn a_new_leader_keeps_the_sealed_work_and_does_not_wait_for_the_dead() {
     assert!(maps_started(&world, job) <= 115, "{}", maps_started(&world, job));
 }
 
+/// A job's time bound is measured by its age.
+#[test]
+fn a_job_keeps_ageing_through_restarts_of_every_worker() {
+    let mut world = World::new(3);
+    let job = world.submit(plan(3, 1_000_000, None));
+    for _ in 0..10 {
+        world.pass(10 * SECOND);
+        (0..3).for_each(|at| world.restart(at));
+    }
+    world.pass(2 * SECOND);
+    let seconds = world.report(Request::Job(job)).seconds;
+    assert!((50.0..=103.0).contains(&seconds), "{seconds}");
+}
+
 #[test]
 fn a_new_leader_reports_earlier_losses_and_the_progress_so_far() {
     let mut world = World::new(7);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_model::{ByteCount, Failure, FailureKind, JobId};
 
 use super::Jobs;
-use crate::catalog::{OpenJob, refusal};
+use crate::catalog::{Command, OpenJob, refusal};
 use crate::context::Context;
 use crate::leader::links::Links;
 
@@ -16,6 +16,10 @@ const MOST_RUNNING: usize = 32;
 const LONGEST_QUEUED: Duration = Duration::from_secs(3600);
 /// For this long after a job's end, workers may still be removing its runs, or not yet have said so.
 const CLEARING: Duration = Duration::from_secs(15);
+/// A job's age is logged each time that it has grown by half of the time that this process has been up, within
+/// these limits. So a lasting leader writes little, and leaders that keep restarting lose at most half of their time.
+const MIN_AGE_STEP: Duration = Duration::from_secs(2);
+const MAX_AGE_STEP: Duration = Duration::from_secs(60);
 
 impl Jobs {
     /// Refuses a job that would not fit even after the others have given their disk back.
@@ -58,6 +62,15 @@ impl Jobs {
         let bound = job.schedule.time_bound().saturating_mul(2).saturating_add(LONGEST_QUEUED);
         let message = || format!("the job had not ended after {} s, under several leaders", bound.as_secs());
         (age > bound).then(|| Failure::new(FailureKind::Faults, message()))
+    }
+
+    pub(super) fn log_ages(&mut self, cx: &mut Context) {
+        let step = (cx.awake / 2).clamp(MIN_AGE_STEP, MAX_AGE_STEP);
+        let is_due = cx.catalog.jobs.all_open().any(|open| cx.age(open.job.id) >= open.age + step);
+        if is_due && cx.catalog.version >= self.ages_logged_at {
+            let ages = cx.catalog.jobs.all_open().map(|open| (open.job.id, cx.age(open.job.id))).collect();
+            self.ages_logged_at = cx.propose(&Command::RecordAges(ages)).unwrap_or_default();
+        }
     }
 
     pub fn ended(&mut self, cx: &Context, links: &Links, id: JobId) {

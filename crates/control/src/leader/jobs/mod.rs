@@ -54,6 +54,8 @@ pub(super) struct Jobs {
     clearing: Option<(Duration, ByteCount)>,
     /// Crash reports that the log could not take when they came.
     unlogged_crashes: Vec<Command>,
+    /// The position of the latest [`Command::RecordAges`].
+    ages_logged_at: Version,
 }
 
 impl Jobs {
@@ -209,6 +211,7 @@ impl Jobs {
 
     pub fn tick(&mut self, cx: &mut Context, links: &Links) {
         self.log_crashes(cx);
+        self.log_ages(cx);
         self.running.values_mut().for_each(|job| job.schedule.tick(cx.awake));
         self.preempt_for_starved_jobs(cx);
         self.recap(cx);
