@@ -52,7 +52,7 @@ pub enum Call {
     /// `bool`.
     ReserveSpillMemory(usize),
     /// `()`. This many bytes are in [`Layout::staging`].
-    AppendSpill(usize),
+    AppendSpill { bytes: usize, bucket_ends: Vec<u32> },
     /// `()`.
     FinishSpill(SpillSummary),
     /// `Option<LocalReplica>`.

@@ -5,7 +5,6 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, JobId, TaskError};
 use tidewater_record::{
     BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Lane, StreamId, hash_lanes, word_hasher,
@@ -117,11 +116,14 @@ pub fn unpack(input: &[u8]) {
 
 pub fn blocks() -> Vec<Vec<u8>> {
     let blocks_of = |run: Run| {
-        let mut buffer = Pages::new(1 << 20);
-        let at =
-            run.stretches(&run.buckets.span).expect("in memory")[0].read(&mut buffer).expect("in memory");
-        assert_eq!(count_rows(&buffer[at.clone()]), Ok(run.rows as usize), "this must follow the format");
-        buffer[at].to_vec()
+        let mut blocks = Vec::new();
+        let keep = |piece: &[u8]| {
+            blocks.extend_from_slice(piece);
+            Ok(())
+        };
+        run.read_bytes(&run.buckets.span, keep).expect("in memory");
+        assert_eq!(count_rows(&blocks), Ok(run.rows as usize), "this must follow the format");
+        blocks
     };
     let packed = [1, 6, 40].map(|rows| write(Path::new(""), 1 << 20, rows));
     packed.into_iter().chain([false, true].map(write_compressed)).map(blocks_of).collect()
@@ -138,8 +140,8 @@ pub fn look_up(input: &[u8]) {
     if let Ok(spans) = run.spans(100) {
         spans.iter().for_each(|span| drop(run.read(span, |_| Ok(()))));
     }
-    let stretches = run.stretches(&(1..BUCKETS)).unwrap_or_default();
-    assert!(stretches.iter().all(|stretch| stretch.bytes() <= run.bytes()));
+    let slices = Run::slices(&[&run], &(1..BUCKETS)).unwrap_or_default();
+    assert!(slices.iter().all(|(_, slice)| slice.bytes() <= run.bytes()));
 }
 
 pub fn indexes() -> Vec<Vec<u8>> {

@@ -49,8 +49,14 @@ unsafe impl Send for Pages {}
 unsafe impl Sync for Pages {}
 // SAFETY: as above.
 unsafe impl Send for Mapping {}
+// SAFETY: a shared reference gives access to no bytes, only to their address.
+unsafe impl Sync for Mapping {}
 
 impl Mapping {
+    pub fn start(&self) -> *mut u8 {
+        self.start.as_ptr()
+    }
+
     pub fn new(len: usize, is_huge: bool) -> Self {
         let start = allocate(len, || map(len, is_huge));
         Self { start, len, is_huge, origin: new_origin() }

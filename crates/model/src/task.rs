@@ -179,7 +179,8 @@ pub struct TaskStats {
     pub hottest: Hottest,
     /// The size of the run that it sealed.
     pub run_bytes: ByteCount,
-    /// Everything that it wrote to its disk, other than the result.
+    /// Everything that it wrote to its disk, other than the result, and what its worker has evicted of the job's
+    /// runs since the job's last attempt there ended.
     pub spilled_bytes: ByteCount,
     /// Shuffle data that came from other workers.
     pub received_bytes: ByteCount,

@@ -9,6 +9,7 @@
 //! | `chores`     | removing runs and files, measuring free disk              | the disk         |
 //! | `data`       | serving runs and files, with a small pool for disk calls  | nothing          |
 //! | `slot`       | supervises one executor process, and answers its calls    | disk and network |
+//! | `evict`      | writing runs to disk before their memory is needed        | the disk         |
 //! | `load`       | measuring how busy and how fast each resource is          | nothing          |
 //! | `probe`      | testing a resource that has been found slow               | disk and network |
 //! | `crash-note` | the list of running tasks, for the next process           | the disk         |

@@ -60,7 +60,7 @@ impl SpillSink for ByteCounter {
         Ok(true)
     }
 
-    fn append(&mut self, _: &[u8]) -> Result<(), TaskError> {
+    fn append(&mut self, _: &[u8], _: &[u32]) -> Result<(), TaskError> {
         Ok(())
     }
 

@@ -11,7 +11,7 @@
 
 use std::fmt;
 
-use tidewater_model::{ByteCount, Exchange, Level};
+use tidewater_model::{ByteCount, Exchange, Level, RunBudget};
 
 use crate::cost::{Cluster, Estimate, Load};
 use crate::strategy::Flow;
@@ -40,6 +40,8 @@ const BYTES_WORTH_A_REQUEST: f64 = (150 << 10) as f64;
 const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// A disk that reads less than this at a time is slower than one more pass over the data.
 const SMALLEST_BLOCK: f64 = (16 << 10) as f64;
+/// Where a worker merges its spills, reads are large anyway. But a block of less than this is slow to make and to open.
+const MIN_MERGED_BLOCK: f64 = (1 << 10) as f64;
 /// Buckets differ in size, and estimates are off, so one is meant to fill this share of its room.
 const FILL: f64 = 0.85;
 /// One more pass can sort a bucket that is this many times too large.
@@ -453,7 +455,10 @@ impl<'a> Planner<'a> {
     fn buckets_for(self, runs: Runs, ranges: u32, parts: u32) -> (u32, bool) {
         let fills = self.flow.fills() / FILL / f64::from(ranges);
         let spill = runs.buffer.min(runs.bytes / runs.count);
-        let is_one_pass = fills <= 1.0 || f64::from(ranges / parts) * fills.ceil() <= spill / SMALLEST_BLOCK;
+        let buckets = f64::from(ranges / parts) * fills.ceil();
+        let spills = runs.spills() / f64::from(self.cluster.workers);
+        let read = RunBudget::new(self.cluster.run_memory.as_usize()).read_size(spills, spill, buckets);
+        let is_one_pass = fills <= 1.0 || read >= SMALLEST_BLOCK && spill / buckets >= MIN_MERGED_BLOCK;
         let buckets = if is_one_pass { fills } else { fills / FILLS_PER_PASS };
         (buckets.ceil().max(1.0) as u32, is_one_pass)
     }

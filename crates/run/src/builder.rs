@@ -1,19 +1,21 @@
 //! Putting a run together from the spills of a [`crate::RunWriter`].
 //!
-//! The writer and the builder may be in different processes. A task writes its spills to the run's file
-//! itself, and tells the worker, which serves the run and outlives the task, where they are.
+//! The writer and the builder may be in different processes, since the worker serves the run and outlives the task.
+//! A spill goes to the worker's [`RunMemory`] if that admits it. If not, the task writes it to the run's file itself,
+//! and tells the worker where it is.
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewater_machine::{ALIGN, Allowance, HUGE_PAGE, Pages, Reservation};
-use tidewater_model::{Failure, TaskError};
+use tidewater_machine::ALIGN;
+use tidewater_model::{Failure, JobId, StageId, TaskError};
 
 use crate::block::Seal;
+use crate::memory::RunMemory;
 use crate::partition::Buckets;
-use crate::run::{Data, Index, Run, RunFile, Spill};
+use crate::run::{FileSpill, Run};
+use crate::slice::RunFile;
 
 /// Receives the spills of one run, in order.
 pub trait SpillSink {
@@ -21,7 +23,9 @@ pub trait SpillSink {
     /// true, the spill's blocks follow through [`SpillSink::append`]. If not, they go to the run's file.
     fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError>;
 
-    fn append(&mut self, blocks: &[u8]) -> Result<(), TaskError>;
+    /// Takes the spill's next bytes, which may be cut anywhere. `bucket_ends` has the offset in the spill of the end
+    /// of each further bucket that ends within or at the end of these bytes. Whatever follows the last bucket is ignored.
+    fn append(&mut self, blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError>;
 
     fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError>;
 }
@@ -31,8 +35,8 @@ impl<S: SpillSink + ?Sized> SpillSink for Box<S> {
         (**self).reserve_memory(bytes)
     }
 
-    fn append(&mut self, blocks: &[u8]) -> Result<(), TaskError> {
-        (**self).append(blocks)
+    fn append(&mut self, blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError> {
+        (**self).append(blocks, bucket_ends)
     }
 
     fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
@@ -52,38 +56,42 @@ pub struct SpillSummary {
     pub packed_bytes: u64,
 }
 
-/// The memory that a worker's runs share. What does not fit stays on disk.
-#[derive(Clone, Debug)]
-pub struct RunMemory {
-    indexes: Allowance,
-    data: Allowance,
-}
-
-impl RunMemory {
-    pub fn new(bytes: usize) -> Self {
-        let indexes = (bytes / 2).min((16 << 20) + bytes / 32);
-        Self { indexes: Allowance::new(indexes), data: Allowance::new(bytes - indexes) }
-    }
-}
-
 /// Owns the run's file from the start, so the file is removed even if its writer is killed.
 pub struct RunBuilder {
     run: Run,
     memory: RunMemory,
-    file: Arc<RunFile>,
-    in_memory: Option<MemorySpill>,
+    stage: Option<(JobId, StageId)>,
+    arriving: Option<ArrivingSpill>,
 }
 
-struct MemorySpill {
-    pages: Pages,
-    filled: usize,
-    reservation: Reservation,
+/// A spill that is being appended to the logs of the run's group.
+struct ArrivingSpill {
+    max_bytes: u64,
+    received: u64,
+    /// The bucket that the next byte belongs to, and where in the spill it starts.
+    bucket: u32,
+    bucket_start: u64,
 }
 
 impl RunBuilder {
     pub fn new(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
-        let run = Run { seal, buckets, rows: 0, packed_bytes: 0, spills: Vec::new() };
-        Self { run, memory, file: Arc::new(RunFile::new(path)), in_memory: None }
+        let file = Arc::new(RunFile::new(path));
+        let run = Run {
+            seal,
+            buckets,
+            rows: 0,
+            packed_bytes: 0,
+            bytes: 0,
+            file,
+            file_spills: Vec::new(),
+            group: None,
+        };
+        Self { run, memory, stage: None, arriving: None }
+    }
+
+    /// Lets its blocks lie beside those of the stage's other runs, which will be read with it.
+    pub fn of_stage(self, job: JobId, stage: StageId) -> Self {
+        Self { stage: Some((job, stage)), ..self }
     }
 
     /// Runs are not fsynced, because one that is lost is recomputed.
@@ -91,19 +99,13 @@ impl RunBuilder {
         self.run
     }
 
-    fn take_data(&mut self, file_offset: Option<u64>, size: u64) -> io::Result<Option<Data>> {
-        Ok(match (file_offset, self.in_memory.take()) {
-            (Some(offset), None) => {
-                self.file.open()?;
-                Some(Data::File(self.file.clone(), offset))
-            }
-            (None, Some(MemorySpill { pages, filled, mut reservation })) if filled as u64 >= size => {
-                let page = if pages.len() >= HUGE_PAGE { HUGE_PAGE } else { ALIGN };
-                reservation.shrink_to(filled.next_multiple_of(page));
-                Some(Data::Memory(Arc::new((pages, reservation))))
-            }
-            _ => None,
-        })
+    fn add_file_spill(&mut self, offset: u64, size: u64, bucket_ends: Vec<u32>) -> Result<(), TaskError> {
+        self.run.file.open().map_err(|error| TaskError::Local(format!("could not open a run: {error}")))?;
+        let reservation = self.memory.reserve_index(size_of_val(&bucket_ends[..]) + size_of::<FileSpill>());
+        let index = reservation.map(|reservation| (bucket_ends.into(), reservation));
+        let end = offset.checked_add(size).ok_or_else(inconsistent)?;
+        self.run.file_spills.push(FileSpill { bytes: offset..end, index });
+        Ok(())
     }
 }
 
@@ -113,37 +115,70 @@ fn inconsistent() -> TaskError {
 
 impl SpillSink for RunBuilder {
     fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
-        let reservation = self.memory.data.try_reserve(bytes.next_multiple_of(ALIGN));
-        self.in_memory = reservation.map(|reservation| MemorySpill {
-            pages: Pages::sparse_huge(bytes),
-            filled: 0,
-            reservation,
+        if self.arriving.is_some() {
+            return Err(inconsistent());
+        }
+        let Run { buckets, file, group, .. } = &mut self.run;
+        let current = group.as_ref().map(|(group, _)| group);
+        let Some(admitted) = self.memory.admit(bytes, current, self.stage, &buckets.span, &file.path) else {
+            return Ok(false);
+        };
+        group.get_or_insert_with(|| (admitted.clone(), admitted.add_run()));
+        self.arriving = Some(ArrivingSpill {
+            max_bytes: bytes.next_multiple_of(ALIGN) as u64,
+            received: 0,
+            bucket: buckets.span.start,
+            bucket_start: 0,
         });
-        Ok(self.in_memory.is_some())
+        Ok(true)
     }
 
-    fn append(&mut self, blocks: &[u8]) -> Result<(), TaskError> {
-        let spill = self.in_memory.as_mut().ok_or_else(inconsistent)?;
-        let end = spill.filled + blocks.len();
-        spill.pages.get_mut(spill.filled..end).ok_or_else(inconsistent)?.copy_from_slice(blocks);
-        spill.filled = end;
+    fn append(&mut self, mut blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError> {
+        let (Some(spill), Some((group, number))) = (&mut self.arriving, &self.run.group) else {
+            return Err(inconsistent());
+        };
+        let buckets_left = (group.buckets.end - spill.bucket) as usize;
+        if spill.received + blocks.len() as u64 > spill.max_bytes || bucket_ends.len() > buckets_left {
+            return Err(inconsistent());
+        }
+        // What follows the last of the ends is the start of the next bucket, or else the stored index.
+        let ends = bucket_ends.iter().map(|&end| Some(u64::from(end))).chain([None]);
+        for end in ends.take(buckets_left) {
+            let bytes = match end {
+                Some(end) => {
+                    end.checked_sub(spill.received).and_then(|count| blocks.split_off(..count as usize))
+                }
+                None => Some(blocks),
+            };
+            let bytes = bytes.ok_or_else(inconsistent)?;
+            self.memory
+                .append((group, *number), spill.bucket, bytes, spill.received > spill.bucket_start)
+                .map_err(|error| TaskError::Local(error.to_string()))?;
+            spill.received += bytes.len() as u64;
+            if end.is_some() {
+                spill.bucket += 1;
+                spill.bucket_start = spill.received;
+            }
+        }
+        self.memory.evict_ahead();
         Ok(())
     }
 
     fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
         let SpillSummary { file_offset, bucket_ends, rows, packed_bytes } = spill;
-        if bucket_ends.len() != self.run.buckets.span.len() || !bucket_ends.is_sorted() {
+        let buckets = &self.run.buckets.span;
+        if bucket_ends.len() != buckets.len() || !bucket_ends.is_sorted() {
             return Err(inconsistent());
         }
         let size = bucket_ends.last().map_or(0, |&end| u64::from(end));
-        let data = self.take_data(file_offset, size);
-        let data = data.map_err(|error| TaskError::Local(format!("could not open a run: {error}")))?;
-        let index = match self.memory.indexes.try_reserve(size_of_val(&bucket_ends[..]) + size_of::<Spill>())
-        {
-            Some(reservation) => Index::Held(bucket_ends.into(), reservation),
-            None => Index::Stored,
-        };
-        self.run.spills.push(Spill { data: data.ok_or_else(inconsistent)?, index, size });
+        match (file_offset, self.arriving.take()) {
+            (Some(offset), None) => self.add_file_spill(offset, size, bucket_ends)?,
+            (None, Some(arrived)) if (arrived.bucket, arrived.received) == (buckets.end, size) => {
+                self.memory.record_spill(size as usize)
+            }
+            _ => return Err(inconsistent()),
+        }
+        self.run.bytes += size;
         self.run.rows += rows;
         self.run.packed_bytes += packed_bytes;
         Ok(())

@@ -13,23 +13,28 @@
 //! ```
 //!
 //! [`Partitioner`] is the buffer, [`RunWriter`] writes its spills, [`RunBuilder`] collects them into a
-//! [`Run`], which finds a range's blocks, and [`Unpacker`] turns them back into batches.
+//! [`Run`], which finds a range's blocks, and [`Unpacker`] turns them back into batches. A worker keeps
+//! its runs in [`RunMemory`], which merges their spills bucket by bucket and evicts what does not fit.
 
 mod block;
 mod builder;
 mod compress;
 mod layout;
+mod memory;
 mod pack;
 mod partition;
 mod run;
+mod slice;
 mod unpack;
 mod write;
 
 pub use block::{Block, BlockReader, Corrupt, Seal};
-pub use builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};
+pub use builder::{RunBuilder, SpillSink, SpillSummary};
 pub use compress::Codebook;
+pub use memory::RunMemory;
 pub use pack::packed_bytes;
 pub use partition::{Buckets, Partitioner};
-pub use run::{Run, Stretch, spans};
+pub use run::{Run, Sizes, spans};
+pub use slice::RunSlice;
 pub use unpack::Unpacker;
 pub use write::RunWriter;

@@ -1,16 +1,18 @@
 //! A finished run, and finding the bytes of some of its buckets.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use tidewater_machine::{DirectFile, Pages, Read, Reservation, align_down, read_together};
+use tidewater_machine::{DirectFile, Pages};
 use tidewater_model::TaskError;
 
 use crate::block::{Block, BlockReader, CHECKSUM_BYTES, Seal};
+use crate::memory::{IndexReservation, RunGroup};
 use crate::partition::Buckets;
+use crate::slice::{Location, RunFile, RunSlice};
 
 /// Immutable. Its file is removed when the last reader lets go.
 #[derive(Debug)]
@@ -20,115 +22,149 @@ pub struct Run {
     pub rows: u64,
     /// What its rows take when they are packed and not compressed.
     pub packed_bytes: u64,
-    pub(crate) spills: Vec<Spill>,
+    pub(crate) bytes: u64,
+    pub(crate) file: Arc<RunFile>,
+    /// The spills that its task wrote to that file.
+    pub(crate) file_spills: Vec<FileSpill>,
+    /// The group whose logs hold its other spills, and its number there.
+    pub(crate) group: Option<(Arc<RunGroup>, u32)>,
 }
 
 #[derive(Debug)]
-pub(crate) struct Spill {
-    pub data: Data,
-    pub index: Index,
-    /// Of its blocks.
-    pub size: u64,
+pub(crate) struct FileSpill {
+    /// Where its blocks are in the file.
+    pub bytes: Range<u64>,
+    /// Where each bucket ends. If there was no room for this, the copy after the blocks is read each time.
+    pub index: Option<(Box<[u32]>, IndexReservation)>,
 }
 
-#[derive(Clone, Debug)]
-pub(crate) enum Data {
-    Memory(Arc<(Pages, Reservation)>),
-    /// With the spill's offset in the file.
-    File(Arc<RunFile>, u64),
-}
+/// An error, with the position of the run that could not be read.
+type Unreadable = (usize, io::Error);
 
-/// Where each bucket of a spill ends.
-#[derive(Debug)]
-pub(crate) enum Index {
-    Held(Box<[u32]>, #[expect(dead_code, reason = "held until dropped")] Reservation),
-    /// There was no room for it in memory, so the copy after the blocks is read each time.
-    Stored,
-}
-
-#[derive(Debug)]
-pub(crate) struct RunFile {
-    path: PathBuf,
-    /// Empty until the writer has created the file.
-    opened: OnceLock<DirectFile>,
-}
-
-impl RunFile {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, opened: OnceLock::new() }
-    }
-
-    pub fn open(&self) -> io::Result<()> {
-        if self.opened.get().is_none() {
-            let _ = self.opened.set(DirectFile::open(&self.path)?);
-        }
-        Ok(())
-    }
-}
-
-impl Drop for RunFile {
-    fn drop(&mut self) {
-        // What cannot be removed now goes when the worker next starts.
-        let _ = std::fs::remove_file(&self.path);
-    }
+/// The sizes of some buckets of some runs.
+pub struct Sizes {
+    pub by_bucket: Vec<u64>,
+    pub by_run: Vec<u64>,
 }
 
 impl Run {
     pub fn bytes(&self) -> u64 {
-        self.spills.iter().map(|spill| spill.size).sum()
+        self.bytes
     }
 
-    /// For each spill, where `buckets` start, and then where each of them ends.
-    fn bounds(&self, buckets: &Range<u32>) -> impl Iterator<Item = io::Result<(&Spill, Vec<u32>)>> {
-        let span = &self.buckets.span;
-        assert!(span.start <= buckets.start && buckets.start <= buckets.end && buckets.end <= span.end);
-        let wanted = (buckets.start - span.start) as usize..=(buckets.end - span.start) as usize;
-        self.spills.iter().map(move |spill| {
-            let ends = self.index(spill)?;
-            Ok((spill, wanted.clone().map(|at| at.checked_sub(1).map_or(0, |before| ends[before])).collect()))
-        })
+    pub fn sizes(runs: &[&Self], buckets: &Range<u32>) -> Result<Sizes, Unreadable> {
+        let mut sizes = Sizes { by_bucket: vec![0; buckets.len()], by_run: vec![0; runs.len()] };
+        let mut add = |position: usize, bucket: u32, bytes: Range<u64>| {
+            sizes.by_bucket[(bucket - buckets.start) as usize] += bytes.end - bytes.start;
+            sizes.by_run[position] += bytes.end - bytes.start;
+        };
+        Self::visit_files(runs, buckets, |position, bounds| {
+            buckets
+                .clone()
+                .zip(bounds.windows(2))
+                .for_each(|(bucket, at)| add(position, bucket, at[0]..at[1]));
+        })?;
+        Self::visit_logs(runs, buckets, |position, _, bucket, bytes| add(position, bucket, bytes));
+        Ok(sizes)
     }
 
-    fn index<'a>(&self, spill: &'a Spill) -> io::Result<Cow<'a, [u32]>> {
-        if let Index::Held(ends, _) = &spill.index {
+    /// The blocks of `buckets`, each slice with the position of its run. They are in the order that is quickest
+    /// to read, which is the same at every call. No other run's bytes come between the parts of a block.
+    pub fn slices(runs: &[&Self], buckets: &Range<u32>) -> Result<Vec<(usize, RunSlice)>, Unreadable> {
+        let mut slices = Vec::new();
+        Self::visit_files(runs, buckets, |position, bounds| {
+            let bytes = bounds[0]..bounds[bounds.len() - 1];
+            if !bytes.is_empty() {
+                slices.push((
+                    position,
+                    RunSlice { location: Location::File(runs[position].file.clone()), bytes },
+                ));
+            }
+        })?;
+        Self::visit_logs(runs, buckets, |position, group, bucket, bytes| {
+            slices.push((position, RunSlice { location: Location::Log(group.clone(), bucket), bytes }));
+        });
+        Ok(slices)
+    }
+
+    /// Gives, for each spill in a run's file, the offsets at which `buckets` start and at which each of them ends.
+    fn visit_files(
+        runs: &[&Self],
+        buckets: &Range<u32>,
+        mut visit: impl FnMut(usize, &[u64]),
+    ) -> Result<(), Unreadable> {
+        for (position, run) in runs.iter().enumerate() {
+            let span = &run.buckets.span;
+            assert!(span.start <= buckets.start && buckets.start <= buckets.end && buckets.end <= span.end);
+            let wanted = (buckets.start - span.start) as usize..=(buckets.end - span.start) as usize;
+            for spill in &run.file_spills {
+                let ends = run.index(spill).map_err(|error| (position, error))?;
+                let offset = |at: usize| at.checked_sub(1).map_or(0, |before| u64::from(ends[before]));
+                visit(position, &Vec::from_iter(wanted.clone().map(|at| spill.bytes.start + offset(at))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives each of the runs' fragments in the logs of `buckets`.
+    fn visit_logs(
+        runs: &[&Self],
+        buckets: &Range<u32>,
+        mut visit: impl FnMut(usize, &Arc<RunGroup>, u32, Range<u64>),
+    ) {
+        let mut groups: Vec<(&Arc<RunGroup>, BTreeMap<u32, usize>)> = Vec::new();
+        for (position, run) in runs.iter().enumerate() {
+            let Some((group, number)) = &run.group else { continue };
+            match groups.iter_mut().find(|(known, _)| Arc::ptr_eq(known, group)) {
+                Some((_, positions)) => drop(positions.insert(*number, position)),
+                None => groups.push((group, [(*number, position)].into())),
+            }
+        }
+        for (group, positions) in groups {
+            for bucket in buckets.clone() {
+                let found = group.log(bucket).find(|number| positions.get(&number).copied());
+                found.into_iter().for_each(|(position, bytes)| visit(position, group, bucket, bytes));
+            }
+        }
+    }
+
+    fn index<'a>(&self, spill: &'a FileSpill) -> io::Result<Cow<'a, [u32]>> {
+        if let Some((ends, _)) = &spill.index {
             return Ok(Cow::Borrowed(ends));
         }
         let length = 4 * self.buckets.span.len() + CHECKSUM_BYTES;
-        let stored = Stretch { data: spill.data.clone(), bytes: spill.size..spill.size + length as u64 };
-        let mut buffer = Pages::new(stored.room());
-        let at = stored.read(&mut buffer)?;
+        let stored = spill.bytes.end..spill.bytes.end + length as u64;
+        let mut buffer = Pages::new(DirectFile::room_for(&stored));
+        let at = self.file.reader().read(stored, &mut buffer)?;
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
         if self.seal.checksum(ends) != checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an index fails its checksum"));
         }
         let ends: Vec<_> = ends.as_chunks().0.iter().map(|end| u32::from_le_bytes(*end)).collect();
-        if !ends.is_sorted() || ends.last().is_some_and(|&end| u64::from(end) != spill.size) {
+        let size = spill.bytes.end - spill.bytes.start;
+        if !ends.is_sorted() || ends.last().is_some_and(|&end| u64::from(end) != size) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an index does not fit its spill"));
         }
         Ok(ends.into())
     }
 
-    /// Adds the size of each of `buckets` to `sizes`.
-    pub fn add_sizes(&self, buckets: &Range<u32>, sizes: &mut [u64]) -> io::Result<()> {
-        for bounds in self.bounds(buckets) {
-            for (size, bounds) in sizes.iter_mut().zip(bounds?.1.windows(2)) {
-                *size += u64::from(bounds[1] - bounds[0]);
+    /// Reads back the bytes of some buckets, in pieces that may end inside a block.
+    pub fn read_bytes(
+        &self,
+        buckets: &Range<u32>,
+        mut visit: impl FnMut(&[u8]) -> Result<(), TaskError>,
+    ) -> Result<(), TaskError> {
+        const READ_BYTES: usize = 256 << 10;
+        let mut buffer = Pages::new(READ_BYTES);
+        for (_, mut slice) in Self::slices(&[self], buckets).map_err(unreadable)? {
+            while slice.bytes() > 0 {
+                for part in RunSlice::read_front([&slice], &mut buffer).map_err(unreadable)? {
+                    slice.narrow(part.len() as u64..slice.bytes());
+                    visit(&buffer[part])?;
+                }
             }
         }
         Ok(())
-    }
-
-    /// The blocks of `buckets`: one stretch from each spill that has any.
-    pub fn stretches(&self, buckets: &Range<u32>) -> io::Result<Vec<Stretch>> {
-        let mut stretches = Vec::new();
-        for bounds in self.bounds(buckets) {
-            let (spill, bounds) = bounds?;
-            let bytes = u64::from(bounds[0])..u64::from(bounds[bounds.len() - 1]);
-            if !bytes.is_empty() {
-                stretches.push(Stretch { data: spill.data.clone(), bytes });
-            }
-        }
-        Ok(stretches)
     }
 
     /// Reads back some buckets of a run that a task made for itself.
@@ -137,33 +173,24 @@ impl Run {
         buckets: &Range<u32>,
         mut visit: impl FnMut(Block) -> Result<(), TaskError>,
     ) -> Result<(), TaskError> {
-        const READ_BYTES: usize = 256 << 10;
-        let (mut buffer, mut reader) = (Pages::new(READ_BYTES), BlockReader::new(self.longest_block()));
-        for mut stretch in self.stretches(buckets).map_err(unreadable)? {
-            while stretch.bytes() > 0 {
-                let at = stretch.split_front(READ_BYTES).read(&mut buffer).map_err(unreadable)?;
-                let mut piece = &buffer[at];
-                while let Some(block) = reader.next(&mut piece, self.seal, buckets)? {
-                    visit(block)?;
-                }
+        let mut reader = BlockReader::new(self.bytes as usize);
+        self.read_bytes(buckets, |mut piece| {
+            while let Some(block) = reader.next(&mut piece, self.seal, buckets)? {
+                visit(block)?;
             }
-        }
+            Ok(())
+        })?;
         Ok(reader.end()?)
-    }
-
-    fn longest_block(&self) -> usize {
-        self.spills.iter().map(|spill| spill.size as usize).max().unwrap_or(0)
     }
 
     /// All its buckets, as spans of at most `bytes` each, but for single buckets that are larger.
     pub fn spans(&self, bytes: u64) -> Result<Vec<Range<u32>>, TaskError> {
-        let mut sizes = vec![0; self.buckets.span.len()];
-        self.add_sizes(&self.buckets.span, &mut sizes).map_err(unreadable)?;
-        Ok(spans(self.buckets.span.start, &sizes, bytes))
+        let sizes = Self::sizes(&[self], &self.buckets.span).map_err(unreadable)?;
+        Ok(spans(self.buckets.span.start, &sizes.by_bucket, bytes))
     }
 }
 
-fn unreadable(error: io::Error) -> TaskError {
+fn unreadable((_, error): Unreadable) -> TaskError {
     TaskError::Local(format!("spilled data could not be read back: {error}"))
 }
 
@@ -180,79 +207,4 @@ pub fn spans(first: u32, sizes: &[u64], bytes: u64) -> Vec<Range<u32>> {
         }
     }
     spans
-}
-
-/// Consecutive bytes of one spill.
-#[derive(Clone, Debug)]
-pub struct Stretch {
-    data: Data,
-    bytes: Range<u64>,
-}
-
-impl Stretch {
-    pub fn bytes(&self) -> u64 {
-        self.bytes.end - self.bytes.start
-    }
-
-    /// Its bytes, if they need not be read from the disk.
-    pub fn in_memory(&self) -> Option<&[u8]> {
-        match &self.data {
-            Data::Memory(held) => Some(&held.0[self.bytes.start as usize..self.bytes.end as usize]),
-            Data::File(..) => None,
-        }
-    }
-
-    /// The buffer that reading it in one go takes.
-    pub fn room(&self) -> usize {
-        DirectFile::room_for(&self.bytes)
-    }
-
-    /// Keeps only these of its bytes.
-    pub fn narrow(&mut self, within: Range<u64>) {
-        self.bytes = self.bytes.start + within.start..self.bytes.start + within.end;
-    }
-
-    /// Takes as much from the front as can be read into `room` bytes of whole pages.
-    pub fn split_front(&mut self, room: usize) -> Self {
-        let cut = self.bytes.end.min(align_down(self.bytes.start) + room as u64);
-        Self { data: self.data.clone(), bytes: std::mem::replace(&mut self.bytes.start, cut)..cut }
-    }
-
-    /// Reads one stretch into the start of an aligned buffer with [`Stretch::room`], and says where it is.
-    pub fn read(&self, buffer: &mut [u8]) -> io::Result<Range<usize>> {
-        Self::read_all(std::slice::from_ref(self), buffer)
-            .map(|places| places[0].clone())
-            .map_err(|(_, error)| error)
-    }
-
-    /// Reads stretches one after another into a buffer with room for all, and says where each is. An
-    /// error comes with the position of its stretch.
-    pub fn read_all(
-        stretches: &[Self],
-        mut buffer: &mut [u8],
-    ) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
-        let (mut places, mut reads, mut positions, mut used) = (Vec::new(), Vec::new(), Vec::new(), 0);
-        for (position, stretch @ Self { data, bytes }) in stretches.iter().enumerate() {
-            let (place, room) =
-                (DirectFile::place_of(bytes), buffer.split_off_mut(..stretch.room()).expect("room for all"));
-            places.push(used + place.start..used + place.end);
-            used += room.len();
-            match data {
-                Data::Memory(held) => {
-                    room[place].copy_from_slice(&held.0[bytes.start as usize..bytes.end as usize])
-                }
-                Data::File(file, offset) => {
-                    reads.push(Read {
-                        file: file.opened.get().expect("a spill is added only once its file is open"),
-                        bytes: offset + bytes.start..offset + bytes.end,
-                        buffer: room,
-                    });
-                    positions.push(position);
-                }
-            }
-        }
-        let mut outcomes = positions.into_iter().zip(read_together(&mut reads));
-        outcomes.try_for_each(|(position, outcome)| outcome.map(drop).map_err(|error| (position, error)))?;
-        Ok(places)
-    }
 }

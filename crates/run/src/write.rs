@@ -8,8 +8,9 @@ use tidewater_model::{ByteCount, Failure, TaskError};
 use tidewater_record::{BATCH_ROWS, Batch, StreamId};
 
 use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
-use crate::builder::{RunBuilder, RunMemory, SpillSink, SpillSummary};
+use crate::builder::{RunBuilder, SpillSink, SpillSummary};
 use crate::compress::{Codebook, Compressor};
+use crate::memory::RunMemory;
 use crate::partition::{Buckets, Partitioner};
 use crate::run::Run;
 
@@ -45,6 +46,9 @@ struct Staging<'s, S> {
     filled: usize,
     /// Bytes of the spill that came before these.
     written: u64,
+    /// Where each finished bucket ends, and how many of those the sink has been told of.
+    bucket_ends: Vec<u32>,
+    reported_ends: usize,
     output: &'s mut Output<S>,
     is_in_memory: bool,
 }
@@ -126,18 +130,26 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
         let room = max_bytes.min(WRITE_BYTES + BLOCK_BYTES + 2 * largest_extent + index_bytes);
         let bytes = Pages::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
         let output = &mut self.output;
-        let mut staging = Staging { seal: self.seal, bytes, filled: 0, written: 0, output, is_in_memory };
+        let mut staging = Staging {
+            seal: self.seal,
+            bytes,
+            filled: 0,
+            written: 0,
+            bucket_ends: Vec::new(),
+            reported_ends: 0,
+            output,
+            is_in_memory,
+        };
 
         let mut compressor = self.codebook.map(Compressor::new);
-        let mut bucket_ends = Vec::new();
         let mut packed_bytes = 0;
         for bucket in buckets {
             packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, compressor.as_mut())?;
             if (bucket + 1).is_multiple_of(self.sub_buckets) {
-                bucket_ends.push(staging.position() as u32);
+                staging.bucket_ends.push(staging.position() as u32);
             }
         }
-        staging.finish(&bucket_ends)?;
+        let bucket_ends = staging.finish()?;
         self.output.sink.finish_spill(SpillSummary {
             file_offset,
             bucket_ends,
@@ -247,14 +259,16 @@ impl<S: SpillSink> Staging<'_, S> {
         Ok(())
     }
 
-    /// Adds the index after the last block, and passes on all that is left.
-    fn finish(mut self, bucket_ends: &[u32]) -> Result<(), TaskError> {
+    /// Adds the index after the last block, and passes on all that is left. Returns the index.
+    fn finish(mut self) -> Result<Vec<u32>, TaskError> {
         let start = self.filled;
-        bucket_ends.iter().for_each(|end| self.add(&end.to_le_bytes()));
+        for bucket in 0..self.bucket_ends.len() {
+            self.add(&self.bucket_ends[bucket].to_le_bytes());
+        }
         self.add(&self.seal.checksum(&self.bytes[start..self.filled]));
         let end = align_up(self.filled as u64) as usize;
         self.bytes[self.filled..end].fill(0);
-        self.write(end)
+        self.write(end).map(|()| self.bucket_ends)
     }
 
     /// Passes on the first `bytes`, which are whole pages.
@@ -262,7 +276,10 @@ impl<S: SpillSink> Staging<'_, S> {
         debug_assert!(bytes.is_multiple_of(ALIGN));
         let pages = &self.bytes[..bytes];
         if self.is_in_memory {
-            self.output.sink.append(pages)?;
+            let passed =
+                self.bucket_ends.partition_point(|&end| u64::from(end) <= self.written + bytes as u64);
+            self.output.sink.append(pages, &self.bucket_ends[self.reported_ends..passed])?;
+            self.reported_ends = passed;
         } else if let Err(error) = self.output.append_to_file(pages) {
             return Err(TaskError::Local(format!("could not write {}: {error}", self.output.path.display())));
         }

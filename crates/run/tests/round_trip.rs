@@ -5,7 +5,6 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use proptest::prelude::*;
-use tidewater_machine::Pages;
 use tidewater_model::{AttemptId, JobId, TaskError};
 use tidewater_record::{BATCH_BYTES, Batch, CommonWords, Lane, StreamId, hash_lanes};
 use tidewater_run::{
@@ -238,11 +237,10 @@ fn any_flipped_bit_is_noticed() {
 fn blocks_may_arrive_in_pieces_of_any_size_but_only_from_their_own_run_and_range() {
     let folder = tempfile::tempdir().unwrap();
     let (run, _) = write(folder.path(), &sample(), &Buckets::all(4), 0, false);
-    let mut buffer = Pages::new(64 << 10);
-    let at = run.stretches(&(0..4)).unwrap()[0].read(&mut buffer).unwrap();
+    let buffer = std::fs::read(folder.path().join("run")).unwrap();
     let count = |size: usize, seal, buckets| {
         let (mut reader, mut blocks) = (BlockReader::new(1 << 20), 0);
-        for mut piece in buffer[at.clone()].chunks(size) {
+        for mut piece in buffer[..run.bytes() as usize].chunks(size) {
             while reader.next(&mut piece, seal, &buckets)?.is_some() {
                 blocks += 1;
             }

@@ -1,20 +1,24 @@
 //! The runs that this worker has sealed, and reading them for others.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_machine::{DiskUse, Pages, Slab};
+use tidewater_machine::{ALIGN, DiskUse, Pages, Slab};
 use tidewater_model::{AttemptId, Coverage, JobId, StageId};
 use tidewater_net::PATIENCE;
-use tidewater_run::{Run, Stretch};
+use tidewater_run::{Run, RunSlice};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::protocol::{Description, Extent, Header, Lost, MAX_MESSAGE_BYTES, Piece, Selection};
 
-const CHUNK_BYTES: usize = 384 << 10;
+/// A chunk is a disk read at most, so it is as large as leaves enough buffers to keep the disk busy.
+const MIN_CHUNK_BYTES: usize = 384 << 10;
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+const AMPLE_CHUNKS: usize = 32;
 
 #[derive(Debug)]
 pub struct HeldRun {
@@ -27,6 +31,7 @@ pub struct RunStore {
     runs: Mutex<BTreeMap<(JobId, AttemptId), Arc<HeldRun>>>,
     /// However many readers ask at once, they take turns with these buffers.
     turns: Arc<Semaphore>,
+    chunk_bytes: usize,
     spare: Mutex<Vec<Pages>>,
     slab: Slab,
     /// For the bytes of requests that are still arriving.
@@ -34,8 +39,7 @@ pub struct RunStore {
 }
 
 /// What is left to read of a transfer.
-#[derive(Default)]
-pub(crate) struct Unread(VecDeque<(AttemptId, Stretch)>);
+pub(crate) struct Unread(VecDeque<(AttemptId, RunSlice)>);
 
 impl Unread {
     pub fn is_empty(&self) -> bool {
@@ -43,47 +47,47 @@ impl Unread {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|(_, stretch)| stretch.bytes()).sum()
+        self.0.iter().map(|(_, slice)| slice.bytes()).sum()
     }
 
     pub fn advance(&mut self, mut bytes: u64) {
-        while let Some((_, whole)) = self.0.pop_front_if(|(_, stretch)| stretch.bytes() <= bytes) {
+        while let Some((_, whole)) = self.0.pop_front_if(|(_, slice)| slice.bytes() <= bytes) {
             bytes -= whole.bytes();
         }
-        if let Some((_, stretch)) = self.0.front_mut() {
-            stretch.narrow(bytes..stretch.bytes());
+        if let Some((_, slice)) = self.0.front_mut() {
+            slice.narrow(bytes..slice.bytes());
         }
     }
 
     fn truncate(&mut self, mut bytes: u64) {
-        self.0.retain_mut(|(_, stretch)| {
-            stretch.narrow(0..stretch.bytes().min(bytes));
-            bytes -= stretch.bytes();
-            stretch.bytes() > 0
+        self.0.retain_mut(|(_, slice)| {
+            slice.narrow(0..slice.bytes().min(bytes));
+            bytes -= slice.bytes();
+            slice.bytes() > 0
         });
+        self.0.shrink_to_fit();
     }
 
     fn pieces(&self) -> Vec<Piece> {
         let mut pieces = Vec::<Piece>::new();
-        for (run, stretch) in &self.0 {
+        for (run, slice) in &self.0 {
             match pieces.last_mut() {
-                Some(piece) if piece.run == *run => piece.bytes += stretch.bytes(),
-                _ => pieces.push(Piece { run: *run, bytes: stretch.bytes() }),
+                Some(piece) if piece.run == *run => piece.bytes += slice.bytes(),
+                _ => pieces.push(Piece { run: *run, bytes: slice.bytes() }),
             }
         }
         pieces
     }
 
-    /// As much from the front as fits one chunk. A stretch that would fit the next chunk whole is not cut.
-    fn front(&self) -> (Vec<AttemptId>, Vec<Stretch>) {
-        let mut room = CHUNK_BYTES;
-        let fitting = self.0.iter().enumerate().map_while(|(position, (run, stretch))| {
-            let front =
-                (position == 0 || stretch.room() <= room).then(|| stretch.clone().split_front(room))?;
-            room -= front.room();
-            Some((*run, front))
-        });
-        fitting.unzip()
+    /// Enough from the front to fill a buffer of this size.
+    fn front(&self, buffer_bytes: usize) -> Self {
+        let mut bytes = 0;
+        let is_needed = |(_, slice): &&(AttemptId, RunSlice)| {
+            let start = bytes;
+            bytes += slice.bytes();
+            start <= buffer_bytes as u64
+        };
+        Self(self.0.iter().take_while(is_needed).cloned().collect())
     }
 }
 
@@ -101,10 +105,10 @@ impl Chunk {
         self.filled.iter().map(|part| &buffer[part.clone()]).collect()
     }
 
-    fn fill(&mut self, runs: &[AttemptId], stretches: &[Stretch]) -> Result<(), Lost> {
+    fn fill(&mut self, Unread(slices): &Unread) -> Result<(), Lost> {
         let buffer = self.buffer.as_mut().expect("held until dropped");
-        self.filled =
-            Stretch::read_all(stretches, buffer).map_err(|(at, error)| Lost::new(runs[at], error))?;
+        self.filled = RunSlice::read_front(slices.iter().map(|(_, slice)| slice), buffer)
+            .map_err(|(at, error)| Lost::new(slices[at].0, error))?;
         Ok(())
     }
 }
@@ -118,10 +122,12 @@ impl Drop for Chunk {
 impl RunStore {
     /// Serves in `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
-        let turns = Arc::new(Semaphore::new((memory / CHUNK_BYTES).max(2)));
+        let chunk_bytes = (memory / AMPLE_CHUNKS / ALIGN * ALIGN).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        let turns = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
         Arc::new(Self {
             runs: Mutex::default(),
             turns,
+            chunk_bytes,
             spare: Mutex::default(),
             slab: Slab::new(memory),
             request_room: Semaphore::new(MAX_MESSAGE_BYTES),
@@ -166,19 +172,20 @@ impl RunStore {
     pub(crate) async fn describe(self: Arc<Self>, selection: Selection) -> Result<Description, Lost> {
         on_disk_thread(move || {
             let runs = self.select(&selection)?;
-            let buckets = if runs.is_empty() { 0 } else { selection.buckets.len() };
-            let (mut sizes, mut covers, mut rows, mut packed) = (vec![0; buckets], Vec::new(), 0.0, 0.0);
-            for (attempt, held) in runs {
-                let before: u64 = sizes.iter().sum();
-                held.run
-                    .add_sizes(&selection.buckets, &mut sizes)
-                    .map_err(|error| Lost::new(attempt, error))?;
-                let share = (sizes.iter().sum::<u64>() - before) as f64 / held.run.bytes().max(1) as f64;
-                rows += share * held.run.rows as f64;
-                packed += share * held.run.packed_bytes as f64;
-                covers.push(held.covers.clone());
-            }
-            Ok(Description { covers, sizes, rows: rows.ceil() as u64, packed_bytes: packed.ceil() as u64 })
+            let buckets = if runs.is_empty() { 0..0 } else { selection.buckets };
+            let sizes = look_up(&runs, |runs| Run::sizes(runs, &buckets))?;
+            let estimate = |total: fn(&Run) -> u64| {
+                let share = |((_, held), &bytes): (&(_, Arc<HeldRun>), &u64)| {
+                    bytes as f64 / held.run.bytes().max(1) as f64 * total(&held.run) as f64
+                };
+                runs.iter().zip(&sizes.by_run).map(share).sum::<f64>().ceil() as u64
+            };
+            Ok(Description {
+                covers: runs.iter().map(|(_, held)| held.covers.clone()).collect(),
+                rows: estimate(|run| run.rows),
+                packed_bytes: estimate(|run| run.packed_bytes),
+                sizes: sizes.by_bucket,
+            })
         })
         .await
     }
@@ -191,12 +198,8 @@ impl RunStore {
     ) -> Result<(Header, Unread), Lost> {
         on_disk_thread(move || {
             let runs = self.select(&selection)?;
-            let mut unread = Unread::default();
-            for (run, held) in &runs {
-                let stretches =
-                    held.run.stretches(&selection.buckets).map_err(|error| Lost::new(*run, error))?;
-                unread.0.extend(stretches.into_iter().map(|stretch| (*run, stretch)));
-            }
+            let slices = look_up(&runs, |runs| Run::slices(runs, &selection.buckets))?;
+            let mut unread = Unread(slices.into_iter().map(|(at, slice)| (runs[at].0, slice)).collect());
             let selection_bytes = unread.bytes();
             unread.advance(extent.start());
             unread.truncate(extent.body_bytes(selection_bytes));
@@ -215,16 +218,19 @@ impl RunStore {
         mut unread: Unread,
         mut buffer: &mut [u8],
     ) -> Result<(), Lost> {
-        let mut copy = |bytes: &[u8]| {
-            buffer.split_off_mut(..bytes.len()).expect("no more than was requested").copy_from_slice(bytes);
-            bytes.len() as u64
-        };
-        while let Some((_, stretch)) = unread.0.front() {
-            let copied = match stretch.in_memory() {
-                Some(bytes) => copy(bytes),
-                None => self.read_front(&unread).await?.parts().into_iter().map(&mut copy).sum(),
-            };
-            unread.advance(copied);
+        while let Some((_, slice)) = unread.0.front() {
+            let mut copied = 0;
+            if let Some(count) = slice.copy_if_resident(buffer) {
+                copied = count;
+            } else {
+                for part in self.read_front(&unread).await?.parts() {
+                    buffer[copied..][..part.len()].copy_from_slice(part);
+                    copied += part.len();
+                }
+            }
+            assert!(copied > 0, "the buffer has room for all that was requested");
+            buffer = &mut buffer[copied..];
+            unread.advance(copied as u64);
         }
         Ok(())
     }
@@ -236,12 +242,21 @@ impl RunStore {
             .spare
             .lock()
             .pop()
-            .or_else(|| self.slab.cut(CHUNK_BYTES))
-            .unwrap_or_else(|| Pages::new(CHUNK_BYTES));
+            .or_else(|| self.slab.cut(self.chunk_bytes))
+            .unwrap_or_else(|| Pages::new(self.chunk_bytes));
         let mut chunk = Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _turn: turn };
-        let (runs, stretches) = unread.front();
-        on_disk_thread(move || chunk.fill(&runs, &stretches).map(|()| chunk)).await
+        let front = unread.front(self.chunk_bytes);
+        on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
     }
+}
+
+/// Asks something of the runs' indexes, and names the run if one cannot be read.
+fn look_up<T>(
+    runs: &[(AttemptId, Arc<HeldRun>)],
+    ask: impl FnOnce(&[&Run]) -> Result<T, (usize, io::Error)>,
+) -> Result<T, Lost> {
+    ask(&Vec::from_iter(runs.iter().map(|(_, held)| &held.run)))
+        .map_err(|(at, error)| Lost::new(runs[at].0, error))
 }
 
 async fn on_disk_thread<T: Send + 'static>(

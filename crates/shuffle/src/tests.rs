@@ -69,7 +69,7 @@ impl Cluster {
         for bucket in 0..BUCKETS {
             let bytes: Vec<u8> =
                 (0..bucket_bytes as u32).map(|at| (at % 251 + split + 7 * bucket) as u8).collect();
-            run.append(&bytes).unwrap();
+            run.append(&bytes, &[(bucket + 1) * bucket_bytes as u32]).unwrap();
             self.contents.insert((attempt, bucket), bytes);
         }
         let bucket_ends = (1..=BUCKETS).map(|count| count * bucket_bytes as u32).collect();

@@ -42,7 +42,7 @@ impl Channel {
     }
 
     /// Passes `bytes` to the worker, in as many calls as the staging area needs.
-    pub fn write(&self, bytes: &[u8], call: fn(usize) -> Call) -> Result<(), TaskError> {
+    pub fn write(&self, bytes: &[u8], mut call: impl FnMut(usize) -> Call) -> Result<(), TaskError> {
         let mut socket = self.socket.lock();
         bytes.chunks(self.staging_bytes()).try_for_each(|chunk| {
             // SAFETY: we hold the lock and no call is under way, so the staging area is this thread's.

@@ -55,7 +55,10 @@ impl WorkerServices for RemoteServices {
     }
 
     fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError> {
-        Ok((self.channel.call(&Call::CreateRun(buckets))?, Box::new(OutputRun(&self.channel))))
+        Ok((
+            self.channel.call(&Call::CreateRun(buckets))?,
+            Box::new(OutputRun { channel: &self.channel, appended: 0 }),
+        ))
     }
 
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError> {
@@ -96,19 +99,30 @@ impl ShuffleInput for Fetch<'_> {
     }
 }
 
-struct OutputRun<'a>(&'a Channel);
+struct OutputRun<'a> {
+    channel: &'a Channel,
+    /// Bytes of the current spill.
+    appended: usize,
+}
 
 impl SpillSink for OutputRun<'_> {
     fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
-        self.0.call(&Call::ReserveSpillMemory(bytes))
+        self.appended = 0;
+        self.channel.call(&Call::ReserveSpillMemory(bytes))
     }
 
-    fn append(&mut self, blocks: &[u8]) -> Result<(), TaskError> {
-        self.0.write(blocks, Call::AppendSpill)
+    fn append(&mut self, blocks: &[u8], mut bucket_ends: &[u32]) -> Result<(), TaskError> {
+        self.channel.write(blocks, |bytes| {
+            self.appended += bytes;
+            let passed;
+            (passed, bucket_ends) =
+                bucket_ends.split_at(bucket_ends.partition_point(|&end| end as usize <= self.appended));
+            Call::AppendSpill { bytes, bucket_ends: passed.to_vec() }
+        })
     }
 
     fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
-        self.0.call(&Call::FinishSpill(spill))
+        self.channel.call(&Call::FinishSpill(spill))
     }
 }
 

@@ -70,7 +70,7 @@ impl Executors {
         std::fs::create_dir_all(&folder)?;
         Ok(Arc::new(Self {
             memory,
-            run_memory: RunMemory::new(memory.runs.as_usize()),
+            run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
             store,
             allowed: allowed.except(&folder),
             shuffle: Shuffle::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
@@ -200,6 +200,8 @@ impl Slot {
         cancel: &Cancel,
     ) -> Result<Sealed, TaskError> {
         let Output { covers, run, files, mut stats } = output;
+        // Evictions belong to no task, so each is reported by the job's next attempt to end.
+        stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
         if let Some(run) = run {
             stats.run_bytes = ByteCount(run.bytes());
             let covers = task.output_coverage(plan.stage(task.stage), &covers);

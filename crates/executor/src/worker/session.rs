@@ -86,8 +86,8 @@ impl<'a> Session<'a> {
             Call::NextTransfer => encode(self.next_transfer()),
             Call::CreateRun(buckets) => encode(self.create_run(buckets)),
             Call::ReserveSpillMemory(bytes) => encode(self.run().and_then(|run| run.reserve_memory(bytes))),
-            Call::AppendSpill(bytes) => {
-                encode(self.staged(bytes).and_then(|blocks| self.run()?.append(&blocks)))
+            Call::AppendSpill { bytes, bucket_ends } => {
+                encode(self.staged(bytes).and_then(|blocks| self.run()?.append(&blocks, &bucket_ends)))
             }
             Call::FinishSpill(spill) => encode(self.run().and_then(|run| run.finish_spill(spill))),
             Call::FindReplica(file) => encode(Ok(self.worker.store.local_replica(file))),
@@ -164,10 +164,11 @@ impl<'a> Session<'a> {
 
     fn create_run(&mut self, buckets: Buckets) -> Result<PathBuf, TaskError> {
         require(self.run.is_none())?;
-        let Task { job, attempt, .. } = *self.task;
+        let Task { job, attempt, stage, .. } = *self.task;
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
         let memory = self.worker.run_memory.clone();
-        self.run = Some(RunBuilder::new(path.clone(), Seal::of(job, attempt), buckets, memory));
+        self.run =
+            Some(RunBuilder::new(path.clone(), Seal::of(job, attempt), buckets, memory).of_stage(job, stage));
         Ok(path)
     }
 

@@ -1,0 +1,207 @@
+//! A pool of small, equal pages whose limit can be lowered while it is in use.
+//!
+//! The pages lie in one mapping, and the lowest free page is always handed out first. So the pool is resident only
+//! up to its highest page, and it can use huge pages although its pages are freed in any order. To shrink it, lower
+//! its limit, [move](PagePool::relocate) the pages that are above the limit, and [trim](PagePool::trim) it.
+
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use crate::pages::Mapping;
+use crate::{ALIGN, HUGE_PAGE};
+
+pub const PAGE_BYTES: usize = ALIGN;
+
+/// A smaller pool does without huge pages, since its limit could move only in steps that are too large.
+const MIN_HUGE_POOL_BYTES: usize = 16 * HUGE_PAGE;
+/// This fraction of a pool is never withheld, so that whoever is filling pages can finish.
+const MIN_LIMIT_DIVISOR: usize = 16;
+
+#[derive(Debug)]
+pub struct PagePool {
+    /// Made when the first page is needed.
+    mapping: OnceLock<Mapping>,
+    capacity: usize,
+    /// The pool becomes resident, and is given back to the kernel, this many bytes at a time.
+    step: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// One bit for each page that may be resident.
+    is_used: Vec<u64>,
+    /// No earlier word of `is_used` has a free page.
+    first_free_word: usize,
+    used_pages: usize,
+    resident_bytes: usize,
+    withheld_bytes: usize,
+}
+
+/// The exclusive right to one page of a pool. It must be given back with [`PagePool::free`].
+#[derive(Debug)]
+pub struct Page(*mut [u8; PAGE_BYTES]);
+
+// SAFETY: a page owns its bytes, like a `Box`.
+unsafe impl Send for Page {}
+
+/// Bytes by which a pool's limit is lower until this is dropped.
+#[derive(Debug)]
+pub struct Withheld {
+    pool: Arc<PagePool>,
+    bytes: usize,
+}
+
+impl PagePool {
+    pub fn new(capacity: usize) -> Arc<Self> {
+        let step = if capacity >= MIN_HUGE_POOL_BYTES { HUGE_PAGE } else { PAGE_BYTES };
+        Arc::new(Self { mapping: OnceLock::new(), capacity, step, state: Mutex::default() })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+
+    fn limit_of(&self, state: &State) -> usize {
+        (self.capacity - state.withheld_bytes) / self.step * self.step
+    }
+
+    /// The bytes that pages may take now.
+    pub fn limit(&self) -> usize {
+        self.limit_of(&self.state())
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.state().used_pages * PAGE_BYTES
+    }
+
+    pub fn free_bytes(&self) -> usize {
+        let state = self.state();
+        self.limit_of(&state).saturating_sub(state.used_pages * PAGE_BYTES)
+    }
+
+    /// Lowers the limit, unless that would leave too little for pages. The bytes may be used for something else once
+    /// the pool [is within the new limit](Self::is_within_limit).
+    pub fn withhold(self: &Arc<Self>, bytes: usize) -> Option<Withheld> {
+        let mut state = self.state();
+        let min_limit = (self.capacity / MIN_LIMIT_DIVISOR).max(self.step);
+        (state.withheld_bytes + bytes + min_limit <= self.capacity).then(|| {
+            state.withheld_bytes += bytes;
+            Withheld { pool: self.clone(), bytes }
+        })
+    }
+
+    pub fn is_within_limit(&self) -> bool {
+        let state = self.state();
+        state.resident_bytes <= self.limit_of(&state)
+    }
+
+    /// A page below the limit, with any contents.
+    pub fn allocate(&self) -> Option<Page> {
+        let mut state = self.state();
+        let full_words = state.is_used[state.first_free_word..].iter().take_while(|&&word| word == u64::MAX);
+        state.first_free_word += full_words.count();
+        let word = state.first_free_word;
+        let bit = state.is_used.get(word).map_or(0, |word| word.trailing_ones() as usize);
+        let offset = (word * 64 + bit) * PAGE_BYTES;
+        if offset >= self.limit_of(&state) {
+            return None;
+        }
+        if word == state.is_used.len() {
+            state.is_used.push(0);
+        }
+        state.is_used[word] |= 1 << bit;
+        state.used_pages += 1;
+        state.resident_bytes = state.resident_bytes.max((offset + PAGE_BYTES).next_multiple_of(self.step));
+        let map = || Mapping::new(self.capacity / self.step * self.step, self.step == HUGE_PAGE);
+        Some(Page(self.mapping.get_or_init(map).start().wrapping_add(offset).cast()))
+    }
+
+    pub fn free(&self, pages: impl IntoIterator<Item = Page>) {
+        let mut state = self.state();
+        for page in pages {
+            let number = self.offset_of(&page) / PAGE_BYTES;
+            state.is_used[number / 64] &= !(1 << (number % 64));
+            state.first_free_word = state.first_free_word.min(number / 64);
+            state.used_pages -= 1;
+        }
+    }
+
+    fn offset_of(&self, page: &Page) -> usize {
+        let mapping = self.mapping.get().expect("a page of this pool");
+        let offset = page.0.addr().wrapping_sub(mapping.start().addr());
+        assert!(offset < mapping.len, "a page of another pool");
+        offset
+    }
+
+    pub fn bytes<'a>(&'a self, page: &'a Page) -> &'a [u8; PAGE_BYTES] {
+        self.offset_of(page);
+        // SAFETY: the page lies in the mapping, which `self` keeps alive, and only its holder uses those bytes.
+        unsafe { &*page.0 }
+    }
+
+    pub fn bytes_mut<'a>(&'a self, page: &'a mut Page) -> &'a mut [u8; PAGE_BYTES] {
+        self.offset_of(page);
+        // SAFETY: as in `bytes`, and the unique borrow of the page makes the view unique.
+        unsafe { &mut *page.0 }
+    }
+
+    /// Moves those of `pages` that lie above the limit to below it, as far as there is room.
+    pub fn relocate<'a>(&self, pages: impl IntoIterator<Item = &'a mut Page>) {
+        let limit = self.limit();
+        for page in pages.into_iter().filter(|page| self.offset_of(page) >= limit) {
+            let Some(mut lower) = self.allocate() else { return };
+            *self.bytes_mut(&mut lower) = *self.bytes(page);
+            self.free([std::mem::replace(page, lower)]);
+        }
+    }
+
+    /// Gives all that lies above the highest page in use back to the kernel.
+    pub fn trim(&self) {
+        let mut state = self.state();
+        let words = state.is_used.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
+        state.is_used.truncate(words);
+        let pages = state.is_used.last().map_or(0, |last| words * 64 - last.leading_zeros() as usize);
+        let needed = (pages * PAGE_BYTES).next_multiple_of(self.step);
+        if let Some(mapping) = self.mapping.get().filter(|_| needed < state.resident_bytes) {
+            // SAFETY: the range is within the mapping. None of its pages is in use, or can be while we hold the lock.
+            unsafe {
+                let start = mapping.start().add(needed).cast();
+                libc::madvise(start, state.resident_bytes - needed, libc::MADV_DONTNEED);
+            }
+            state.resident_bytes = needed;
+        }
+    }
+}
+
+impl Drop for Withheld {
+    fn drop(&mut self) {
+        self.pool.state().withheld_bytes -= self.bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pool_shrinks_to_a_lower_limit_and_keeps_its_contents() {
+        let pool = PagePool::new(200 * PAGE_BYTES);
+        let mut pages: Vec<_> = std::iter::from_fn(|| pool.allocate()).zip(0u8..).collect();
+        assert_eq!(pages.len(), 200);
+        pages.iter_mut().for_each(|(page, mark)| pool.bytes_mut(page).fill(*mark));
+        pool.free(pages.extract_if(.., |(_, mark)| *mark % 2 == 0).map(|(page, _)| page));
+
+        let withheld = pool.withhold(100 * PAGE_BYTES).unwrap();
+        assert!(pool.withhold(100 * PAGE_BYTES).is_none());
+        pool.trim();
+        assert!(!pool.is_within_limit());
+        pool.relocate(pages.iter_mut().map(|(page, _)| page));
+        pool.trim();
+        assert!(pool.is_within_limit() && pool.allocate().is_none());
+        assert!(pages.iter().all(|(page, mark)| *pool.bytes(page) == [*mark; PAGE_BYTES]));
+
+        drop(withheld);
+        let page = pool.allocate().unwrap();
+        assert_eq!(*pool.bytes(&page), [0; PAGE_BYTES], "the kernel took it back");
+    }
+}
