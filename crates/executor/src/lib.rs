@@ -8,7 +8,8 @@
 //! | A task that                  | is stopped by                  | and then                             |
 //! |------------------------------|--------------------------------|--------------------------------------|
 //! | is cancelled                 | `SIGKILL`                      | its slot is free                     |
-//! | allocates too much           | `RLIMIT_DATA`                  | is tried again with smaller buffers  |
+//! | allocates too much           | `RLIMIT_DATA`                  | is tried again with smaller buffers, |
+//! |                              |                                | and then with the worker's memory    |
 //! | panics, aborts or overflows  | its own death                  | is reported as crashed               |
 //! | computes without progress    | a limit on its processor time  | fails its job                        |
 //!
@@ -22,7 +23,7 @@ mod worker;
 
 pub use child::{Allocator, main};
 pub use tidewater_shuffle::AttemptHandle;
-pub use worker::{Activity, Executors, ExecutorsConfig, MemoryUsage, Slot};
+pub use worker::{Activity, Executors, ExecutorsConfig, MemoryUsage, Slot, SlotMemory};
 
 /// When this is the program's only argument, the program must call [`main`].
 pub const ARGUMENT: &str = "executor";

@@ -77,6 +77,16 @@ impl MemoryPlan {
         ByteCount(self.task.0 + self.spare.0 / u64::from(self.slots))
     }
 
+    /// What a task divides among its buffers after it has run out of memory.
+    pub fn reduced_task(&self) -> ByteCount {
+        ByteCount(self.task.0 / 2)
+    }
+
+    /// Whether the other slots and the runs have enough to be worth taking, for a task that needs more than its share.
+    pub fn has_much_more_than_a_task(&self) -> bool {
+        self.slots > 1 || self.runs.0 > self.task.0 / 8
+    }
+
     /// The buffer through which a task passes data to and from its worker.
     pub fn staging(&self) -> ByteCount {
         ByteCount((self.task.0 / 160).clamp(256 << 10, 4 << 20))

@@ -5,7 +5,7 @@
 //!
 //! Callers decide how much they send, so all that they can make this worker hold is counted. Connections
 //! take seats. Large frames, and large replies that wait to be read, take room in [`MemoryPlan::frames`].
-//! A request so large that it would not fit there once decoded takes a task's turn, and so its memory.
+//! A request so large that it would not fit there once decoded claims a slot's memory.
 
 use std::sync::Arc;
 
@@ -56,7 +56,6 @@ pub(crate) struct Callers {
     room: Semaphore,
     request_room: Semaphore,
     reply_room: Semaphore,
-    task_turns: Arc<Semaphore>,
 }
 
 impl Callers {
@@ -66,7 +65,6 @@ impl Callers {
         executors: Arc<Executors>,
         store: Arc<Store>,
         data_runtime: Handle,
-        task_turns: Arc<Semaphore>,
     ) -> (&'static Self, mpsc::Receiver<Box<Call>>) {
         let (calls, queued) = mpsc::channel(MOST_QUEUED);
         let room = MemoryPlan::divide(cap, 1).frames.as_usize();
@@ -85,7 +83,6 @@ impl Callers {
             room: Semaphore::new(room),
             request_room: Semaphore::new(MOST_MESSAGE_BYTES),
             reply_room: Semaphore::new(REPLY_BYTES),
-            task_turns,
         };
         (Box::leak(Box::new(callers)), queued)
     }
@@ -150,9 +147,9 @@ impl Callers {
         let light = (grown <= MOST_MESSAGE_BYTES).then(|| decode_untrusted(&frame, in_room));
         let light = light.filter(|decoded| !matches!(decoded, Err(TOO_MUCH)));
         let is_heavy = light.is_none();
-        let _turn = tokio::select! {
+        let _grant = tokio::select! {
             biased;
-            turn = self.task_turns.acquire_many(is_heavy.into()) => turn,
+            grant = self.executors.slot_memory().claim(is_heavy.into()) => grant,
             () = connection.hung_up() => return Ok(None),
             () = tokio::time::sleep(tidewater_net::PATIENCE) => return Ok(None),
         };

@@ -21,7 +21,6 @@ use tidewater_model::{
 };
 use tidewater_store::Store;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::startup::MarkedLog;
@@ -55,8 +54,6 @@ struct Shared {
     events: Events,
     speeds: Speeds,
     running: Mutex<HashMap<(JobId, AttemptId), AttemptHandle>>,
-    /// A permit for each slot's memory.
-    task_turns: Arc<Semaphore>,
 }
 
 pub(crate) struct Hands {
@@ -77,17 +74,16 @@ impl Hands {
         events: Events,
         speeds: Speeds,
     ) -> io::Result<Self> {
-        let task_turns = Arc::new(Semaphore::new(slots as usize));
-        let shared =
-            Arc::new(Shared { executors, store, events, speeds, running: Mutex::default(), task_turns });
+        let shared = Arc::new(Shared { executors, store, events, speeds, running: Mutex::default() });
         shared.tell_vitals();
         let named = |name: &str| thread::Builder::new().name(name.into());
 
         let (attempts, waiting) = crossbeam_channel::unbounded();
         for number in 0..slots {
             let slot = Slot::new(shared.executors.clone(), number);
-            let (shared, waiting, runtime) = (shared.clone(), waiting.clone(), data_runtime.clone());
-            named("slot").spawn(move || shared.run_attempts(slot, &waiting, &runtime))?;
+            let shared = shared.clone();
+            let waiting = waiting.clone();
+            named("slot").spawn(move || shared.run_attempts(slot, &waiting))?;
         }
 
         let ((chores, waiting), doer) = (mpsc::channel(), shared.clone());
@@ -97,11 +93,6 @@ impl Hands {
         named("log").spawn(move || write_log(log, &waiting, &events))?;
 
         Ok(Self { shared, attempts, chores, writes, data_runtime })
-    }
-
-    /// While one of these is held, one task fewer runs.
-    pub fn task_turns(&self) -> Arc<Semaphore> {
-        self.shared.task_turns.clone()
     }
 
     pub fn run(&self, plan: Arc<JobPlan>, plans: ByteCount, task: Task) {
@@ -143,16 +134,19 @@ impl Hands {
 }
 
 impl Shared {
-    fn run_attempts(&self, mut slot: Slot, waiting: &crossbeam_channel::Receiver<Attempt>, runtime: &Handle) {
+    fn run_attempts(&self, mut slot: Slot, waiting: &crossbeam_channel::Receiver<Attempt>) {
         // The executor inherits this priority.
         process::yield_to_control();
         loop {
-            let next = waiting.recv_timeout(Slot::IDLE_TIMEOUT).or_else(|_| {
-                slot.stop_executor();
-                waiting.recv()
-            });
-            let Ok(Attempt { plan, plans, task, handle }) = next else { return };
-            let _turn = runtime.block_on(self.task_turns.acquire());
+            let next = match slot.poll_idle() {
+                Some(interval) => waiting.recv_timeout(interval),
+                None => waiting.recv().map_err(Into::into),
+            };
+            let Attempt { plan, plans, task, handle } = match next {
+                Ok(attempt) => attempt,
+                Err(crossbeam_channel::RecvTimeoutError::Timeout) => continue,
+                Err(crossbeam_channel::RecvTimeoutError::Disconnected) => return,
+            };
             let (job, attempt, started) = (task.job, task.attempt, Instant::now());
             let result = slot.run(&plan, plans, &task, &handle);
             match &result {

@@ -191,8 +191,7 @@ async fn live(
     )?;
     load::start_monitor(memory.slots, executors.clone(), dialer.clone(), events.clone())?;
     let prober = Prober::start(folder.runs().join("probe"), executors.clone(), events.clone())?;
-    let (callers, calls) =
-        Callers::new(me.memory, executors, store.clone(), data.clone(), hands.task_turns());
+    let (callers, calls) = Callers::new(me.memory, executors, store.clone(), data.clone());
     if let Some(address) = config.health {
         let unbound = |source| NodeError::Listen { address, source };
         let listener = once_free(|| std::net::TcpListener::bind(address).map_err(unbound))?;

@@ -33,6 +33,7 @@ fn act(how: &str) {
         "exit" => std::process::exit(0),
         "recurse" => drop(black_box(recurse(0))),
         "allocate at once" => drop(black_box(vec![1u8; 1 << 30])),
+        "allocate 150 MiB" => drop(black_box(vec![1u8; 150 << 20])),
         "allocate fallibly" => drop(black_box(black_box(&mut Vec::<u8>::new()).try_reserve(1 << 30))),
         "allocate gradually" => loop {
             black_box(vec![1u8; 4000].leak());

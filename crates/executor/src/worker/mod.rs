@@ -1,6 +1,7 @@
 //! The worker's side: starting executors, running attempts in them, and keeping the runs that they seal.
 
 mod activity;
+mod grants;
 mod memory;
 mod process;
 mod session;
@@ -8,11 +9,11 @@ mod session;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_format::Allowed;
-use tidewater_machine::Cancel;
+use tidewater_machine::{Cancel, Withheld};
 use tidewater_model::{AttemptId, ByteCount, Failure, JobId, JobPlan, MemoryPlan, Sealed, Task, TaskError};
 use tidewater_net::{Connection, Dialer};
 use tidewater_run::RunMemory;
@@ -22,6 +23,8 @@ use tokio::runtime::Handle;
 
 pub use self::activity::Activity;
 use self::activity::ActivityMonitor;
+use self::grants::Grant;
+pub use self::grants::SlotMemory;
 use self::memory::MemoryMonitor;
 pub use self::memory::MemoryUsage;
 use self::process::{Death, Executor};
@@ -30,6 +33,14 @@ use crate::protocol::Setup;
 
 /// Expressions are decoded and evaluated by recursion, on an executor's main thread.
 const MAX_STACK_BYTES: u64 = 4 << 20;
+/// Starting an executor takes milliseconds, so an idle one is not worth its memory for longer.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often an idle slot checks whether its memory has been claimed.
+const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a task that wants the whole worker's memory waits for the other slots' tasks, and holds up new ones.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
+/// The runs' memory is borrowed in this many steps, between which the task can be cancelled.
+const LOAN_STEPS: usize = 32;
 
 pub struct ExecutorsConfig {
     /// Where runs go. Whatever is there is removed, since runs do not outlive their worker's process.
@@ -47,6 +58,7 @@ pub struct ExecutorsConfig {
 pub struct Executors {
     folder: PathBuf,
     memory: MemoryPlan,
+    slot_memory: SlotMemory,
     run_memory: RunMemory,
     store: Arc<Store>,
     allowed: Allowed,
@@ -70,6 +82,7 @@ impl Executors {
         std::fs::create_dir_all(&folder)?;
         Ok(Arc::new(Self {
             memory,
+            slot_memory: SlotMemory::new(memory.slots),
             run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
             store,
             allowed: allowed.except(&folder),
@@ -102,6 +115,10 @@ impl Executors {
         &self.shuffle
     }
 
+    pub fn slot_memory(&self) -> &SlotMemory {
+        &self.slot_memory
+    }
+
     /// What the worker and its executors have done since the last call.
     pub fn take_activity(&self) -> Activity {
         self.activity.take()
@@ -118,18 +135,28 @@ pub struct Slot {
     worker: Arc<Executors>,
     number: u32,
     executor: Option<Executor>,
+    /// Held whenever there is an executor, and dropped after it.
+    grant: Option<Grant>,
+    idle_since: Instant,
 }
 
 impl Slot {
-    /// Starting an executor takes milliseconds, so an idle one is not worth its memory for longer.
-    pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-
     pub fn new(worker: Arc<Executors>, number: u32) -> Self {
-        Self { worker, number, executor: None }
+        Self { worker, number, executor: None, grant: None, idle_since: Instant::now() }
     }
 
-    pub fn stop_executor(&mut self) {
+    /// Call it while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
+    /// given up its memory.
+    pub fn poll_idle(&mut self) -> Option<Duration> {
+        if self.idle_since.elapsed() >= IDLE_TIMEOUT || self.worker.slot_memory.is_claimed() {
+            self.release_memory();
+        }
+        self.grant.as_ref().map(|_| CLAIM_CHECK_INTERVAL)
+    }
+
+    fn release_memory(&mut self) {
         self.executor = None;
+        self.grant = None;
     }
 
     /// Runs one attempt. Its run is served from then on, until it is dropped. `plans` is the size of all
@@ -141,17 +168,67 @@ impl Slot {
         task: &Task,
         handle: &AttemptHandle,
     ) -> Result<Sealed, TaskError> {
-        let memory = self.worker.memory.beside_plans(plans);
-        let limit = memory.executor_limit();
+        let output = self.compute(plan, self.worker.memory.beside_plans(plans), task, handle);
+        self.idle_since = Instant::now();
+        self.seal(plan, task, output?, &handle.cancel)
+    }
+
+    /// A task that runs out of memory is tried again with smaller buffers, and then with the whole worker's memory.
+    fn compute(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        memory: MemoryPlan,
+        task: &Task,
+        handle: &AttemptHandle,
+    ) -> Result<Output, TaskError> {
+        let Task { job, attempt, .. } = task;
+        self.acquire_own_share(&handle.cancel)?;
+        let mut limit = memory.executor_limit();
         let mut outcome = self.launch(plan, task, memory.task, limit, handle);
         if let Err(Death::OutOfMemory) = outcome {
             // The planner's estimates were too low, or an earlier task left something in the executor.
-            let Task { job, attempt, .. } = task;
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
-            outcome = self.launch(plan, task, ByteCount(memory.task.0 / 2), limit, handle);
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
         }
-        let output = outcome.map_err(|death| explain(death, limit))??;
-        self.seal(plan, task, output, &handle.cancel)
+        if matches!(outcome, Err(Death::OutOfMemory)) && memory.has_much_more_than_a_task() {
+            let _loans;
+            (limit, _loans) = self.claim_whole_worker(memory, &handle.cancel)?;
+            tracing::warn!(%job, %attempt, %limit, "a task ran out of memory again, and gets all that the worker has");
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
+            self.release_memory();
+        }
+        outcome.map_err(|death| explain(death, limit))?
+    }
+
+    fn acquire_own_share(&mut self, cancel: &Cancel) -> Result<(), TaskError> {
+        if self.grant.is_none() || self.worker.slot_memory.is_claimed() {
+            self.release_memory();
+            self.grant = Some(self.worker.shuffle.block_on(self.worker.slot_memory.own_share(), cancel)?);
+        }
+        Ok(())
+    }
+
+    /// Takes the other slots' memory if their tasks end soon enough, and as much of the runs' as can be evicted.
+    /// Returns the total, and the loans from the runs.
+    fn claim_whole_worker(
+        &mut self,
+        memory: MemoryPlan,
+        cancel: &Cancel,
+    ) -> Result<(ByteCount, Vec<Withheld>), TaskError> {
+        // Two slots that each kept their share would wait for each other.
+        self.release_memory();
+        let Executors { slot_memory, run_memory, shuffle, .. } = &*self.worker;
+        let claim = async {
+            match tokio::time::timeout(CLAIM_TIMEOUT, slot_memory.claim(memory.slots)).await {
+                Ok(all) => all,
+                Err(_) => slot_memory.own_share().await,
+            }
+        };
+        let slots = self.grant.insert(shuffle.block_on(claim, cancel)?).num_permits();
+        let step = memory.runs.as_usize() / LOAN_STEPS;
+        let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.lend(step)).flatten();
+        let loans: Vec<_> = (0..LOAN_STEPS).map_while(borrow).collect();
+        Ok((ByteCount(memory.executor_limit().0 * slots as u64 + (step * loans.len()) as u64), loans))
     }
 
     fn launch(
