@@ -18,10 +18,8 @@ pub struct MemoryPlan {
     pub store: ByteCount,
     /// The indexes of runs, and whole runs while they fit.
     pub runs: ByteCount,
-    /// Pages that one task has finished with, kept for the next.
-    pub spare: ByteCount,
     pub slots: u32,
-    /// Everything that one task holds.
+    /// The most that a task's process may allocate, with the buffers that the worker holds for it.
     pub task: ByteCount,
 }
 
@@ -72,11 +70,6 @@ impl MemoryPlan {
         self.taking(if is_encrypted { 4 << 20 } else { 0 })
     }
 
-    /// The most that a task's process may allocate, with the buffers that the worker holds for it.
-    pub fn executor_limit(&self) -> ByteCount {
-        ByteCount(self.task.0 + self.spare.0 / u64::from(self.slots))
-    }
-
     /// What a task divides among its buffers after it has run out of memory.
     pub fn reduced_task(&self) -> ByteCount {
         ByteCount(self.task.0 / 2)
@@ -119,15 +112,12 @@ impl MemoryPlan {
         let slots = (for_tasks / Self::ROOMY_TASK).clamp(1, u64::from(cores.max(1)));
         let share = for_tasks / slots;
         let task = share.min(Self::AMPLE_TASK.max(share / 4));
-        let rest = shared - task * slots;
-        let spare = if slots > 1 { rest / 12 } else { 0 };
         Self {
             process: ByteCount(process),
             frames,
             serving: ByteCount(serving),
             store: ByteCount(store),
-            runs: ByteCount(rest - spare),
-            spare: ByteCount(spare),
+            runs: ByteCount(shared - task * slots),
             slots: slots as u32,
             task: ByteCount(task),
         }

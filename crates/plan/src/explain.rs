@@ -88,10 +88,9 @@ impl Explanation<'_> {
         for shaped in shaped {
             lines.extend(exchange(shaped, cluster));
         }
-        let MemoryPlan { process, frames, serving, store, runs, spare, slots, task } =
+        let MemoryPlan { process, frames, serving, store, runs, slots, task } =
             MemoryPlan::divide(worker.memory, worker.cores);
-        let process = process + spare;
-        lines.push(format!(
+            lines.push(format!(
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
          This job's tasks use up to {} each, and spill what does not fit.",

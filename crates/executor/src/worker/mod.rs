@@ -183,7 +183,7 @@ impl Slot {
     ) -> Result<Output, TaskError> {
         let Task { job, attempt, .. } = task;
         self.acquire_own_share(&handle.cancel)?;
-        let mut limit = memory.executor_limit();
+        let mut limit = memory.task;
         let mut outcome = self.launch(plan, task, memory.task, limit, handle);
         if let Err(Death::OutOfMemory) = outcome {
             // The planner's estimates were too low, or an earlier task left something in the executor.
@@ -228,7 +228,7 @@ impl Slot {
         let step = memory.runs.as_usize() / LOAN_STEPS;
         let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.lend(step)).flatten();
         let loans: Vec<_> = (0..LOAN_STEPS).map_while(borrow).collect();
-        Ok((ByteCount(memory.executor_limit().0 * slots as u64 + (step * loans.len()) as u64), loans))
+        Ok((ByteCount(memory.task.0 * slots as u64 + (step * loans.len()) as u64), loans))
     }
 
     fn launch(
