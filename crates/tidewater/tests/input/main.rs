@@ -5,6 +5,7 @@ mod common;
 
 mod bad;
 mod encodings;
+mod eviction;
 mod exactness;
 mod exchanges;
 mod formats;

@@ -82,6 +82,24 @@ fn a_task_that_crashes_fails_its_job_and_no_other() {
     }
 }
 
+/// With four cores most of the memory belongs to the other slots, and with one it belongs to the runs.
+#[test]
+fn a_task_that_needs_more_than_its_share_gets_the_whole_workers_memory() {
+    for cores in ["4", "1"] {
+        let cluster = Cluster::with_options(&["--workers", "1", "--cores", cores, "--memory", "256MiB"], Vec::new());
+        let innocent = table_with_one_bad_row(&cluster, "nothing");
+        let sql = "SELECT count(DISTINCT k) AS n, count(*) AS rows FROM t";
+        for (how, exit_code) in [("allocate 150 MiB", 0), ("allocate gradually", 1)] {
+            let greedy = start_bad_query(&cluster, how);
+            let good = cluster.spawn(&["run", sql, "--table", &innocent, "--format", "csv"]);
+            greedy.wait().ended_with(exit_code, "");
+            assert_eq!(good.wait().succeeded().stdout, "n,rows\n10,2000000\n");
+        }
+        let peak = cluster.leader().peak_rss_bytes.unwrap();
+        assert!((150 << 20..=256 << 20).contains(&peak), "{peak} bytes with {cores} cores");
+    }
+}
+
 #[test]
 fn a_task_that_crashes_on_the_only_worker_fails_its_job() {
     let cluster = Cluster::start(1);
