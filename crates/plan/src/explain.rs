@@ -90,7 +90,7 @@ impl Explanation<'_> {
         }
         let MemoryPlan { process, frames, serving, store, runs, slots, task } =
             MemoryPlan::divide(worker.memory, worker.cores);
-            lines.push(format!(
+        lines.push(format!(
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
          This job's tasks use up to {} each, and spill what does not fit.",
@@ -217,6 +217,11 @@ fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
         (_, true) => format!("  A range comes as {}, each small enough to finish in memory.", counted(shaped.program.buckets_per_range, "bucket")),
         (_, false) => "  A range is sorted again on its worker's disk: buckets that fit memory would make reads too small.".into(),
     });
+    lines.extend(
+        shaped
+            .disk_read_size
+            .map(|size| format!("  What does not stay in memory is read from disk about {size} at a time.")),
+    );
     lines.push(memory(flow.reducer));
     lines
 }

@@ -39,9 +39,9 @@ const BYTES_WORTH_A_REQUEST: f64 = (150 << 10) as f64;
 /// A merge task of a grid reads about this much.
 const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// A disk that reads less than this at a time is slower than one more pass over the data.
-const SMALLEST_BLOCK: f64 = (16 << 10) as f64;
+const MIN_READ_BYTES: f64 = (16 << 10) as f64;
 /// Where a worker merges its spills, reads are large anyway. But a block of less than this is slow to make and to open.
-const MIN_MERGED_BLOCK: f64 = (1 << 10) as f64;
+const MIN_BLOCK_BYTES: f64 = (1 << 10) as f64;
 /// Buckets differ in size, and estimates are off, so one is meant to fill this share of its room.
 const FILL: f64 = 0.85;
 /// One more pass can sort a bucket that is this many times too large.
@@ -144,6 +144,8 @@ pub struct Shaped<'a> {
     pub program: ExchangeProgram,
     /// Whether a bucket is meant to fit its reducer's memory.
     pub is_one_pass: bool,
+    /// How much of a bucket a source reads from its disk at a time, if the runs do not all fit in memory.
+    pub disk_read_size: Option<ByteCount>,
     /// What each level reads, the reduce last.
     pub level_bytes: Vec<f64>,
     /// What it writes to the disks.
@@ -286,11 +288,24 @@ impl<'a> Planner<'a> {
         Load::encode(runs.records, runs.stored_bytes) + Load::disk_write(spilled)
     }
 
-    /// Reading and decoding runs whose every spill is read in this many separate pieces.
-    fn read(self, runs: Runs, pieces_per_spill: f64) -> Load {
-        let spilled = self.cluster.spilled_share(runs.stored_bytes);
+    /// The size of a read of one bucket of `runs`, if each run has this many buckets.
+    fn read_size(self, runs: Runs, buckets: f64) -> f64 {
+        let spills_each = runs.spills() / f64::from(self.cluster.workers);
+        let budget = RunBudget::new(self.cluster.run_memory.as_usize());
+        budget.read_size(spills_each, runs.stored_bytes / runs.spills(), buckets)
+    }
+
+    /// The same, unless the runs all stay in memory.
+    fn disk_read_size(self, runs: Runs, buckets: f64) -> Option<ByteCount> {
+        (self.cluster.spilled_share(runs.stored_bytes) > 0.0)
+            .then(|| ByteCount(self.read_size(runs, buckets) as u64))
+    }
+
+    /// Reading and decoding runs, each of which has this many buckets.
+    fn read(self, runs: Runs, buckets: f64) -> Load {
+        let spilled = runs.stored_bytes * self.cluster.spilled_share(runs.stored_bytes);
         Load::decode(runs.records, runs.stored_bytes)
-            + Load::disk_read(runs.stored_bytes * spilled, runs.spills() * pieces_per_spill * spilled)
+            + Load::disk_read(spilled, spilled / self.read_size(runs, buckets).max(1.0))
     }
 
     /// The work of reduce tasks on the records that they have read. Buckets that do not fit are spilled again.
@@ -368,6 +383,7 @@ impl<'a> Planner<'a> {
             exchange,
             program,
             is_one_pass,
+            disk_read_size: self.disk_read_size(runs, ways * buckets),
             level_bytes,
             stored_bytes,
             producer: Phase { load, tasks: pieces },
@@ -409,8 +425,8 @@ impl<'a> Planner<'a> {
             + cluster.fetch(input.stored_bytes, requests)
             + self.write(merged);
         let producer = Phase { load, tasks: pieces };
-        let load = self.read(merged, f64::from(ranges / parts * buckets_per_range))
-            + self.reduce(merged, is_one_pass);
+        let buckets_per_part = f64::from(ranges / parts * buckets_per_range);
+        let load = self.read(merged, buckets_per_part) + self.reduce(merged, is_one_pass);
         let reducer = Phase { load, tasks: ranges };
         let even_s = producer.seconds(cluster) + reducer.seconds(cluster);
         let overhead_s = requests * LISTING_S + STAGE_S + even_s * (FIXED_SHARE_SLOWDOWN - 1.0);
@@ -426,6 +442,7 @@ impl<'a> Planner<'a> {
             },
             program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
             is_one_pass,
+            disk_read_size: self.disk_read_size(merged, buckets_per_part),
             level_bytes: vec![input.bytes, merged.bytes],
             stored_bytes: input.stored_bytes + merged.stored_bytes,
             producer,
@@ -454,11 +471,10 @@ impl<'a> Planner<'a> {
     /// would make the reads of `runs` too small.
     fn buckets_for(self, runs: Runs, ranges: u32, parts: u32) -> (u32, bool) {
         let fills = self.flow.fills() / FILL / f64::from(ranges);
-        let spill = runs.buffer.min(runs.bytes / runs.count);
         let buckets = f64::from(ranges / parts) * fills.ceil();
-        let spills = runs.spills() / f64::from(self.cluster.workers);
-        let read = RunBudget::new(self.cluster.run_memory.as_usize()).read_size(spills, spill, buckets);
-        let is_one_pass = fills <= 1.0 || read >= SMALLEST_BLOCK && spill / buckets >= MIN_MERGED_BLOCK;
+        let packed_read = self.read_size(runs, buckets) * runs.bytes / runs.stored_bytes;
+        let block = runs.bytes / runs.spills() / buckets;
+        let is_one_pass = fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
         let buckets = if is_one_pass { fills } else { fills / FILLS_PER_PASS };
         (buckets.ceil().max(1.0) as u32, is_one_pass)
     }

@@ -24,7 +24,8 @@ fn start_rollup(cluster: &Cluster) -> Running {
     let sql = tidewater(&["scans", "sql"]).succeeded().stdout;
     let table = format!("scans={}", cluster.path("scans"));
     let report = cluster.path("report.json");
-    let options = ["--task-memory", "8MiB", "--split-size", "2MiB", "--levels", "1", "--merge-on-reducers", "false"];
+    let options =
+        ["--task-memory", "8MiB", "--split-size", "2MiB", "--levels", "1", "--merge-on-reducers", "false"];
     let output = ["--save", "totals", "--copies", "2", "--report", &report];
     cluster.spawn(&[&["run", &sql, "--table", &table], &options[..], &output[..]].concat())
 }
@@ -42,7 +43,8 @@ fn check(cluster: &Cluster, rollup: Running) -> Value {
 }
 
 fn eviction_files(worker: &Worker) -> Vec<PathBuf> {
-    let paths = fs::read_dir(worker.data_dir.join("runs")).into_iter().flatten().flatten().map(|file| file.path());
+    let paths =
+        fs::read_dir(worker.data_dir.join("runs")).into_iter().flatten().flatten().map(|file| file.path());
     paths.filter(|path| path.to_string_lossy().contains("evicted")).collect()
 }
 
@@ -83,7 +85,9 @@ fn damage_to_an_eviction_file_costs_a_recomputation() {
         damage(&File::options().write(true).open(first).unwrap());
         assert!(redone_bytes(&check(&cluster, rollup)) > 0);
         let workers = cluster.workers();
-        eventually("the files to go", || workers.iter().all(|it| eviction_files(it).is_empty()).then_some(()));
+        eventually("the files to go", || {
+            workers.iter().all(|it| eviction_files(it).is_empty()).then_some(())
+        });
     }
 }
 

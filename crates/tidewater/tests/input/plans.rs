@@ -192,3 +192,21 @@ fn a_cluster_that_does_not_exist_can_be_sized_and_always_gets_the_same_plan() {
     let refused = tidewater(&["run", "SELECT count(*) FROM scans", "--table", &table, "--input-size", "1TB"]);
     assert!(refused.stderr.contains("only for EXPLAIN"), "{}", refused.stderr);
 }
+
+#[test]
+fn large_workers_are_planned_to_write_each_row_once_and_to_read_it_in_large_pieces() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("scans").display().to_string();
+    tidewater(&["scans", "write", &path, "--rows", "4000000"]).succeeded();
+    for (workers, memory, input) in [("800", "16GB", "40TB"), ("47", "1800MiB", "240GiB")] {
+        let cluster = ["--workers", workers, "--cores", "4", "--memory", memory, "--input-size", input];
+        let plan = explain_as_json(&format!("scans={path}"), &cluster);
+        let bytes = |name: &str| plan["estimate"][name].as_u64().unwrap();
+        assert!(bytes("spilled_bytes") <= bytes("network_bytes"), "{plan}");
+        let text = plan["plan"].as_str().unwrap();
+        assert!(!text.contains("sorted again"), "{text}");
+        let (_, rest) = text.split_once("read from disk about ").expect(text);
+        let (size, _) = rest.split_once(" at a time").unwrap();
+        assert!(size.replace(' ', "").parse::<ByteCount>().unwrap() >= ByteCount::kib(64), "{text}");
+    }
+}

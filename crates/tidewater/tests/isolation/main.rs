@@ -86,7 +86,8 @@ fn a_task_that_crashes_fails_its_job_and_no_other() {
 #[test]
 fn a_task_that_needs_more_than_its_share_gets_the_whole_workers_memory() {
     for cores in ["4", "1"] {
-        let cluster = Cluster::with_options(&["--workers", "1", "--cores", cores, "--memory", "256MiB"], Vec::new());
+        let cluster =
+            Cluster::with_options(&["--workers", "1", "--cores", cores, "--memory", "256MiB"], Vec::new());
         let innocent = table_with_one_bad_row(&cluster, "nothing");
         let sql = "SELECT count(DISTINCT k) AS n, count(*) AS rows FROM t";
         for (how, exit_code) in [("allocate 150 MiB", 0), ("allocate gradually", 1)] {
