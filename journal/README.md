@@ -15,6 +15,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [What a run looks like](run-format.md) | Rows packed by the bit, in hash buckets | `5b20dbf` |
 | [Sorted runs, columns and pushing](three-alternatives.md) | All three were built and timed, and none won | `f3c86ac` |
 | [Getting the disk's speed in 64 MiB](disk-io.md) | Direct I/O from huge pages, with reads issued together | `cadbefb` |
+| [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |
 | [What a hundred machines taught](many-machines.md) | Requests cost as much as bytes; recompute, and go direct while you can | `40d117b` |
 | [One hop at any cluster size](reduce-side-merge.md) | Each worker fetches its part in waves during the map, and reduces it from its own disk | `28959b0` |
 | [Keeping the link busy during the map](prefetching.md) | Removed: prefetching lost every comparison on separate machines | `4052cca` |
