@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Failure, Resource};
+use crate::{ByteCount, Failure, JobPlan, Resource};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -147,6 +147,9 @@ pub struct StageReport {
     pub running: u32,
     /// How many of its tasks were started again, because an attempt or a run was lost.
     pub redone: u32,
+    /// How many were split during the job, and into how many fragments in all.
+    pub split: u32,
+    pub fragments: u32,
     /// Its tasks cut the hash space into this many parts: one for a map or a tree, a row's length for a grid.
     pub parts: u32,
     /// About how many workers one task of a merge level reads from.
@@ -217,6 +220,25 @@ pub struct Receipt {
     pub grouping_sets: u32,
     /// Equal to `kept_rows` times `grouping_sets`.
     pub grouped_rows: u64,
+}
+
+impl Receipt {
+    /// Fails unless every row that the map kept is in one group of each grouping set.
+    pub fn check(
+        plan: &JobPlan,
+        exchanges: Vec<ExchangeReceipt>,
+        kept_rows: u64,
+        grouped_rows: u64,
+    ) -> Result<Self, Failure> {
+        let grouping_sets = plan.grouping_sets;
+        if kept_rows.checked_mul(grouping_sets.into()) != Some(grouped_rows) {
+            return Err(Failure::internal(format!(
+                "the rows do not add up: {kept_rows} were kept for each of {grouping_sets} grouping sets, but \
+                 {grouped_rows} were grouped"
+            )));
+        }
+        Ok(Self { exchanges, kept_rows, grouping_sets, grouped_rows })
+    }
 }
 
 /// Each of `ranges` ranges covered each of `pieces` pieces exactly once.

@@ -3,7 +3,8 @@
 //! Task state is not in the replicated log, so a new leader learns it from the workers. Map and reduce tasks
 //! are fixed by the plan, so any attempt at one will do. Batches were the old leader's choice, and two old
 //! leaders may have chosen differently. Merged runs therefore wait as candidates until the schedule starts.
-//! A disjoint set of their batches is then kept, and all other runs are batched afresh.
+//! A disjoint set of their batches is then kept, and all other runs are batched afresh. How to split a task was
+//! also the old leader's choice, and its fragments are not kept.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +42,9 @@ pub enum Verdict {
 impl Adoption {
     pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &Sealed) -> Verdict {
         let graph = &execution.graph;
+        if sealed.fragment.is_some() {
+            return consider_fragment(graph, holder, sealed);
+        }
         let task = identify(graph, sealed);
         if task.is_some_and(|task| graph.accepted(task) == Some((holder, sealed.attempt))) {
             return Verdict::Ignore;
@@ -61,7 +65,7 @@ impl Adoption {
             runs.push(run);
             return Verdict::Candidate;
         }
-        match task.filter(|&task| is_usable && graph.state(task) != TaskState::Done) {
+        match task.filter(|&task| is_usable && graph.awaits_output(task)) {
             Some(task) => Verdict::Accept(task),
             None if graph.is_last(stage) => Verdict::Ignore,
             None => Verdict::Drop,
@@ -90,6 +94,13 @@ impl Adoption {
     }
 }
 
+/// A fragment's report is only ever a repeat, or else too late.
+fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &Sealed) -> Verdict {
+    let mut fragments = graph.split_tasks().flat_map(|task| graph.fragments(task));
+    let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, sealed.attempt)));
+    if is_known || !sealed.files.is_empty() { Verdict::Ignore } else { Verdict::Drop }
+}
+
 /// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
 fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Coverage, runs: Vec<Candidate>) {
     let inputs = unbatched_inputs(&execution.graph, stage, part, covers).filter(|_| !runs.is_empty());
@@ -108,7 +119,7 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
     });
     for run in runs {
         let graph = &execution.graph;
-        let task = batch.map(|batch| TaskId { stage, index: batch * graph[stage].width + run.slice });
+        let task = batch.map(|batch| TaskId::whole(stage, batch * graph[stage].width + run.slice));
         match task.filter(|&task| graph.state(task) != TaskState::Done).zip(graph.age_of(run.attempt)) {
             Some((task, age)) => {
                 execution.mark_done(task, run.holder, run.attempt.serial, age);
@@ -126,9 +137,9 @@ fn identify(graph: &TaskGraph, sealed: &Sealed) -> Option<TaskId> {
     let part = stage.part_named(sealed.ranges)?;
     let piece = sealed.covers.iter().next().filter(|&piece| piece < stage.pieces)?;
     let task = match stage.is_map() {
-        true => TaskId { stage: number, index: piece },
+        true => TaskId::whole(number, piece),
         false if stage.is_merge() => task_with_piece(graph, number, part, piece)?,
-        false => TaskId { stage: number, index: part },
+        false => TaskId::whole(number, part),
     };
     let is_fixed = !stage.is_merge() || stage.batch_of(task.index).is_some_and(|batch| batch.closed);
     (is_fixed && graph.covers(task) == sealed.covers).then_some(task)
@@ -137,12 +148,12 @@ fn identify(graph: &TaskGraph, sealed: &Sealed) -> Option<TaskId> {
 /// The task of a stage whose run holds one part of a piece, if the piece has been batched that far.
 fn task_with_piece(graph: &TaskGraph, stage: usize, part: u32, piece: u32) -> Option<TaskId> {
     if !graph[stage].is_merge() {
-        return graph[stage].tasks().contains(&piece).then_some(TaskId { stage, index: piece });
+        return graph[stage].tasks().contains(&piece).then_some(TaskId::whole(stage, piece));
     }
     let width = graph[stage].width;
     let input = task_with_piece(graph, stage - 1, part / width, piece)?;
     let batch = graph[stage - 1].reader_of(input.index)?;
-    Some(TaskId { stage, index: batch * width + part % width })
+    Some(TaskId::whole(stage, batch * width + part % width))
 }
 
 /// The tasks of the previous stage that make up exactly this coverage, if none is in a batch yet.

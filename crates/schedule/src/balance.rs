@@ -134,7 +134,7 @@ pub fn take_remote_task(
     };
     let index = stays.then(|| execution.graph[stage].pop_any(group))??;
     execution.assign_remote_group(worker, stage, group);
-    Some(TaskId { stage, index })
+    Some(TaskId::whole(stage, index))
 }
 
 /// Whether a column is limited to a third of its slots, because a member is recomputing a map task.

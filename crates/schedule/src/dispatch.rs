@@ -4,10 +4,11 @@
 //!
 //! 1. a task that is pinned to it;
 //! 2. a lost run to recompute, earliest stage first, since other tasks wait for it;
-//! 3. its own merges, so that merging keeps up with the map;
-//! 4. its own map and reduce tasks;
-//! 5. a merge stolen from a member of its row that has fallen behind;
-//! 6. a task of the group that it has been assigned to help.
+//! 3. a fragment of a split task, which any worker may run;
+//! 4. its own merges, so that merging keeps up with the map;
+//! 5. its own map and reduce tasks;
+//! 6. a merge stolen from a member of its row that has fallen behind;
+//! 7. a task of the group that it has been assigned to help.
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ impl Dispatcher<'_> {
     pub fn take_for_free_slot(&mut self) -> Option<TaskId> {
         self.take_pinned()
             .or_else(|| (0..self.open_stages).find_map(|stage| self.take_recovery(stage)))
+            .or_else(|| self.take_fragment())
             .or_else(|| self.take_local(false))
             .or_else(|| (0..self.open_stages).find_map(|stage| self.steal_merge(stage)))
             .or_else(|| balance::take_remote_task(self.execution, self.worker, self.open_stages, self.now))
@@ -65,7 +67,17 @@ impl Dispatcher<'_> {
         let tasks = &mut self.execution.graph[stage];
         let mut memberships = self.execution.workers[self.worker].memberships_in(stage);
         let index = memberships.find_map(|it| tasks.pop(it.group as usize, QueueKind::Recovery))?;
-        Some(TaskId { stage, index })
+        Some(TaskId::whole(stage, index))
+    }
+
+    /// With fewer fragments than slots, the first worker to ask must not fill all of its own slots.
+    fn take_fragment(&self) -> Option<TaskId> {
+        let ready = self.execution.graph.ready_fragments();
+        let fragment = *ready.first().filter(|fragment| fragment.stage < self.open_stages)?;
+        let worker = &self.execution.workers[self.worker];
+        let running = worker.attempts.iter().filter(|(_, task)| task.is_fragment()).count();
+        let share = (ready.len() + running) * worker.slots as usize;
+        (running < share.div_ceil(self.execution.usable_slots() as usize)).then_some(fragment)
     }
 
     /// A worker that always has a queued task never has a free slot, so it would never take these.
@@ -77,7 +89,9 @@ impl Dispatcher<'_> {
                 || (graph[usize::from(membership.stage)].is_merge() && group.shared.len() > 0)
         };
         let worker = &self.execution.workers[self.worker];
-        !worker.pinned.is_empty() || worker.memberships.iter().any(has_one)
+        !worker.pinned.is_empty()
+            || !graph.ready_fragments().is_empty()
+            || worker.memberships.iter().any(has_one)
     }
 
     fn take_local(&mut self, is_queued: bool) -> Option<TaskId> {
@@ -98,7 +112,7 @@ impl Dispatcher<'_> {
             };
             own.or_else(|| tasks.pop(group, QueueKind::Shared))
         })?;
-        Some(TaskId { stage, index })
+        Some(TaskId::whole(stage, index))
     }
 
     /// Always serving the worker's group with the longest backlog moves tasks from slow groups to fast ones.
@@ -120,7 +134,7 @@ impl Dispatcher<'_> {
         {
             return None;
         }
-        self.take_from_group(membership).map(|index| TaskId { stage, index })
+        self.take_from_group(membership).map(|index| TaskId::whole(stage, index))
     }
 
     /// A member whose own queue is empty steals the back half of the longest one.
@@ -161,7 +175,7 @@ impl Dispatcher<'_> {
             let victim = self.find_victim(stage, row)?;
             self.execution.graph[stage]
                 .pop(row, QueueKind::Member(victim))
-                .map(|index| TaskId { stage, index })
+                .map(|index| TaskId::whole(stage, index))
         })
     }
 

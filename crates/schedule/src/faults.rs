@@ -12,7 +12,7 @@ use crate::exclusion::{Evidence, Exclusion, LinkFailure};
 use crate::graph::{TaskId, TaskState};
 use crate::retry::{FailureCause, MAX_TASK_FAILURES, TaskFailure, backoff};
 use crate::workers::{WorkerIdx, WorkerState};
-use crate::{Crash, Schedule, speculation};
+use crate::{Crash, Schedule, speculation, splitting};
 
 /// Retries are meant to last for a time. An attempt that has waited this long for its input uses up several.
 const LONG_WAIT_FOR_INPUT: Duration = Duration::from_secs(10);
@@ -115,6 +115,11 @@ impl Schedule {
             TaskError::Fatal(failure) => self.fail(failure),
             TaskError::Unfit(failure) => self.handle_unfit_worker(task, worker, failure, now),
             TaskError::Cancelled => self.execution.requeue_if_stopped(task, now),
+            TaskError::Oversize { bytes_by_holder, received }
+                if splitting::max_input_bytes(&self.execution, task).is_some() =>
+            {
+                self.hand_back(task, worker, &bytes_by_holder, received, now)
+            }
             TaskError::Crashed(_) | TaskError::Local(_) | TaskError::Oversize { .. } => {
                 self.execution.workers[worker].back_off(now);
                 self.retry(task, worker, FailureCause::Other, &message, now);
@@ -219,7 +224,7 @@ impl Schedule {
     fn find_input(&self, reader: TaskId, holder: WorkerId, run: AttemptId) -> Option<(TaskId, WorkerIdx)> {
         let holder = self.execution.workers.find(holder)?;
         let graph = &self.execution.graph;
-        let input = graph.inputs(reader).find(|&input| graph.accepted(input) == Some((holder, run)))?;
+        let input = graph.input_runs(reader).find(|&input| graph.accepted(input) == Some((holder, run)))?;
         Some((input, holder))
     }
 

@@ -24,6 +24,7 @@
 //! | `dispatch` | Which task a worker gets next, with work stealing |
 //! | `balance` | Which workers help other groups |
 //! | `speculation` | Speculative attempts and timeouts |
+//! | `splitting` | When a task is split into fragments, for its size or to use idle slots |
 //! | `slow` | Doing without slow workers, and whether to fetch or recompute their runs |
 //! | `retry`, `exclusion`, `crashes` | The failure history of tasks, of workers, and of tasks that crash workers |
 //! | `result` | The result's files and their replicas |
@@ -47,6 +48,7 @@ mod result;
 mod retry;
 mod slow;
 mod speculation;
+mod splitting;
 mod transitions;
 mod workers;
 
@@ -56,7 +58,8 @@ use std::time::Duration;
 pub use placement::Placement;
 use tidewater_model::{
     AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Manifest, Member,
-    MemoryPlan, Receipt, RedoneReport, RunMove, Sealed, StageId, Task, TaskError, TaskKey, WorkerId,
+    MemoryPlan, Receipt, RedoneReport, RunMove, Sealed, StageId, Task, TaskError, TaskKey, TaskStats,
+    WorkerId,
 };
 
 use crate::adoption::{Adoption, Verdict};
@@ -179,7 +182,13 @@ impl Schedule {
         self.start(now);
         let index = self.find_if_running(worker)?;
         let can_take_task = self.execution.workers[index].can_take_task(now);
-        let task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
+        let mut task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
+        while let Some(whole) = task
+            && splitting::split_for_idle_slots(&mut self.execution, whole, now)
+        {
+            self.metrics.count_start(&self.job, &mut self.execution.graph, whole, now);
+            task = self.choose_task(index, is_queued, now);
+        }
         let worker = &mut self.execution.workers[index];
         if !is_queued || task.is_some() {
             worker.seen_at = now;
@@ -228,6 +237,7 @@ impl Schedule {
         self.execution.preempt_waiting_readers(now);
         let open_stages = self.open_stages();
         self.balancer.rebalance(&mut self.execution, open_stages, now);
+        self.execution.wake_for_fragments(now);
         self.metrics.update_progress(&self.job, &self.execution.graph);
         if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
             self.fail(failure);
@@ -247,9 +257,10 @@ impl Schedule {
         }
         let stages = &graph.stages()[..self.open_stages()];
         let group = stages.iter().flat_map(|stage| &stage.groups).find(|group| group.ready > 0);
+        let has_fragments = graph.ready_fragments().first().is_some_and(|task| task.stage < stages.len());
         let members = group.into_iter().flat_map(|group| group.workers()).map(|worker| &workers[worker]);
-        let pinned = workers.iter().filter(|worker| !worker.pinned.is_empty());
-        members.chain(pinned).filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
+        let others = workers.iter().filter(|worker| has_fragments || !worker.pinned.is_empty());
+        members.chain(others).filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
     }
 
     /// Frees a slot on one of `workers` for a job that has none, and returns whether it could.
@@ -380,14 +391,13 @@ impl Schedule {
     fn start_attempt(&mut self, task: TaskId, worker: WorkerIdx, is_queued: bool, now: Duration) -> Task {
         let execution = &mut self.execution;
         let mut copies = Vec::new();
-        if execution.graph.is_last(task.stage) {
+        if execution.graph.writes_result(task) {
             // Each retry gets another copyset, in case the last one was at fault.
-            let serial = u64::from(task.index) + self.retries.failures(task).len() as u64;
+            let serial =
+                u64::from(task.index) + u64::from(task.fragment) + self.retries.failures(task).len() as u64;
             copies = self.result.choose_replicas(&execution.workers, worker, serial);
         }
         let inputs = execution.inputs_of(task);
-        let stage = &execution.graph[task.stage];
-        let input_bytes = stage.batch_of(task.index).map_or(0, |batch| batch.bytes) / u64::from(stage.width);
         self.metrics.connections.add(worker, &inputs.holders);
         self.metrics.count_start(&self.job, &mut execution.graph, task, now);
         Task {
@@ -395,11 +405,11 @@ impl Schedule {
             attempt: execution.start_attempt(task, worker, copies.clone(), is_queued, now),
             stage: StageId(task.stage as u8),
             ranges: execution.graph[task.stage].ranges_of(task.index),
-            fragment: None,
+            fragment: execution.graph.describe_fragment(task),
             covers: inputs.covers.clone(),
             sources: inputs.sources_for(worker),
-            input_bytes: ByteCount(input_bytes),
-            max_input_bytes: None,
+            input_bytes: ByteCount(execution.graph.input_bytes(task)),
+            max_input_bytes: splitting::max_input_bytes(execution, task),
             copies,
         }
     }
@@ -410,7 +420,9 @@ impl Schedule {
         let attempt = execution.end_attempt(task, worker, now);
         let ranges = execution.graph[task.stage].ranges_of(task.index);
         let covers = execution.covers(task);
-        if usize::from(sealed.stage.0) != task.stage || sealed.ranges != ranges || sealed.covers != covers {
+        let is_same_task = usize::from(sealed.stage.0) == task.stage
+            && sealed.fragment == execution.graph.describe_fragment(task);
+        if !is_same_task || sealed.ranges != ranges || sealed.covers != covers {
             let message = format!(
                 "{} on {} was to cover {covers} in {ranges}, but covers {} in {}",
                 self.job.describe(&execution.graph, task),
@@ -421,7 +433,11 @@ impl Schedule {
             return self.fail(Failure::internal(message));
         }
         let took = now.saturating_sub(attempt.started);
-        execution.graph[task.stage].metrics.record_task_time(task.index, worker, took, now);
+        let metrics = &mut execution.graph[task.stage].metrics;
+        match task.is_fragment() {
+            true => metrics.record_fragment_end(now),
+            false => metrics.record_task_time(task.index, worker, took, now),
+        }
         let stuck = speculation::stuck_runners(execution, task, took, now);
         execution.workers[worker].reset_backoff();
         let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));
@@ -440,13 +456,29 @@ impl Schedule {
         }
     }
 
+    /// Splits a task whose attempt has found it oversize. One that has lost an input meanwhile finds out again.
+    fn hand_back(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        bytes_by_holder: &[(WorkerId, ByteCount)],
+        received_bytes: ByteCount,
+        now: Duration,
+    ) {
+        let execution = &mut self.execution;
+        let traffic = TaskStats { received_bytes, ..TaskStats::default() };
+        self.metrics.count_traffic(execution, task.stage, worker, &traffic);
+        match execution.graph.has_inputs(task) {
+            true => splitting::split_oversize(execution, task, bytes_by_holder, now),
+            false => execution.requeue_if_stopped(task, now),
+        }
+    }
+
     /// Makes sealed output count, unless it is part of the result and has already lost too many replicas.
     fn accept(&mut self, task: TaskId, worker: WorkerIdx, sealed: Sealed, now: Duration) {
         let execution = &mut self.execution;
         let Some(age) = execution.graph.age_of(sealed.attempt) else { return };
-        if execution.graph.is_last(task.stage)
-            && !self.result.add(&execution.workers, task.index, sealed.files)
-        {
+        if execution.graph.writes_result(task) && !self.result.add(&execution.workers, task, sealed.files) {
             return;
         }
         let is_recomputation = execution.graph[task.stage].ever_accepted.contains(task.index);

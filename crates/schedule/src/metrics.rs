@@ -67,6 +67,11 @@ impl StageMetrics {
         self.total_time += took;
     }
 
+    /// A fragment's time says nothing about that of the stage's other tasks.
+    pub fn record_fragment_end(&mut self, now: Duration) {
+        self.ended = now;
+    }
+
     pub fn mean_task_time(&self) -> Option<Duration> {
         self.total_time.checked_div(self.timed)
     }
@@ -86,6 +91,11 @@ impl Stage {
             self.metrics.run_bytes = self.metrics.run_bytes.saturating_add(run_bytes);
         }
         is_first
+    }
+
+    /// What its runs will come to, judging by those that have been accepted.
+    pub fn projected_run_bytes(&self) -> f64 {
+        if self.metrics.pieces == 0 { 0.0 } else { self.metrics.run_bytes as f64 / self.fraction_done() }
     }
 
     /// The share of its tasks' work that has been accepted at least once.
@@ -125,8 +135,12 @@ impl JobMetrics {
         self.input_begun += bytes;
         let stage = &mut graph[task.stage];
         stage.metrics.started.get_or_insert(now);
-        if !stage.started.insert(task.index) {
-            stage.metrics.redone += u32::from(!is_speculative);
+        let is_first = match task.is_fragment() {
+            true => !std::mem::replace(&mut graph.fragment_mut(task).was_started, true),
+            false => stage.started.insert(task.index),
+        };
+        if !is_first {
+            graph[task.stage].metrics.redone += u32::from(!is_speculative);
             self.redone.input_bytes += bytes;
             self.redone.tasks += u64::from(!is_speculative);
             self.redone.backup_attempts += u64::from(is_speculative);
@@ -142,8 +156,13 @@ impl JobMetrics {
         stats: &TaskStats,
     ) {
         self.count_traffic(execution, task.stage, worker, stats);
-        let stage = &mut execution.graph[task.stage];
-        if stage.count_acceptance(task.index, stats.run_bytes.0) {
+        let graph = &mut execution.graph;
+        let was_whole_accepted = graph[task.stage].ever_accepted.contains(task.index);
+        let is_first = match task.is_fragment() {
+            true => graph.count_fragment_acceptance(task, stats.run_bytes.0) && !was_whole_accepted,
+            false => graph[task.stage].count_acceptance(task.index, stats.run_bytes.0),
+        };
+        if is_first {
             self.input_rows = self.input_rows.saturating_add(stats.input_rows);
             self.pruned.row_groups = self.pruned.row_groups.saturating_add(stats.pruned_row_groups);
             self.kept_rows = self.kept_rows.saturating_add(stats.kept_rows);
@@ -207,14 +226,6 @@ impl JobMetrics {
         if last.done < last.ranges || fixed.any(|stage| stage.metrics.accepted < stage.tasks().end) {
             return None;
         }
-        let Self { kept_rows, grouped_rows, .. } = *self;
-        let grouping_sets = job.plan.grouping_sets;
-        if kept_rows.checked_mul(grouping_sets.into()) != Some(grouped_rows) {
-            return Some(Err(Failure::internal(format!(
-                "the rows do not add up: {kept_rows} were kept for each of {grouping_sets} grouping sets, but \
-                 {grouped_rows} were grouped"
-            ))));
-        }
         let exchanges = graph.stages().iter().filter_map(|stage| match stage.kind {
             model::Stage::Reduce { exchange } => Some(ExchangeReceipt {
                 name: job.plan.exchanges[exchange].name.clone(),
@@ -223,7 +234,7 @@ impl JobMetrics {
             }),
             _ => None,
         });
-        Some(Ok(Receipt { exchanges: exchanges.collect(), kept_rows, grouping_sets, grouped_rows }))
+        Some(Receipt::check(&job.plan, exchanges.collect(), self.kept_rows, self.grouped_rows))
     }
 
     /// A suspected worker counts as lost only if the job has ended without it.
@@ -258,11 +269,8 @@ impl JobMetrics {
                 copies: result.iter().map(|file| file.holders.len() as u32).min().unwrap_or(0),
             },
             shuffle: self.shuffle_report(job, execution),
-            stages: execution
-                .graph
-                .stages()
-                .iter()
-                .map(|stage| stage_report(job, &execution.workers, stage))
+            stages: (0..execution.graph.stage_count())
+                .map(|stage| stage_report(job, execution, stage))
                 .collect(),
             workers: workers.collect(),
             hot_keys: match receipt {
@@ -298,7 +306,9 @@ impl JobMetrics {
     }
 }
 
-fn stage_report(job: &Job, workers: &Workers, stage: &Stage) -> StageReport {
+fn stage_report(job: &Job, Execution { graph, workers, .. }: &Execution, number: usize) -> StageReport {
+    let stage = &graph[number];
+    let split_tasks = || graph.split_tasks().filter(|task| task.stage == number);
     let metrics = &stage.metrics;
     let seconds = |time: Duration| time.saturating_sub(job.created).as_secs_f64();
     let batches_to_come =
@@ -315,6 +325,8 @@ fn stage_report(job: &Job, workers: &Workers, stage: &Stage) -> StageReport {
         done: metrics.accepted,
         running: stage.groups.iter().map(|group| group.running).sum(),
         redone: metrics.redone,
+        split: split_tasks().count() as u32,
+        fragments: split_tasks().flat_map(|task| graph.fragments(task)).count() as u32,
         parts: stage.parts,
         fan_in: stage.is_merge().then_some(stage.fan_in),
         started_s: metrics.started.map_or(0.0, seconds),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_model::{Destination, Failure, FailureKind, StoredFile, WorkerId};
 
 use crate::Placement;
+use crate::graph::TaskId;
 use crate::workers::{Worker, WorkerIdx, Workers};
 
 /// How long a job waits for workers to come back, when those that are left cannot finish it.
@@ -13,8 +14,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub struct ResultFiles {
-    /// By range.
-    files: BTreeMap<u32, Vec<StoredFile>>,
+    files: BTreeMap<TaskId, Vec<StoredFile>>,
     replicas_wanted: usize,
     /// Built when it is first needed after a change of labels.
     placement: Option<Placement>,
@@ -56,21 +56,21 @@ impl ResultFiles {
     }
 
     /// Call this whenever a worker comes or goes. It removes the files that no longer have enough
-    /// replicas, and returns their ranges.
-    pub fn workers_changed(&mut self, workers: &Workers) -> Vec<u32> {
+    /// replicas, and returns their tasks.
+    pub fn workers_changed(&mut self, workers: &Workers) -> Vec<TaskId> {
         self.has_two_domains = workers.span_domains(|_| true);
         self.has_two_live_domains = workers.span_domains(is_alive);
         let needs_two = self.needs_two_replicas();
         let lost = self.files.extract_if(.., |_, files| !retain_live_replicas(workers, files, needs_two));
-        lost.map(|(range, _)| range).collect()
+        lost.map(|(task, _)| task).collect()
     }
 
-    /// Keeps a range's files if each has enough live replicas, and returns whether it did.
-    pub fn add(&mut self, workers: &Workers, range: u32, mut files: Vec<StoredFile>) -> bool {
+    /// Keeps a task's files if each has enough live replicas, and returns whether it did.
+    pub fn add(&mut self, workers: &Workers, task: TaskId, mut files: Vec<StoredFile>) -> bool {
         let has_enough = retain_live_replicas(workers, &mut files, self.needs_two_replicas());
         if has_enough && !files.is_empty() {
             files.shrink_to_fit();
-            self.files.insert(range, files);
+            self.files.insert(task, files);
         }
         has_enough
     }

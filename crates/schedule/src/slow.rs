@@ -84,16 +84,17 @@ impl Costs {
         let mut costs = Self::default();
         // Recomputing a run needs the worker's runs of the earlier stages again, so those count as well.
         let mut time_so_far = Duration::ZERO;
-        for stage in graph.stages_with_runs() {
-            let records = (0..).zip(&graph[stage].records);
-            let held = records.filter(|(_, it)| it.holder == worker && it.state == TaskState::Done);
-            let held: Vec<u32> = held.map(|(index, _)| index).collect();
-            let Some(&index) = held.first() else { continue };
-            let task_time = speculation::expected_time(job, graph, TaskId { stage, index });
+        for held in graph.runs_held_by(worker).chunk_by(|(a, _), (b, _)| a.stage == b.stage) {
+            let (first, _) = held[0];
+            let stage = first.stage;
+            let task_time = speculation::expected_time(job, graph, first);
             time_so_far += task_time.saturating_mul((held.len() as u32).div_ceil(recomputers));
-            let readers = &graph[stage + 1];
-            let unread_share = |&index: &u32| match graph[stage].reader_of(index) {
-                Some(batch) => f64::from(readers.batches[batch as usize].wanted) / f64::from(readers.width),
+            let unread_share = |&(task, _): &(TaskId, _)| match graph[stage].reader_of(task.index) {
+                _ if graph.is_repartition(task) => f64::from(graph.state(task.parent()) == TaskState::Split),
+                Some(batch) => {
+                    let readers = &graph[stage + 1];
+                    f64::from(readers.batches[batch as usize].wanted) / f64::from(readers.width)
+                }
                 None => 1.0,
             };
             let unread_runs: f64 = held.iter().map(unread_share).sum();

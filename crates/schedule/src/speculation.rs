@@ -19,6 +19,8 @@ const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// Before any task of a stage has ended, the expected time is estimated from these.
 const DEFAULT_TASK_TIME: Duration = Duration::from_secs(2);
 const DEFAULT_BYTES_PER_SECOND: u64 = 16 << 20;
+/// A fragment that spreads a hot value can take this many times as long for a byte as a whole task.
+const FRAGMENT_SLOWDOWN: u64 = 3;
 /// An attempt's timeout is the sum of this, this many times the mean, and its input's time at this rate.
 const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMEOUT_FACTOR: u32 = 20;
@@ -74,7 +76,8 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
         }
         let group = execution.graph.group_of(task);
         let candidates = (0..free.len()).filter(|&at| !runners.contains(&free[at]));
-        let is_remote = |&at: &usize| !execution.workers[free[at]].is_in(task.stage, group);
+        let is_remote =
+            |&at: &usize| !task.is_fragment() && !execution.workers[free[at]].is_in(task.stage, group);
         let Some(at) = candidates.min_by_key(is_remote) else { continue };
         // Delay scheduling: a remote attempt reads all its input over the network, so wait for a local worker.
         let waited = now.saturating_sub(execution.attempt(task, slow).started);
@@ -109,6 +112,12 @@ pub fn stuck_runners(
 
 pub fn expected_time(job: &Job, graph: &TaskGraph, task: TaskId) -> Duration {
     let stage = &graph[task.stage];
+    if task.is_fragment() {
+        let bytes = graph.input_bytes(task).saturating_mul(FRAGMENT_SLOWDOWN);
+        let usual = expected_time(job, graph, task.parent());
+        let scale = bytes as f64 / graph.input_bytes(task.parent()).max(1) as f64;
+        return usual.mul_f64(scale.clamp(1.0, f64::from(stage.ranges)));
+    }
     stage.metrics.mean_task_time().unwrap_or_else(|| {
         let bytes = max_input_bytes(job, graph, task) / u64::from(stage.width);
         DEFAULT_TASK_TIME + time_for(bytes, DEFAULT_BYTES_PER_SECOND)

@@ -10,7 +10,6 @@ use tidewater_model::{ExcludedWorkerReport, Member, WorkerId};
 
 use crate::Schedule;
 use crate::exclusion::{Evidence, Exclusion, has_room_for_exclusion};
-use crate::graph::{TaskId, TaskState};
 use crate::workers::{Worker, WorkerIdx, WorkerState};
 
 impl Schedule {
@@ -94,9 +93,8 @@ impl Schedule {
     }
 
     pub(crate) fn recompute_unreplicated_results(&mut self, now: Duration) {
-        let stage = self.execution.graph.stage_count().saturating_sub(1);
-        for index in self.result.workers_changed(&self.execution.workers) {
-            self.execution.invalidate(TaskId { stage, index }, now);
+        for task in self.result.workers_changed(&self.execution.workers) {
+            self.execution.invalidate(task, now);
         }
     }
 
@@ -150,7 +148,7 @@ impl Schedule {
         });
         let execution = &mut self.execution;
         for (task, run) in std::mem::take(&mut execution.workers[worker].set_aside_runs) {
-            match execution.graph.age_of(run).filter(|_| execution.graph.state(task) != TaskState::Done) {
+            match execution.graph.age_of(run).filter(|_| execution.graph.awaits_output(task)) {
                 Some(age) => {
                     execution.cancel_all(task, now);
                     execution.mark_done(task, worker, run.serial, age);

@@ -125,6 +125,9 @@ impl Client {
                 let workers = world.scenario.workers as u32;
                 plan.exchanges.fill_with(|| workload::reduce_side_merge(&mut world.random, workers));
             }
+            if world.scenario.splits_tasks {
+                workload::allow_splitting(&mut world.random, &mut plan);
+            }
             let is_poisoned = world.ledger.jobs.get(&id).is_some_and(|job| job.is_poisoned);
             if is_poisoned && manifest.is_none() && world.scenario.poison == Some(Poison::AbortEverywhere) {
                 // With far more tasks than workers, the job must not try each of them once before it fails.
@@ -314,7 +317,7 @@ impl Client {
     /// Lists the holders that took a copy, however few: it is for the cluster to refuse them.
     fn put_file(&self, owner: JobId, content: Content, mut holders: Vec<WorkerId>) -> StoredFile {
         let mut world = self.sim.world();
-        let id = world.new_file(owner, content);
+        let id = world.new_file(owner, content, None);
         holders.retain(|&holder| match world.reach(None, holder) {
             Reach::Open(at) if world.machines[at].full == 0 => {
                 world.store_file(at, id, owner);

@@ -5,6 +5,7 @@
 //! changes the result, whatever the coverage says.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +13,8 @@ use std::time::Duration;
 use rand::Rng;
 use tidewater_control::{Event, Probe};
 use tidewater_model::{
-    ByteCount, Coverage, Failure, FileId, JobPlan, Location, Ranges, Resource, Sealed, Source, SourceList,
-    Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
+    ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, Location, Ranges, Resource, Sealed, Source,
+    SourceList, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
 };
 
 use crate::executor::Sim;
@@ -172,6 +173,7 @@ impl Hand {
 
     async fn compute(&self, plan: &JobPlan, task: &Task) -> Result<Sealed, TaskError> {
         let stage = plan.stage(task.stage);
+        self.check_size(plan, task)?;
         self.work(plan).await?;
         let victims = self.sim.world().victims_of(self.pid.at, plan, task);
         if !victims.is_empty() {
@@ -190,24 +192,51 @@ impl Hand {
             return Err(TaskError::Local("the disk is full".into()));
         }
         let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
-        let mut run = Run { ranges: task.ranges, covers: covers.clone(), content };
+        let mut run = Run { ranges: task.ranges, covers: task.output_coverage(stage, &covers), content };
+        let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
         match stage {
             Stage::Map => (stats.input_rows, stats.kept_rows) = (content.rows, content.rows),
-            Stage::Merge { .. } => {}
-            Stage::Reduce { exchange } => {
+            Stage::Reduce { exchange } if !is_repartition => {
                 content = content.reduce(task.ranges.start, plan.exchanges[exchange].ranges);
+                if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
+                    content = content.in_buckets(*partitioning, buckets);
+                }
                 let ranges = Ranges::all(plan.exchanges.get(exchange + 1).map_or(0, |next| next.ranges));
-                run = Run { ranges, covers: Coverage::one(task.ranges.start), content };
+                run = Run { ranges, content, ..run };
             }
+            Stage::Merge { .. } | Stage::Reduce { .. } => {}
         }
+        self.count_fragment(task);
         let mut files = Vec::new();
-        if plan.is_last(stage) {
+        if plan.is_last(stage) && !is_repartition {
             stats.grouped_rows = content.rows * u64::from(plan.grouping_sets);
             files.push(self.save(task, content).await?);
         } else {
             self.sim.world().process(self.pid).runs.insert((task.job, task.attempt), run);
         }
         Ok(Sealed::new(task, covers, files, stats))
+    }
+
+    /// Hands an oversize task back.
+    fn check_size(&self, plan: &JobPlan, task: &Task) -> Result<(), TaskError> {
+        let has_limit = task.max_input_bytes.is_some() && !task.sources.is_empty();
+        let workers = self.sim.world().scenario.workers;
+        let Some(bytes) = workload::oversize_bytes(plan, task, workers).filter(|_| has_limit) else {
+            return Ok(());
+        };
+        let each = ByteCount(bytes.0 / task.sources.len() as u64);
+        let bytes_by_holder = task.sources.iter().map(|source| (source.holder, each)).collect();
+        Err(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) })
+    }
+
+    fn count_fragment(&self, task: &Task) {
+        let what = match task.fragment {
+            Some(Fragment::Merge) => "fragments of merges",
+            Some(Fragment::Reduce(it, _)) if it.spreads_values => "fragments that spread values",
+            Some(Fragment::Reduce(..)) => "fragments by hash",
+            Some(Fragment::Repartition(_)) | None => return,
+        };
+        self.sim.world().note(what, task.attempt);
     }
 
     async fn scan(&self, plan: &JobPlan, task: &Task) -> Result<Content, TaskError> {
@@ -232,7 +261,7 @@ impl Hand {
     /// Like the engine, it reports the coverage of the runs that it read, and refuses an overlap.
     async fn gather(&self, task: &Task) -> Result<(Coverage, Content), TaskError> {
         let (mut covers, mut content) = (Vec::new(), Content::default());
-        let mut unread = task.sources.clone();
+        let mut unread = task.sources.iter().cloned().collect();
         while let Some((at, source)) = self.next_source(task, &mut unread).await? {
             let world = self.sim.world();
             let runs = &world.machines[at].process.as_ref().expect("it has just answered").runs;
@@ -260,7 +289,7 @@ impl Hand {
     async fn next_source(
         &self,
         task: &Task,
-        unread: &mut SourceList,
+        unread: &mut VecDeque<Source>,
     ) -> Result<Option<(usize, Source)>, TaskError> {
         let mut requested_at = self.sim.now();
         loop {
@@ -269,14 +298,18 @@ impl Hand {
                 self.is_suspended.set(moves.is_empty());
                 if !moves.is_empty() {
                     self.sim.world().note("redirects followed", task.attempt);
-                    *unread = unread.redirected(&moves);
+                    *unread = SourceList::new(unread.drain(..).collect(), 0)
+                        .redirected(&moves)
+                        .iter()
+                        .cloned()
+                        .collect();
                     requested_at = self.sim.now();
                 }
             }
-            let Some(source) = unread.iter().next().cloned() else { return Ok(None) };
+            let Some(source) = unread.front().cloned() else { return Ok(None) };
             let timeout = match self.reach(source.holder) {
                 Reach::Open(at) => {
-                    *unread = SourceList::new(unread.iter().skip(1).cloned().collect(), 0);
+                    unread.pop_front();
                     return Ok(Some((at, source)));
                 }
                 Reach::Silent if self.sim.world().has_bug(Bug::WaitWithNoDeadline) => {
@@ -293,7 +326,7 @@ impl Hand {
     }
 
     async fn save(&self, task: &Task, content: Content) -> Result<StoredFile, TaskError> {
-        let id = self.sim.world().new_file(task.job, content);
+        let id = self.sim.world().new_file(task.job, content, Some(task.ranges.start));
         for &peer in &task.copies {
             let at = self.dial(peer).await?;
             if self.sim.world().machines[at].full > 0 {

@@ -26,6 +26,8 @@ pub struct Ledger {
 pub struct FileFacts {
     pub owner: JobId,
     content: Content,
+    /// For a file of a job's result. A range that was split has several.
+    range: Option<u32>,
     /// How many of its copies faults have destroyed, and the fewest that they have left.
     harms: usize,
     fewest_left: usize,
@@ -95,9 +97,9 @@ impl Ledger {
 }
 
 impl World {
-    pub fn new_file(&mut self, owner: JobId, content: Content) -> FileId {
+    pub fn new_file(&mut self, owner: JobId, content: Content, range: Option<u32>) -> FileId {
         let id = FileId(self.random.random());
-        self.ledger.files.insert(id, FileFacts { owner, content, harms: 0, fewest_left: usize::MAX });
+        self.ledger.files.insert(id, FileFacts { owner, content, range, harms: 0, fewest_left: usize::MAX });
         id
     }
 
@@ -227,8 +229,10 @@ impl World {
     /// A client has opened a result, by its name or by its job.
     pub fn check_version(&mut self, version: Version, manifest: &Manifest) -> ChangeId {
         let id = ChangeId::of(manifest);
+        let files: Vec<&FileFacts> = manifest.files.iter().map(|file| &self.ledger.files[&file.id]).collect();
+        let ranges = files.chunk_by(|a, b| a.range.is_some() && a.range == b.range);
         let contents: Vec<Content> =
-            manifest.files.iter().map(|file| self.ledger.files[&file.id].content).collect();
+            ranges.map(|files| files.iter().map(|file| file.content).sum()).collect();
         let change = &mut self.ledger.changes[id.0];
         let (owner, is_exact) = (change.owner, change.expected.as_ref() == Some(&contents));
         let is_first_sight = change.version.is_none();

@@ -82,6 +82,8 @@ pub struct Scenario {
     pub poison: Option<Poison>,
     /// Whether every exchange is a reduce-side merge.
     pub merges_on_reducers: bool,
+    /// Whether tasks can be split. A few of each stage are then oversize.
+    pub splits_tasks: bool,
     /// Whose resources slow down, on top of the weather. With none, workers do not measure their load.
     pub slow_resources: Option<SlowResources>,
     pub bug: Option<Bug>,
@@ -123,6 +125,7 @@ impl Scenario {
             has_bare_majority: false,
             poison: None,
             merges_on_reducers: false,
+            splits_tasks: false,
             slow_resources: None,
             bug: None,
             trace: false,

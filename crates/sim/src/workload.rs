@@ -1,15 +1,15 @@
 //! Jobs of every shape, and the answer that one machine would give for each.
 
 use std::iter::Sum;
-use std::ops::Add;
+use std::ops::{Add, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidewater_model::{
-    ByteCount, Destination, Exchange, Format, Input, InputFile, JobPlan, Level, Location, Manifest, Slice,
-    Splits,
+    ByteCount, Destination, Exchange, Format, Input, InputFile, JobPlan, Level, Location, Manifest,
+    Partitioning, Slice, Splits, Task,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -44,6 +44,21 @@ impl Content {
         let rows = (self.rows + u64::from(range)) / u64::from(ranges);
         Self { sum: xxh3_64_with_seed(&range.to_le_bytes(), self.sum), rows }
     }
+
+    /// The part of a reduced range that lies in some buckets. Parts add up to the whole only if they have each
+    /// bucket of one partitioning once.
+    pub fn in_buckets(self, partitioning: Partitioning, buckets: &Range<u32>) -> Self {
+        let before = |bucket: u32| match bucket {
+            0 => Self::default(),
+            _ if bucket == partitioning.buckets => self,
+            _ => Self {
+                sum: xxh3_64_with_seed(format!("{partitioning:?} {bucket}").as_bytes(), self.sum),
+                rows: self.rows * u64::from(bucket) / u64::from(partitioning.buckets),
+            },
+        };
+        let (start, end) = (before(buckets.start), before(buckets.end));
+        Self { sum: end.sum.wrapping_sub(start.sum), rows: end.rows - start.rows }
+    }
 }
 
 /// The result's schema is different for every submission, so no two give the same answer.
@@ -70,6 +85,24 @@ pub fn reference(plan: &JobPlan) -> Vec<Content> {
 pub fn lengthen(plan: &mut JobPlan, times: u64) {
     let longer = |file: InputFile| InputFile { size: ByteCount(file.size.0 * times), ..file };
     plan.input.files = plan.input.files.iter().map(longer).collect();
+}
+
+/// Half of the jobs get tasks that are long enough to be split for idle slots.
+pub fn allow_splitting(random: &mut SmallRng, plan: &mut JobPlan) {
+    plan.exchanges.iter_mut().for_each(|exchange| exchange.is_splittable = true);
+    if random.random_bool(0.5) {
+        plan.program = vec![random.random_range(50..90)].into();
+    }
+}
+
+/// The size of a task's input, if it is one of the few slices of its stage that are oversize. The limit
+/// changes with the cluster, so now and then a later attempt finds another task oversize too.
+pub fn oversize_bytes(plan: &JobPlan, task: &Task, workers: usize) -> Option<ByteCount> {
+    let slice = u64::from(task.stage.0) << 32 | u64::from(task.ranges.start);
+    let draw = xxh3_64_with_seed(&slice.to_le_bytes(), xxh3_64(&plan.result_schema));
+    let is_hit = |draw: u64| draw.is_multiple_of(4 + workers as u64 / 2);
+    let attempt_draw = xxh3_64_with_seed(&task.attempt.serial.to_le_bytes(), draw);
+    (is_hit(draw) || is_hit(attempt_draw)).then(|| ByteCount::mib(1 + (draw >> 61)))
 }
 
 pub fn task_time(plan: &JobPlan) -> Duration {

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use std::{env, thread};
 
 use tidewater_consensus::ClaimCheck;
@@ -142,6 +143,46 @@ fn reduce_side_merges_keep_every_promise() {
     for_seeds(20_000..21_500, |scenario| {
         check(Scenario { merges_on_reducers: true, workers: scenario.workers.min(60), ..scenario }).unwrap();
     });
+}
+
+#[test]
+fn reduce_side_merges_on_hundreds_of_workers_keep_every_promise() {
+    let clusters = [(800, Weather::BadNight), (400, Weather::Storm)];
+    for_seeds(0..clusters.len() as u64, |scenario| {
+        let (workers, weather) = clusters[scenario.seed as usize];
+        let length = Duration::from_secs(12);
+        let scenario = Scenario { workers, weather, length, racks: None, ..scenario };
+        let counts =
+            check(Scenario { merges_on_reducers: true, splits_tasks: true, ..scenario }).unwrap().counts;
+        assert!(
+            counts.contains_key("jobs succeeded") && counts.contains_key("fragments of merges"),
+            "{counts:?}"
+        );
+    });
+}
+
+#[test]
+fn split_tasks_keep_every_promise() {
+    let counts = Mutex::new(BTreeMap::<_, u64>::new());
+    for_seeds(40_000..42_000, |scenario| {
+        let summary = check(Scenario {
+            splits_tasks: true,
+            merges_on_reducers: scenario.seed.is_multiple_of(3),
+            slow_resources: scenario.seed.is_multiple_of(7).then_some(SlowResources::OneMachineAtATime),
+            workers: scenario.workers.min(60),
+            ..scenario
+        });
+        let mut counts = counts.lock().unwrap();
+        summary
+            .unwrap()
+            .counts
+            .into_iter()
+            .for_each(|(what, count)| *counts.entry(what).or_default() += count);
+    });
+    let counts = counts.into_inner().unwrap();
+    for what in ["fragments of merges", "fragments that spread values", "fragments by hash"] {
+        println!("{:9} {what}", counts.get(what).unwrap_or_else(|| panic!("there were no {what}")));
+    }
 }
 
 /// In calm weather the simulator also checks that the right workers are named, and taken back.

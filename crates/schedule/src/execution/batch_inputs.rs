@@ -43,6 +43,10 @@ impl BatchInputs {
         SourceList::new(self.sources.clone(), self.holders.count_up_to(reader.into()))
     }
 
+    pub fn source_count(&self) -> usize {
+        self.sources.len()
+    }
+
     fn entries(&self) -> usize {
         // A source takes about as much memory as eight spans.
         self.sources.len() + self.covers.span_count() / 8

@@ -10,16 +10,20 @@ use std::time::Duration;
 use tidewater_model::AttemptId;
 
 use super::Execution;
-use crate::graph::{QueueKind, TaskId, TaskRecord, TaskState};
+use crate::graph::{QueueKind, TaskId, TaskState};
 use crate::workers::WorkerIdx;
 
 impl Execution {
     /// Makes this attempt the one that counts. `age` is how many terms old it is.
     pub fn mark_done(&mut self, task: TaskId, holder: WorkerIdx, serial: u32, age: u8) {
-        self.workers[holder].runs += u32::from(!self.graph.is_last(task.stage));
+        self.workers[holder].runs += u32::from(!self.graph.writes_result(task));
+        self.graph.set_attempt(task, holder, serial, age);
+        self.set_done(task);
+    }
+
+    pub(super) fn set_done(&mut self, task: TaskId) {
+        self.graph.set_state(task, TaskState::Done);
         let stage = &mut self.graph[task.stage];
-        stage.set_state(task.index, TaskState::Done);
-        stage.records[task.index as usize] = TaskRecord { serial, age, holder, state: TaskState::Done };
         stage.started.insert(task.index);
         if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
             self.batch_inputs.remove(task.stage, task.index / stage.width);
@@ -28,6 +32,9 @@ impl Execution {
 
     /// Lets the next stage read the run of a task that has just been accepted.
     pub fn publish_run(&mut self, task: TaskId, run_bytes: u64, now: Duration) {
+        if task.is_fragment() {
+            return self.publish_fragment(task, now);
+        }
         if self.graph.is_last(task.stage) {
             return;
         }
@@ -132,8 +139,10 @@ impl Execution {
         if self.has_started && batch.closed && batch.missing == 0 && batch.wanted > 0 {
             let group = batch.group as usize;
             for index in self.graph[stage].tasks_of(number) {
-                if self.graph[stage].state(index) == TaskState::Blocked {
-                    self.enqueue(TaskId { stage, index });
+                match self.graph[stage].state(index) {
+                    TaskState::Blocked => self.enqueue(TaskId::whole(stage, index)),
+                    TaskState::Split => self.update_fragments(TaskId::whole(stage, index), now),
+                    _ => {}
                 }
             }
             self.wake_group(stage, group, now);
@@ -147,7 +156,7 @@ impl Execution {
             for index in self.graph[stage].tasks() {
                 let tasks = &self.graph[stage];
                 if tasks.state(index) == TaskState::Done && tasks.reader_of(index).is_none() {
-                    self.publish_run(TaskId { stage, index }, tasks.metrics.mean_run_bytes(), now);
+                    self.publish_run(TaskId::whole(stage, index), tasks.metrics.mean_run_bytes(), now);
                 }
             }
         }
@@ -159,7 +168,7 @@ impl Execution {
     /// the receipt.
     fn enqueue_stage(&mut self, stage: usize, now: Duration) {
         for index in self.graph[stage].tasks() {
-            let task = TaskId { stage, index };
+            let task = TaskId::whole(stage, index);
             if self.graph.state(task) == TaskState::Done {
                 continue;
             }
@@ -179,8 +188,11 @@ impl Execution {
         if !self.graph.has_inputs(task) {
             return self.graph.set_state(task, TaskState::Blocked);
         }
+        self.graph.set_state(task, TaskState::Ready);
+        if task.is_fragment() {
+            return;
+        }
         let stage = &mut self.graph[task.stage];
-        stage.set_state(task.index, TaskState::Ready);
         let is_recomputation = stage.ever_accepted.contains(task.index);
         let slice = task.index % stage.width;
         let group = stage.group_of(task.index);
@@ -198,22 +210,18 @@ impl Execution {
 
     pub(super) fn requeue(&mut self, task: TaskId, now: Duration) {
         self.enqueue(task);
-        self.wake_group(task.stage, self.graph.group_of(task), now);
+        match task.is_fragment() {
+            true => self.wake_for_fragments(now),
+            false => self.wake_group(task.stage, self.graph.group_of(task), now),
+        }
     }
 
     /// Cancels a worker's attempts and those that write replicas to it, recomputes the runs that it held, and
-    /// returns those runs. It reads every task's record, which is cheaper than keeping an index.
+    /// returns those runs.
     pub fn invalidate_worker(&mut self, worker: WorkerIdx, now: Duration) -> Vec<(TaskId, AttemptId)> {
         let cancelled = self.cancel_attempts_involving(worker, now);
-        let mut runs = Vec::new();
-        for stage in self.graph.stages_with_runs() {
-            let records = (0..).zip(&self.graph[stage].records);
-            let held = records.filter(|(_, it)| it.holder == worker && it.state == TaskState::Done);
-            for task in held.map(|(index, _)| TaskId { stage, index }).collect::<Vec<_>>() {
-                runs.extend(self.graph.accepted(task).map(|(_, run)| (task, run)));
-                self.invalidate(task, now);
-            }
-        }
+        let runs = self.graph.runs_held_by(worker);
+        runs.iter().for_each(|&(task, _)| self.invalidate(task, now));
         cancelled.into_iter().for_each(|task| self.requeue_if_stopped(task, now));
         self.preempt_waiting_readers(now);
         runs
@@ -222,21 +230,34 @@ impl Execution {
     /// Forgets a task's accepted output, suspends its readers, and recomputes it if it is needed.
     pub fn invalidate(&mut self, task: TaskId, now: Duration) {
         let Some((holder, run)) = self.graph.accepted(task) else { return };
-        self.workers[holder].runs -= u32::from(!self.graph.is_last(task.stage));
+        self.workers[holder].runs -= u32::from(!self.graph.writes_result(task));
+        let whole = task.parent();
+        let was_done = self.graph.state(whole) == TaskState::Done;
         self.graph.set_state(task, TaskState::Unneeded);
+        if self.graph.is_repartition(task) {
+            return self.update_fragments(whole, now);
+        }
         if let Some(number) = self.graph[task.stage].reader_of(task.index) {
             let stage = task.stage + 1;
-            self.graph[stage].batches[number as usize].missing += 1;
+            self.graph[stage].batches[number as usize].missing += u32::from(was_done);
             self.batch_inputs.remove(stage, number);
-            self.suspend_batch(stage, number, task.index, run, now);
+            self.suspend_batch(stage, number, task, run, now);
         }
-        if self.graph.is_needed(task) {
-            self.recompute(task, now);
+        if was_done {
+            self.graph.set_state(whole, TaskState::Unneeded);
+            if self.graph.is_needed(whole) {
+                self.recompute(whole, now);
+            }
+        }
+        if task.is_fragment() {
+            self.update_fragments(whole, now);
         }
     }
 
+    /// Of a split task, only the lost fragments are recomputed.
     fn recompute(&mut self, task: TaskId, now: Duration) {
-        self.graph.set_state(task, TaskState::Blocked);
+        let is_split = self.graph.is_split(task);
+        self.graph.set_state(task, if is_split { TaskState::Split } else { TaskState::Blocked });
         match self.graph[task.stage].batch_of(task.index) {
             // If another task of the batch were needed already, its lost inputs would be too.
             Some(batch) if batch.missing > 0 && batch.wanted == 1 => {
@@ -245,8 +266,11 @@ impl Execution {
                 lost.into_iter().for_each(|input| self.recompute(input, now));
             }
             Some(batch) if batch.missing > 0 || !batch.closed => {}
-            _ if self.has_started => self.requeue(task, now),
+            _ if self.has_started && !is_split => self.requeue(task, now),
             _ => {}
+        }
+        if is_split {
+            self.update_fragments(task, now);
         }
     }
 }

@@ -8,6 +8,7 @@
 
 mod attempt_ids;
 mod batch_inputs;
+mod fragments;
 mod lineage;
 mod preemption;
 mod waiting;
@@ -103,22 +104,31 @@ impl Execution {
     /// What a task reads. All its inputs must be done.
     pub fn inputs_of(&mut self, task: TaskId) -> Arc<BatchInputs> {
         let width = self.graph[task.stage].width;
-        if let Some(cached) = self.batch_inputs.get(task.stage, task.index / width) {
+        if let Some(cached) = self.cached_inputs(task) {
             return cached.clone();
         }
         let accepted = |input| self.graph.accepted(input).expect("a task that can run has its inputs");
-        let runs = self.graph.inputs(task).map(accepted).collect();
+        let runs = self.graph.input_runs(task).map(accepted).collect();
         let inputs =
             Arc::new(BatchInputs::new(runs, self.graph.covers(task), |worker| self.workers[worker].id));
-        if task.stage > 0 && width > 1 {
+        if task.stage > 0 && width > 1 && !task.is_fragment() {
             self.batch_inputs.insert(task.stage, task.index / width, inputs.clone());
         }
         inputs
     }
 
     pub fn covers(&self, task: TaskId) -> Coverage {
-        let cached = self.batch_inputs.get(task.stage, task.index / self.graph[task.stage].width);
-        cached.map_or_else(|| self.graph.covers(task), |inputs| inputs.covers.clone())
+        self.cached_inputs(task).map_or_else(|| self.graph.covers(task), |inputs| inputs.covers.clone())
+    }
+
+    fn cached_inputs(&self, task: TaskId) -> Option<&Arc<BatchInputs>> {
+        let batch = task.index / self.graph[task.stage].width;
+        self.batch_inputs.get(task.stage, batch).filter(|_| !task.is_fragment())
+    }
+
+    /// The task slots of the usable workers, and at least one.
+    pub fn usable_slots(&self) -> u32 {
+        self.workers.iter().filter(|worker| worker.is_usable()).map(|worker| worker.slots).sum::<u32>().max(1)
     }
 
     pub fn start_attempt(

@@ -62,7 +62,9 @@ impl Execution {
             (workers, group.ready as usize)
         });
         let pinned = self.workers.all().map(|worker| (worker, self.workers[worker].pinned.len()));
+        let fragments = Some(self.graph.ready_fragments().len()).filter(|&count| count > 0);
         queued
+            .chain(fragments.map(|count| (self.workers.all().collect(), count)))
             .chain(pinned.filter(|&(_, tasks)| tasks > 0).map(|(worker, tasks)| (vec![worker], tasks)))
             .collect()
     }

@@ -25,22 +25,22 @@ pub struct WaitingReaders {
 struct WaitingBatch {
     since: Duration,
     /// Each lost input, and the run that the batch's attempts know it by.
-    lost_inputs: BTreeMap<u32, AttemptId>,
+    lost_inputs: BTreeMap<TaskId, AttemptId>,
 }
 
 impl Execution {
-    /// Call this when a batch has lost `run`, which is the output of task `input` of the previous stage.
+    /// Call this when a batch has lost `run`, which is the output of `input`.
     pub(super) fn suspend_batch(
         &mut self,
         stage: usize,
         batch: u32,
-        input: u32,
+        input: TaskId,
         run: AttemptId,
         now: Duration,
     ) {
         if self.graph[stage].batches[batch as usize].missing == 1 {
-            for index in self.graph[stage].tasks_of(batch) {
-                let task = TaskId { stage, index };
+            let tasks = self.graph[stage].tasks_of(batch).map(|index| TaskId::whole(stage, index));
+            for task in tasks.flat_map(|task| self.graph.first_step(task)).collect::<Vec<_>>() {
                 let queued: Vec<_> =
                     self.runners(task).filter(|&worker| self.attempt(task, worker).is_queued).collect();
                 queued.into_iter().for_each(|worker| self.cancel(task, worker, now));
@@ -63,8 +63,11 @@ impl Execution {
     /// Call this when a batch has all its inputs again.
     pub(super) fn resume_batch(&mut self, stage: usize, batch: u32, now: Duration) {
         let Some(waiting) = self.waiting.batches.remove(&(stage, batch)) else { return };
-        let moves = waiting.lost_inputs.into_iter().filter_map(|(index, old)| {
-            let (holder, new) = self.graph.accepted(TaskId { stage: stage - 1, index })?;
+        let lost = waiting.lost_inputs.into_iter();
+        let outputs =
+            lost.flat_map(|(input, old)| self.graph.outputs(input).map(move |output| (output, old)));
+        let moves = outputs.filter_map(|(output, old)| {
+            let (holder, new) = self.graph.accepted(output)?;
             Some(RunMove { old, new, holder: self.workers[holder].id })
         });
         let moves: Arc<[RunMove]> = moves.collect();
@@ -83,9 +86,12 @@ impl Execution {
 
     fn attempts_of_batch(&self, stage: usize, batch: u32) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {
         let tasks = self.graph[stage].tasks_of(batch);
-        let first = (TaskId { stage, index: tasks.start }, 0);
-        let end = (TaskId { stage, index: tasks.end }, 0);
-        self.attempts.range(first..end).map(|(&key, _)| key)
+        let first = (TaskId::whole(stage, tasks.start), 0);
+        let end = (TaskId::whole(stage, tasks.end), 0);
+        self.attempts
+            .range(first..end)
+            .map(|(&key, _)| key)
+            .filter(|&(task, _)| !self.graph.is_second_step(task))
     }
 
     pub(super) fn waiting_attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx)> + '_ {

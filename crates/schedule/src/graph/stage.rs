@@ -29,6 +29,23 @@ const NO_BATCH: u32 = u32::MAX;
 pub struct TaskId {
     pub stage: usize,
     pub index: u32,
+    /// Zero for a whole task. The fragments of one that has been split are numbered from one.
+    pub fragment: u16,
+}
+
+impl TaskId {
+    pub fn whole(stage: usize, index: u32) -> Self {
+        Self { stage, index, fragment: 0 }
+    }
+
+    pub fn is_fragment(self) -> bool {
+        self.fragment > 0
+    }
+
+    /// The whole task, which is the task itself unless it is a fragment.
+    pub fn parent(self) -> Self {
+        Self::whole(self.stage, self.index)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +59,8 @@ pub enum TaskState {
     /// It is to be retried, and waits for its backoff to end or for the worker that it is pinned to.
     Held,
     Running,
+    /// It has been split, and some of its fragments are yet to be done.
+    Split,
     Done,
 }
 
@@ -60,6 +79,10 @@ pub struct TaskRecord {
     pub age: u8,
     pub holder: WorkerIdx,
     pub state: TaskState,
+}
+
+impl TaskRecord {
+    pub const BLOCKED: Self = Self { serial: 0, age: 0, holder: 0, state: TaskState::Blocked };
 }
 
 #[derive(Debug, Default)]
@@ -91,6 +114,7 @@ pub struct Stage {
     pub width: u32,
     pub fan_in: u32,
     pub batch_pieces: u32,
+    pub is_splittable: bool,
     /// Whether it is the merge level of a reduce-side merge. Any other stage has one source set.
     pub is_reduce_side: bool,
     /// For each source set, the running tasks that read from it.
@@ -131,6 +155,7 @@ impl Stage {
                 stages.push(Self {
                     fan_in,
                     batch_pieces: merge.batch_pieces,
+                    is_splittable: shape.is_splittable,
                     is_reduce_side,
                     running_by_source_set,
                     ..stage
@@ -140,7 +165,7 @@ impl Stage {
             let kind = model::Stage::Reduce { exchange };
             let mut reduce = Self::new(kind, shape.ranges, pieces, shape.ranges, before);
             (0..before).for_each(|part| _ = reduce.add_batch(part, part, 0));
-            stages.push(reduce);
+            stages.push(Self { is_splittable: shape.is_splittable, ..reduce });
             pieces = shape.ranges;
         }
         Ok(stages)
@@ -155,6 +180,7 @@ impl Stage {
             width: parts / parts_before,
             fan_in: u32::MAX,
             batch_pieces: pieces,
+            is_splittable: false,
             is_reduce_side: false,
             running_by_source_set: vec![0],
             records: Vec::new(),
@@ -172,7 +198,7 @@ impl Stage {
 
     fn add_tasks(&mut self, count: u32) {
         let total = self.records.len() + count as usize;
-        self.records.resize(total, TaskRecord { serial: 0, age: 0, holder: 0, state: TaskState::Blocked });
+        self.records.resize(total, TaskRecord::BLOCKED);
         self.readers.resize(total, NO_BATCH);
     }
 

@@ -7,6 +7,7 @@ mod common;
 mod exclusions;
 mod losses;
 mod slow;
+mod splitting;
 mod world;
 
 use std::ops::Range;
@@ -139,7 +140,16 @@ fn suspicions_right_or_wrong_never_change_the_answer() {
     }
 }
 
-/// Most exchanges are reduce-side merges, planned for a few more or fewer workers than there are.
+/// It is planned for a few more or fewer workers than there are.
+fn reduce_side_exchange(random: &mut StdRng, workers: u32) -> Exchange {
+    let parts = (workers + random.random_range(0..=4)).saturating_sub(2).max(1);
+    let level =
+        (parts, random.random_range(1..=parts), random.random_range(1 + workers / 4..4 * workers + 4));
+
+    Exchange { merges_on_reducers: true, ..exchange(parts * random.random_range(1..=4), &[level]) }
+}
+
+/// Most exchanges are reduce-side merges.
 fn reduce_side_world(seed: u64, has_faults: bool) -> World {
     let mut random = StdRng::seed_from_u64(seed);
     let mut members = random_cluster(&mut random);
@@ -147,11 +157,7 @@ fn reduce_side_world(seed: u64, has_faults: bool) -> World {
     let workers = members.len() as u32;
     let mut plan = random_plan(&mut random, &members);
     for shape in plan.exchanges.iter_mut().filter(|_| !seed.is_multiple_of(5)) {
-        let parts = (workers + random.random_range(0..=4)).saturating_sub(2).max(1);
-        let level =
-            (parts, random.random_range(1..=parts), random.random_range(1 + workers / 4..4 * workers + 4));
-        *shape =
-            Exchange { merges_on_reducers: true, ..exchange(parts * random.random_range(1..=4), &[level]) };
+        *shape = reduce_side_exchange(&mut random, workers);
     }
     let mut world = World::new(seed, &members, plan);
     if has_faults {

@@ -3,6 +3,7 @@
 //! The model keeps its own account of what is counted. Each piece has a random value, a merge adds up
 //! the values of the runs that it was told to read, and a reduce task hashes its sum into the value of
 //! its own piece. A result is exact only if it equals the same sums made directly from the plan.
+//! The fragments of a split range get parts of its value, which add up only if they have each bucket once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -13,8 +14,8 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_model::{
-    AttemptId, ByteCount, Coverage, Failure, FileId, JobId, JobPlan, Location, Member, Sealed, Splits, Stage,
-    StoredFile, Task, TaskError, TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, Failure, FileId, Fragment, JobId, JobPlan, Location, Member,
+    Partitioning, Sealed, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
 };
 use tidewater_schedule::{Finished, Placement, Schedule, SchedulerAction};
 
@@ -80,6 +81,10 @@ pub struct World {
     pub trace: u64,
     /// Lets a test spoil what workers report.
     pub tamper: fn(&mut Sealed),
+    /// Multiplies the time that a task takes.
+    pub task_length: u64,
+    /// How often a running attempt was redirected from one run to several.
+    pub redirects_to_fragments: u32,
     plan: Arc<JobPlan>,
     splits: Splits,
     term: u32,
@@ -101,6 +106,15 @@ fn rows_of(split: u32) -> u64 {
     hash(split) % 1000
 }
 
+/// The part of a range's value that lies in the buckets before `bucket`.
+fn value_before(value: u64, partitioning: Partitioning, bucket: u32) -> u64 {
+    match bucket {
+        0 => 0,
+        _ if bucket == partitioning.buckets => value,
+        _ => hash((value, partitioning, bucket)),
+    }
+}
+
 impl World {
     /// A member's id is its position.
     pub fn new(seed: u64, members: &[Member], plan: JobPlan) -> Self {
@@ -114,6 +128,8 @@ impl World {
             now_ms: 0,
             trace: 0,
             tamper: |_| {},
+            task_length: 1,
+            redirects_to_fragments: 0,
             splits: Splits::of(&plan.input),
             holders: stored.collect(),
             plan,
@@ -288,6 +304,8 @@ impl World {
                     let worker = worker.0 as usize;
                     let tasks = &mut self.machines[worker].tasks;
                     if let Some(position) = tasks.iter().position(|task| task.attempt == attempt) {
+                        self.redirects_to_fragments +=
+                            u32::from(moves.windows(2).any(|pair| pair[0].old == pair[1].old));
                         tasks[position].sources = tasks[position].sources.redirected(&moves);
                         self.start(worker, position);
                     }
@@ -322,7 +340,7 @@ impl World {
     fn start(&mut self, worker: usize, position: usize) {
         let machine = &self.machines[worker];
         let Some(task) = machine.tasks.get(position).filter(|_| machine.is_alive) else { return };
-        let usual = self.random.random_range(200..300) * (2 + hash(worker) % 3) / 2;
+        let usual = self.random.random_range(200..300) * (2 + hash(worker) % 3) / 2 * self.task_length;
         let duration = match (machine.health, self.unreachable(worker, task)) {
             (Health::HungDisk, _) => return,
             (Health::FullDisk, _) => 1,
@@ -385,20 +403,44 @@ impl World {
             });
         }
         let stage = self.plan.stage(task.stage);
+        self.check_size(task)?;
         let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
         let (covers, mut value) =
             if stage == Stage::Map { self.map(task, &mut stats)? } else { self.read(task)? };
-        if let Stage::Reduce { exchange } = stage {
+        let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
+        if let (Stage::Reduce { exchange }, false) = (stage, is_repartition) {
             value = hash((value, task.ranges.start));
-            if (exchange, task.ranges.start) == (0, 0) {
+            let mut first_bucket = 0;
+            if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
+                let before = |bucket| value_before(value, *partitioning, bucket);
+                value = before(buckets.end).wrapping_sub(before(buckets.start));
+                first_bucket = buckets.start;
+            }
+            if (exchange, task.ranges.start, first_bucket) == (0, 0, 0) {
                 stats.grouped_rows =
                     covers.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.grouping_sets);
             }
         }
         let holders = [WorkerId(worker as u64)].into_iter().chain(task.copies.iter().copied()).collect();
-        let file = StoredFile { id: FileId(value), size: ByteCount(1), rows: 1, holders };
-        let files = if self.plan.is_last(stage) { vec![file] } else { Vec::new() };
+        // A file's rows say which range it is of.
+        let file =
+            StoredFile { id: FileId(value), size: ByteCount(1), rows: task.ranges.start.into(), holders };
+        let files = if self.plan.is_last(stage) && !is_repartition { vec![file] } else { Vec::new() };
         Ok((Sealed::new(task, covers, files, stats), value))
+    }
+
+    /// A few slices of each stage are oversize, and which they are changes with the leader.
+    fn check_size(&self, task: &Task) -> Result<(), TaskError> {
+        let draw = hash((task.stage, task.ranges.start, task.attempt.term / 2));
+        if task.max_input_bytes.is_none() || !draw.is_multiple_of(2 + self.machines.len() as u64 / 4) {
+            return Ok(());
+        }
+        let bytes = ByteCount(ByteCount::mib(1 + hash(draw) % 8).0 / task.sources.len().max(1) as u64);
+        let bytes_by_holder: Vec<_> = task.sources.iter().map(|source| (source.holder, bytes)).collect();
+        match bytes_by_holder.is_empty() {
+            true => Ok(()),
+            false => Err(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) }),
+        }
     }
 
     fn map(&self, task: &Task, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {
@@ -419,9 +461,17 @@ impl World {
         for (holder, run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
             let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
             let (sealed, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
-            assert_eq!(sealed.stage.0 + 1, task.stage.0);
-            sets.push(match self.plan.stage(sealed.stage) {
-                Stage::Reduce { .. } => Coverage::one(sealed.ranges.start),
+            assert_eq!(sealed.stage, task.input_stage());
+            sets.push(match (self.plan.stage(sealed.stage), &sealed.fragment) {
+                (_, Some(Fragment::Repartition(made))) => {
+                    assert!(matches!(&task.fragment, Some(Fragment::Reduce(read, _)) if read == made));
+                    assert_eq!(sealed.ranges, task.ranges);
+                    sealed.covers.clone()
+                }
+                (_, Some(Fragment::Reduce(partitioning, buckets))) => {
+                    Coverage::partial(sealed.ranges.start, *partitioning, buckets.clone())
+                }
+                (Stage::Reduce { .. }, _) => Coverage::one(sealed.ranges.start),
                 _ if sealed.ranges.contains(task.ranges) => sealed.covers.clone(),
                 _ => panic!("a run of {} was to be read for {}", sealed.ranges, task.ranges),
             });
@@ -436,7 +486,9 @@ impl World {
             let sum = values.iter().copied().fold(0, u64::wrapping_add);
             values = (0..exchange.ranges).map(|range| hash((sum, range))).collect();
         }
-        assert!(finished.manifest.files.iter().map(|file| file.id.0).eq(values), "the result is not exact");
+        let ranges = finished.manifest.files.chunk_by(|a, b| a.rows == b.rows);
+        let saved = ranges.map(|files| files.iter().map(|file| file.id.0).fold(0, u64::wrapping_add));
+        assert!(saved.eq(values), "the result is not exact");
         assert_eq!(finished.receipt.kept_rows, (0..self.splits.count()).map(rows_of).sum::<u64>());
         assert_eq!(self.schedule.report().input.rows, u64::from(self.splits.count()) * 1000);
         let domains: BTreeSet<_> = self.machines.iter().map(|machine| &machine.member.label).collect();

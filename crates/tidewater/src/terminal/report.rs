@@ -141,6 +141,13 @@ fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
     let spill = spread(workers, "wrote", |worker| worker.spilled_bytes);
     facts.push(("spill", spill.map_or(spilled.to_string(), |spread| format!("{spilled}; {spread}"))));
     facts.extend(spread(workers, "received", |worker| worker.received_bytes).map(|fact| ("skew", fact)));
+    facts.extend(report.stages.iter().filter(|stage| stage.split > 0).map(|stage| {
+        let tasks = count(stage.split.into(), "task");
+        (
+            "split",
+            format!("{tasks} of stage {}, into {}", stage.name, count(stage.fragments.into(), "fragment")),
+        )
+    }));
     facts.extend(spread(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|fact| ("memory", fact)));
     let lost =
         if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };

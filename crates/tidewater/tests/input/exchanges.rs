@@ -40,3 +40,38 @@ fn a_reduce_side_merge_is_exact_and_sends_each_row_once() {
     }
     check_workers(&cluster);
 }
+
+/// One value has most of the rows, but none at the start of a row group, which is all that the sample reads.
+const ROWS_WITH_A_HIDDEN_HOT_VALUE: &str = "SELECT hash(i) % 5000 AS k, 'name ' || i % 7 AS s, hash(i + 1) % 99991 AS n, \
+    CASE WHEN i % 500000 > 100000 AND i % 5 > 0 THEN 42 WHEN i % 97 > 0 THEN (hash(i // 3) >> 30)::BIGINT END AS v";
+
+#[test]
+fn a_hot_value_that_the_sample_misses_is_split_in_every_topology() {
+    let cluster = Cluster::start(4);
+    let folder = cluster.path("t");
+    let report = cluster.path("report.json");
+    std::fs::create_dir(&folder).unwrap();
+    for file in 0..12 {
+        let rows =
+            format!("{ROWS_WITH_A_HIDDEN_HOT_VALUE} FROM range({file} * 500000, ({file} + 1) * 500000) t(i)");
+        duckdb(&format!("COPY ({rows}) TO '{folder}/{file}.parquet' (ROW_GROUP_SIZE 500000)"));
+    }
+    let sql = "SELECT s, k, count(*), sum(n), count(DISTINCT v), sum(DISTINCT v), count(DISTINCT n) FROM t \
+        GROUP BY ROLLUP (s, k) ORDER BY s NULLS LAST, k NULLS LAST";
+    let expected =
+        duckdb(&format!("CREATE VIEW t AS FROM '{folder}/*.parquet'; {sql}")).join("\n").replace("None", "");
+    for topology in [["--merge-on-reducers", "false"], ["--merge-on-reducers", "true"], ["--levels", "2"]] {
+        let table = format!("t={folder}");
+        let options = ["run", sql, "--table", &table, "--format", "csv", "--report", &report];
+        let answer = cluster.run(&[&options[..], &topology].concat()).succeeded();
+        assert!(answer.stdout.lines().skip(1).eq(expected.lines()), "{topology:?}");
+        let report = read_json(&report);
+        let stages = report["stages"].as_array().unwrap();
+        let distinct = stages.iter().find(|stage| stage["name"] == "distinct").unwrap();
+        assert!(
+            distinct["split"] == 1 && distinct["fragments"].as_u64() > Some(4),
+            "{topology:?}: {distinct}"
+        );
+    }
+    check_workers(&cluster);
+}
