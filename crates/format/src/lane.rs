@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ const MAX_INLINE_READ: u64 = 256 << 10;
 const READ_PATIENCE: Duration = Duration::from_secs(60);
 /// Enough for most footers, and for the whole of a tiny file.
 const TAIL_BYTES: u64 = 64 << 10;
+/// In the page cache a second read costs little, and copying bytes that are not needed costs more.
+const CACHED_TAIL_BYTES: u64 = 16 << 10;
 /// Room before a block's bytes, for those of the block before that were not yet consumed.
 const HEADROOM: usize = ALIGN;
 const _: () = assert!(LOOK_AHEAD <= HEADROOM);
@@ -57,13 +59,21 @@ impl Block {
     }
 }
 
-/// A reading thread, which ends when the last clone of this does. A lane has one request out at
-/// most, and that bounds the queue.
-#[derive(Clone)]
-pub(crate) struct ReadAhead(Sender<Request>);
+/// A reading thread, which starts with the first request and ends when the last clone of this does. A lane
+/// has one request out at most, and that bounds the queue.
+#[derive(Clone, Default)]
+pub(crate) struct ReadAhead(Arc<OnceLock<Result<Sender<Request>, TaskError>>>);
 
 impl ReadAhead {
-    pub fn start() -> Result<Self, TaskError> {
+    fn submit(&self, request: Request) {
+        // A send that fails shows as an answer that never comes.
+        match self.0.get_or_init(Self::start) {
+            Ok(requests) => _ = requests.send(request),
+            Err(error) => _ = request.answer.send(Err(error.clone())),
+        }
+    }
+
+    fn start() -> Result<Sender<Request>, TaskError> {
         let (requests, queue) = channel::<Request>();
         let serve = move || {
             for Request { file, bytes, buffer, answer } in queue {
@@ -75,7 +85,7 @@ impl ReadAhead {
         };
         let started = thread::Builder::new().name("read-ahead".into()).spawn(serve);
         started.map_err(|error| TaskError::Local(format!("cannot start a thread: {error}")))?;
-        Ok(Self(requests))
+        Ok(requests)
     }
 
     pub fn open(&self, file: &InputFile, open: &dyn Open) -> Result<OpenFile, TaskError> {
@@ -95,7 +105,11 @@ impl OpenFile {
     /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
     pub fn hold_tail(&mut self, budget: &Budget) -> Result<&[u8]> {
         if self.tail.is_empty() {
-            let (bytes, mut tail) = (self.size.saturating_sub(TAIL_BYTES)..self.size, Vec::new());
+            let mut bytes = self.size.saturating_sub(TAIL_BYTES)..self.size;
+            if bytes.start > 0 && self.file.is_cached(&bytes) {
+                bytes.start = self.size - CACHED_TAIL_BYTES;
+            }
+            let mut tail = Vec::new();
             let count = (bytes.end - bytes.start) as usize;
             match self.file.object() {
                 // Its reads have deadlines of their own, and can so be made side by side.
@@ -239,7 +253,6 @@ impl Lane {
 
         self.is_waiting = true;
         let OpenFile { size, file, reader, tail } = &self.file;
-        // A send that fails shows as an answer that never comes.
         if let Some(start) = bytes.start.checked_sub(size - tail.len() as u64) {
             let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
             buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
@@ -247,12 +260,7 @@ impl Lane {
         } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
             let _ = self.answer.send(Block::read(&**file, bytes, buffer));
         } else {
-            let _ = reader.0.send(Request {
-                file: Arc::downgrade(file),
-                bytes,
-                buffer,
-                answer: self.answer.clone(),
-            });
+            reader.submit(Request { file: Arc::downgrade(file), bytes, buffer, answer: self.answer.clone() });
         }
     }
 

@@ -160,7 +160,7 @@ pub(crate) struct Slices {
     current: Option<Box<dyn SliceReader>>,
     /// Of the file that was opened last.
     pub name: String,
-    read_ahead: Option<ReadAhead>,
+    read_ahead: ReadAhead,
     /// The next files, where they were opened before their turn.
     opened: VecDeque<OpenFile>,
     logical: SchemaRef,
@@ -188,7 +188,7 @@ impl Slices {
             waiting: slices.into_iter(),
             current: None,
             name: String::new(),
-            read_ahead: None,
+            read_ahead: ReadAhead::default(),
             opened: VecDeque::new(),
             folder_columns: folders.columns.clone(),
             from_folders: Vec::new(),
@@ -252,8 +252,7 @@ impl Slices {
     }
 
     fn open_file(&mut self, file: &InputFile, open: &dyn Open) -> Result<OpenFile> {
-        let read_ahead = self.read_ahead.take().map_or_else(ReadAhead::start, Ok)?;
-        let read_ahead = &*self.read_ahead.insert(read_ahead);
+        let read_ahead = &self.read_ahead;
         if self.opened.is_empty() && file.is_far() {
             let next = self.waiting.as_slice().iter().map(|(file, _)| file);
             let with_tail = |file| -> Result<OpenFile> {

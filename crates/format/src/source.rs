@@ -157,7 +157,7 @@ fn parquet_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, 
             let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
             return Err(Trouble::WrongFormat(message));
         }
-        Ok(columns.into_iter().map(|column| (column.name, column.logical)).collect())
+        Ok(columns.iter().map(|column| (column.name.clone(), column.logical.clone())).collect())
     };
     // A writer that saw only NULLs in a column may have given it no type.
     agree(files, open, read, |known: &mut DataType, other| {
@@ -226,7 +226,7 @@ fn each_file<T: Send>(
     read: impl Fn(OpenFile, &Budget) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
     let shares = in_parallel(files.chunks(files.len().div_ceil(THREADS).max(1)), |share| {
-        let (read_ahead, budget) = (ReadAhead::start()?, Budget::for_a_glance());
+        let (read_ahead, budget) = (ReadAhead::default(), Budget::for_a_glance());
         let one = |file: &InputFile| {
             retry_local(|| {
                 read(read_ahead.open(file, open)?, &budget).map_err(|error| error.in_file(&file.name()))

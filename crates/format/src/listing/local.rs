@@ -56,9 +56,12 @@ impl Walker {
             return self.visit_file(path, real, &metadata);
         }
         check_depth(path, depth)?;
-        self.check_plain(real)?;
         let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         let mut entries = entries.map_err(|error| unreadable(path, &error))?;
+        // The listing shows which markers could be here, which saves a failed lookup for each of the others.
+        let names = Vec::from_iter(entries.iter().map(fs::DirEntry::file_name));
+        let has_entry = |marker: &Marker| names.iter().any(|name| name.eq_ignore_ascii_case(marker.folder));
+        self.check_plain(real, has_entry)?;
         entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
         // The same folder then always gives the same error.
         entries.sort_by_cached_key(fs::DirEntry::file_name);
@@ -75,7 +78,7 @@ impl Walker {
         if !metadata.is_file() {
             return Err(Failure::invalid(format!("{} is not a regular file", path.display())));
         }
-        self.check_plain(real.parent().expect("a file is in a folder"))?;
+        self.check_plain(real.parent().expect("a file is in a folder"), |_| true)?;
         table_format::check_data_file(&real.to_string_lossy())?;
         let Some(format) = format_of_file(path)? else {
             self.has_skipped_files = true;
@@ -97,13 +100,15 @@ impl Walker {
         }
     }
 
-    /// Refuses a folder that is the root of a table format, or lies below one.
-    fn check_plain(&mut self, real: &Path) -> Result<(), Failure> {
+    /// Refuses a folder that is the root of a table format, or lies below one. `may_have` says which markers
+    /// to look for in the folder itself.
+    fn check_plain(&mut self, real: &Path, may_have: impl Fn(&Marker) -> bool) -> Result<(), Failure> {
         for folder in real.ancestors() {
             if self.plain_folders.contains(folder) {
                 break;
             }
-            if let Some(marker) = MARKERS.iter().find(|marker| has_marker(folder, marker)) {
+            let mut markers = MARKERS.iter().filter(|marker| folder != real || may_have(marker));
+            if let Some(marker) = markers.find(|marker| has_marker(folder, marker)) {
                 return Err(table_format::refusal(folder.display(), marker.format));
             }
             self.plain_folders.insert(folder.into());

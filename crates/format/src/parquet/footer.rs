@@ -3,7 +3,9 @@
 //! The footer is read as a stream, and only what one slice needs is kept. Decoded whole, that of a
 //! wide file with many row groups would be larger than a worker.
 
+use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use parquet::arrow::parquet_to_arrow_schema;
@@ -29,6 +31,18 @@ const ELEMENT_BYTES: usize = 640;
 const SPARK: &str = "spark_schema";
 /// The library decodes a schema by recursion.
 const DEEPEST_SCHEMA: usize = 64;
+
+/// A longer schema is not cached, because the cache is outside any scan's budget.
+const MAX_CACHED_SCHEMA_BYTES: usize = 16 << 10;
+
+/// A schema's top-level columns, and its number of leaves.
+type DecodedSchema = (Arc<[FileColumn]>, usize);
+
+thread_local! {
+    /// The last schema and its bytes. A table's files mostly share one, which can take longer to decode than
+    /// a small file takes to scan.
+    static LAST_SCHEMA: RefCell<Option<(Vec<u8>, DecodedSchema)>> = const { RefCell::new(None) };
+}
 
 /// One of a file's top-level columns.
 pub(crate) struct FileColumn {
@@ -84,7 +98,7 @@ pub(super) struct Layout {
 type IsNeeded<'a> = &'a dyn Fn(&[Statistics], u64) -> bool;
 
 pub(crate) struct Footer {
-    pub columns: Vec<FileColumn>,
+    pub columns: Arc<[FileColumn]>,
     leaves: usize,
     /// Just past the schema.
     lane: Lane,
@@ -122,7 +136,7 @@ impl Footer {
         // The header of field 2, a list: the library then takes this for the start of a footer.
         let mut encoded = vec![0x29];
         file.lane(schema, 0, budget)?.append_to(&mut encoded, length)?;
-        let (columns, leaves) = decode_schema(&encoded)?;
+        let (columns, leaves) = decode_schema_cached(encoded)?;
         Ok(Self { columns, leaves, lane, data: MAGIC.len() as u64..start, _reserved: reserved })
     }
 
@@ -310,8 +324,19 @@ fn pass_schema(lane: &mut Lane) -> Result<usize> {
     Ok(elements as usize)
 }
 
+fn decode_schema_cached(encoded: Vec<u8>) -> Result<DecodedSchema> {
+    LAST_SCHEMA.with_borrow_mut(|last| {
+        if let Some((_, decoded)) = last.as_ref().filter(|(bytes, _)| *bytes == encoded) {
+            return Ok(decoded.clone());
+        }
+        let decoded = decode_schema(&encoded)?;
+        *last = (encoded.len() <= MAX_CACHED_SCHEMA_BYTES).then(|| (encoded, decoded.clone()));
+        Ok(decoded)
+    })
+}
+
 /// Types come from Parquet's own schema alone, as in DuckDB, and not from any that Arrow left there.
-fn decode_schema(encoded: &[u8]) -> Result<(Vec<FileColumn>, usize)> {
+fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
     let schema = ParquetMetaDataReader::decode_schema(encoded).map_err(corrupt)?;
     let fields = parquet_to_arrow_schema(&schema, None).map_err(corrupt)?.fields;
     let flat = schema.columns().iter().enumerate();
