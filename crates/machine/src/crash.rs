@@ -88,24 +88,14 @@ impl OomCounters {
     }
 }
 
-/// The files that may count this process's cgroup's kills, in either version of cgroups. A container
-/// may see its own cgroup at the root of the mount.
+/// The files that may count the kills in this process's cgroup, the likeliest first.
 fn cgroup_counter_files() -> Vec<PathBuf> {
-    let memberships = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let files = |line: &str| {
-        let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
-        let (mount, file) = match controllers {
-            "" => ("/sys/fs/cgroup", "memory.events.local"),
-            "memory" => ("/sys/fs/cgroup/memory", "memory.oom_control"),
-            _ => return None,
-        };
-        Some([format!("{mount}{path}/{file}").into(), format!("{mount}/{file}").into()])
-    };
-    memberships.lines().filter_map(files).flatten().collect()
+    let folders = crate::cgroup::folders(Path::new("/"));
+    folders.into_iter().map(|(folder, version)| folder.join(version.oom_counter)).collect()
 }
 
 fn read_oom_kills(file: &Path) -> Option<u64> {
-    fs::read_to_string(file).ok()?.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
+    crate::cgroup::field(file, "oom_kill")
 }
 
 #[cfg(test)]

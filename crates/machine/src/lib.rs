@@ -7,6 +7,7 @@
 
 mod allowance;
 mod cancel;
+mod cgroup;
 pub mod crash;
 mod disk_meter;
 mod file;
@@ -20,6 +21,7 @@ mod spare;
 
 pub use allowance::{Allowance, Reservation};
 pub use cancel::Cancel;
+pub use cgroup::available_memory;
 pub use disk_meter::{DISK_METER_BYTES, DiskUse};
 pub use file::{ALIGN, DirectFile, Disk, align_down, align_up, measure_disk};
 pub use page_pool::{PAGE_BYTES, Page, PagePool, Withheld};

@@ -271,6 +271,8 @@ impl From<Limits> for Speeds {
 #[derive(Clone, Copy, Debug, Args)]
 pub struct Size {
     /// Workers in a local cluster [default: one for each core, from 3 to 8]
+    ///
+    /// With neither this nor --memory, `run` starts one worker with all the cores and most of the free memory.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MOST_WORKERS)))]
     pub workers: Option<u32>,
     /// The cap on each local worker's whole process [default: 64MiB]

@@ -11,7 +11,7 @@ use super::{Place, warn_of_a_lone_copy};
 use crate::args::{Run, Tuning};
 use crate::error::{Error, Result, unusable};
 use crate::interrupt::Interrupts;
-use crate::local::{Temporary, imagined_members};
+use crate::local::{Temporary, imagined_members, size_for_one_query};
 use crate::terminal::progress::while_doing;
 use crate::terminal::report::{describe, summary};
 use crate::terminal::rows::Format;
@@ -141,15 +141,16 @@ impl Running {
             let advice = format!("give --table {table}=PATH, or --cluster for a cluster's tables");
             return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
         }
+        let size = size_for_one_query(self.args.size);
         if query.needs_no_cluster() {
-            let link_bytes_per_s = self.args.size.network_rate.map(|rate| rate.0);
+            let link_bytes_per_s = size.network_rate.map(|rate| rate.0);
             let speeds = Speeds { link_bytes_per_s, ..Speeds::default() };
-            let planning = query.plan_for(imagined_members(self.args.size), speeds, self.options());
+            let planning = query.plan_for(imagined_members(size), speeds, self.options());
             let planned = while_doing(PLANNING, planning).await?;
             self.explain(&planned.explanation, planned.estimate, Explain::Plan)?;
             return Ok(None);
         }
-        let cluster = self.temporary.insert(Temporary::new()?).start(self.args.size).await?;
+        let cluster = self.temporary.insert(Temporary::new()?).start(size).await?;
         let client = Client::new(cluster.addresses(), self.args.patience.patience, None);
         let prepared = while_doing(PLANNING, client.prepare(query, self.options())).await?;
         if self.name.repeatable {

@@ -30,6 +30,7 @@ use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
 use tidewater_format::Allowed;
+use tidewater_machine::available_memory;
 use tidewater_model::{ByteCount, Failure, FailureKind, Member, WorkerId};
 use tidewater_net::ClusterId;
 use tidewater_node::{DEFAULT_RUNTIME_DIR, Layout, departure_mark, mark_departure, remove_restart_markers};
@@ -293,6 +294,24 @@ pub fn imagined_members(size: Size) -> Vec<Member> {
         cores: size.cores.unwrap_or(cores_each(workers)),
     };
     (1..=workers).map(member).collect()
+}
+
+/// The size of a cluster that runs one query. Unless the user has chosen a size, that is one worker with all
+/// the cores and most of the free memory: more workers would only add copying between them.
+pub fn size_for_one_query(size: Size) -> Size {
+    match available_memory() {
+        Some(available) if size.workers.is_none() && size.memory.is_none() => {
+            Size { workers: Some(1), memory: Some(worker_memory_within(ByteCount(available))), ..size }
+        }
+        _ => size,
+    }
+}
+
+/// Leaves room for the client and its planner, and a quarter for the page cache and other programs.
+fn worker_memory_within(available: ByteCount) -> ByteCount {
+    const CLIENT_MEMORY: ByteCount = ByteCount::mib(128);
+    let bytes = available.0.saturating_sub(CLIENT_MEMORY.0) / 4 * 3;
+    ByteCount::mib(bytes >> 20).max(DEFAULT_MEMORY)
 }
 
 /// The cores that this process may use, after its affinity and its cgroup's quota.
