@@ -1,14 +1,13 @@
 //! Reading ahead.
 //!
 //! A *lane* is one sequence of a file's bytes, such as a column's chunks. It owns two blocks: while
-//! one is decoded, the scan's one reading thread fills the other. So memory is fixed, requests are
+//! one is decoded, one of the scan's reading threads fills the other. So memory is fixed, requests are
 //! large, and no byte is copied between the disk and the decoder.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
-use std::sync::{Arc, OnceLock, Weak};
-use std::thread;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use tidewater_machine::{ALIGN, DirectFile, Pages, Reservation, align_down, align_up};
@@ -17,6 +16,7 @@ use tidewater_model::{InputFile, TaskError};
 use crate::budget::Budget;
 use crate::open::{Open, ReadAt};
 use crate::prefetch::Prefetch;
+use crate::read_ahead::ReadAhead;
 use crate::stream::{LOOK_AHEAD, Stream, ends_early};
 use crate::trouble::{Result, corrupt};
 
@@ -24,7 +24,7 @@ use crate::trouble::{Result, corrupt};
 const LARGEST_BLOCK: usize = 1 << 20;
 /// Reading this much that is not needed costs less than another request.
 const SMALL_GAP: u64 = 32 << 10;
-/// Copying this much from the page cache costs less than waking the reading thread and being woken by it.
+/// Copying this much from the page cache costs less than waking a reading thread and being woken by it.
 const MAX_INLINE_READ: u64 = 256 << 10;
 /// Long enough for a read to fail over from one holder of a file to the others.
 const READ_PATIENCE: Duration = Duration::from_secs(60);
@@ -35,14 +35,6 @@ const CACHED_TAIL_BYTES: u64 = 16 << 10;
 /// Room before a block's bytes, for those of the block before that were not yet consumed.
 const HEADROOM: usize = ALIGN;
 const _: () = assert!(LOOK_AHEAD <= HEADROOM);
-
-struct Request {
-    /// Gone if the scan has ended meanwhile.
-    file: Weak<dyn ReadAt>,
-    bytes: Range<u64>,
-    buffer: Pages,
-    answer: SyncSender<Result<Block, TaskError>>,
-}
 
 struct Block {
     buffer: Pages,
@@ -59,40 +51,6 @@ impl Block {
     }
 }
 
-/// A reading thread, which starts with the first request and ends when the last clone of this does. A lane
-/// has one request out at most, and that bounds the queue.
-#[derive(Clone, Default)]
-pub(crate) struct ReadAhead(Arc<OnceLock<Result<Sender<Request>, TaskError>>>);
-
-impl ReadAhead {
-    fn submit(&self, request: Request) {
-        // A send that fails shows as an answer that never comes.
-        match self.0.get_or_init(Self::start) {
-            Ok(requests) => _ = requests.send(request),
-            Err(error) => _ = request.answer.send(Err(error.clone())),
-        }
-    }
-
-    fn start() -> Result<Sender<Request>, TaskError> {
-        let (requests, queue) = channel::<Request>();
-        let serve = move || {
-            for Request { file, bytes, buffer, answer } in queue {
-                let Some(file) = file.upgrade() else { continue };
-                let block = Block::read(&*file, bytes, buffer);
-                // No one listens if the lane was dropped.
-                let _ = answer.send(block);
-            }
-        };
-        let started = thread::Builder::new().name("read-ahead".into()).spawn(serve);
-        started.map_err(|error| TaskError::Local(format!("cannot start a thread: {error}")))?;
-        Ok(requests)
-    }
-
-    pub fn open(&self, file: &InputFile, open: &dyn Open) -> Result<OpenFile, TaskError> {
-        Ok(OpenFile { size: file.size.0, file: open.open(file)?, reader: self.clone(), tail: Arc::default() })
-    }
-}
-
 #[derive(Clone)]
 pub(crate) struct OpenFile {
     pub size: u64,
@@ -102,6 +60,10 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
+    pub fn new(file: &InputFile, open: &dyn Open, reader: &ReadAhead) -> Result<Self, TaskError> {
+        Ok(Self { size: file.size.0, file: open.open(file)?, reader: reader.clone(), tail: Arc::default() })
+    }
+
     /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
     pub fn hold_tail(&mut self, budget: &Budget) -> Result<&[u8]> {
         if self.tail.is_empty() {
@@ -260,7 +222,17 @@ impl Lane {
         } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
             let _ = self.answer.send(Block::read(&**file, bytes, buffer));
         } else {
-            reader.submit(Request { file: Arc::downgrade(file), bytes, buffer, answer: self.answer.clone() });
+            // The file is gone if the scan has ended meanwhile, and no one listens if the lane was dropped.
+            let file = Arc::downgrade(file);
+            let answer = self.answer.clone();
+            let read = move || {
+                if let Some(file) = file.upgrade() {
+                    let _ = answer.send(Block::read(&*file, bytes, buffer));
+                }
+            };
+            if let Err(error) = reader.submit(read) {
+                let _ = self.answer.send(Err(error));
+            }
         }
     }
 

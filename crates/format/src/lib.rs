@@ -22,6 +22,7 @@ mod open;
 mod parallel;
 mod parquet;
 mod prefetch;
+mod read_ahead;
 mod sample;
 mod scan;
 mod schema;

@@ -43,7 +43,6 @@ impl Appetite {
     const TASTE: Self = Self { piece_bytes: SMALLEST_PIECE, ahead: 0 };
 }
 
-/// One thread at a time may read it.
 pub(crate) struct Prefetch(Arc<Shared>);
 
 struct Shared {
@@ -53,6 +52,8 @@ struct Shared {
     appetite: Appetite,
     state: Mutex<State>,
     arrival: Condvar,
+    /// Readers take turns, so that no piece gives up its place while it is being read.
+    reading: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -94,7 +95,15 @@ impl Prefetch {
         let pieces = cut(wanted, object.size, align_up(share).clamp(SMALLEST_PIECE, appetite.piece_bytes));
         let state = Mutex::new(State { pieces, ..State::default() });
         let checksums = BlockChecksums::for_new_file();
-        Ok(Self(Arc::new(Shared { object, file, checksums, appetite, state, arrival: Condvar::new() })))
+        Ok(Self(Arc::new(Shared {
+            object,
+            file,
+            checksums,
+            appetite,
+            state,
+            arrival: Condvar::new(),
+            reading: Mutex::new(()),
+        })))
     }
 
     /// Reads the first of these bytes, as far as one piece has them, and says where that was. `buffer`
@@ -154,6 +163,7 @@ impl Prefetch {
 
 impl ReadAt for Prefetch {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let _turn = self.0.reading.lock();
         let mut next = bytes.start;
         while next < bytes.end {
             let skipped = (align_down(next) - align_down(bytes.start)) as usize;

@@ -12,10 +12,11 @@ use tidewater_model::{Failure, Folders, Format, Input, InputFile, Split, TaskErr
 use crate::budget::Budget;
 use crate::csv::CsvSlice;
 use crate::folders;
-use crate::lane::{OpenFile, ReadAhead};
+use crate::lane::OpenFile;
 use crate::open::Open;
 use crate::parallel::in_parallel;
 use crate::parquet::ParquetSlice;
+use crate::read_ahead::ReadAhead;
 use crate::trouble::Result;
 
 /// A small object takes one request to read, so this many are asked for together.
@@ -256,14 +257,14 @@ impl Slices {
         if self.opened.is_empty() && file.is_far() {
             let next = self.waiting.as_slice().iter().map(|(file, _)| file);
             let with_tail = |file| -> Result<OpenFile> {
-                let mut opened = read_ahead.open(file, open)?;
+                let mut opened = OpenFile::new(file, open, read_ahead)?;
                 opened.hold_tail(&self.budget)?;
                 Ok(opened)
             };
             self.opened =
                 in_parallel([file].into_iter().chain(next).take(OBJECTS_AT_ONCE), with_tail)?.into();
         }
-        Ok(self.opened.pop_front().map_or_else(|| read_ahead.open(file, open), Ok)?)
+        Ok(self.opened.pop_front().map_or_else(|| OpenFile::new(file, open, read_ahead), Ok)?)
     }
 
     fn batch(&mut self, Columns { rows, arrays }: Columns) -> Result<RecordBatch, TaskError> {

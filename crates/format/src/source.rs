@@ -9,11 +9,12 @@ use tidewater_model::{ByteCount, Failure, Folders, Format, Input, InputFile};
 use crate::budget::Budget;
 use crate::csv::{self, Evidence};
 use crate::folders;
-use crate::lane::{OpenFile, ReadAhead};
+use crate::lane::OpenFile;
 use crate::listing::list;
 use crate::open::{Open, Paths};
 use crate::parallel::{THREADS, in_parallel};
 use crate::parquet::Footer;
+use crate::read_ahead::ReadAhead;
 use crate::scan::Sieve;
 use crate::trouble::{Result, Trouble, for_good, retry_local};
 
@@ -229,7 +230,8 @@ fn each_file<T: Send>(
         let (read_ahead, budget) = (ReadAhead::default(), Budget::for_a_glance());
         let one = |file: &InputFile| {
             retry_local(|| {
-                read(read_ahead.open(file, open)?, &budget).map_err(|error| error.in_file(&file.name()))
+                read(OpenFile::new(file, open, &read_ahead)?, &budget)
+                    .map_err(|error| error.in_file(&file.name()))
             })
         };
         share.iter().map(one).collect::<Result<Vec<T>, _>>()
