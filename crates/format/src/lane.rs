@@ -67,23 +67,26 @@ impl OpenFile {
     /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
     pub fn hold_tail(&mut self, budget: &Budget) -> Result<&[u8]> {
         if self.tail.is_empty() {
-            let mut bytes = self.size.saturating_sub(TAIL_BYTES)..self.size;
-            if bytes.start > 0 && self.file.is_cached(&bytes) {
-                bytes.start = self.size - CACHED_TAIL_BYTES;
-            }
-            let mut tail = Vec::new();
-            let count = (bytes.end - bytes.start) as usize;
-            match self.file.object() {
+            *self = match self.file.object() {
                 // Its reads have deadlines of their own, and can so be made side by side.
                 Some(object) => {
-                    tail.resize(count, 0);
-                    object.read(bytes.start, &mut tail).map_err(TaskError::from)?;
+                    let mut tail = vec![0; self.size.min(TAIL_BYTES) as usize];
+                    object.read(self.size - tail.len() as u64, &mut tail).map_err(TaskError::from)?;
+                    Self { tail: Arc::new(tail), ..self.clone() }
                 }
-                None => self.lane(bytes, 4 * TAIL_BYTES as usize, budget)?.append_to(&mut tail, count)?,
-            }
-            self.tail = Arc::new(tail);
+                None => self.request_tail(budget)?.wait()?,
+            };
         }
         Ok(&self.tail)
+    }
+
+    /// Starts to read the file's last bytes.
+    pub fn request_tail(&self, budget: &Budget) -> Result<PendingTail> {
+        let mut bytes = self.size.saturating_sub(TAIL_BYTES)..self.size;
+        if bytes.start > 0 && self.file.is_cached(&bytes) {
+            bytes.start = self.size - CACHED_TAIL_BYTES;
+        }
+        Ok(PendingTail { lane: self.lane_over([bytes.clone()], 4 * TAIL_BYTES as usize, budget)?, bytes })
     }
 
     /// The same file, for lanes that will be over these ranges. In S3, those are fetched well ahead.
@@ -140,6 +143,22 @@ impl OpenFile {
         };
         lane.request(first);
         Ok(lane)
+    }
+}
+
+/// A file whose last bytes are being read.
+pub(crate) struct PendingTail {
+    lane: Lane,
+    bytes: Range<u64>,
+}
+
+impl PendingTail {
+    /// Returns the file, which then holds its tail.
+    pub fn wait(mut self) -> Result<OpenFile> {
+        let mut tail = Vec::new();
+        self.lane.enter(self.bytes.clone())?;
+        self.lane.append_to(&mut tail, (self.bytes.end - self.bytes.start) as usize)?;
+        Ok(OpenFile { tail: Arc::new(tail), ..self.lane.file })
     }
 }
 

@@ -12,7 +12,7 @@ use tidewater_model::{Failure, Folders, Format, Input, InputFile, Split, TaskErr
 use crate::budget::Budget;
 use crate::csv::CsvSlice;
 use crate::folders;
-use crate::lane::OpenFile;
+use crate::lane::{OpenFile, PendingTail};
 use crate::open::Open;
 use crate::parallel::in_parallel;
 use crate::parquet::ParquetSlice;
@@ -164,6 +164,8 @@ pub(crate) struct Slices {
     read_ahead: ReadAhead,
     /// The next files, where they were opened before their turn.
     opened: VecDeque<OpenFile>,
+    /// The next file on a disk, whose footer is read while the current one is decoded.
+    next_footer: Option<PendingTail>,
     logical: SchemaRef,
     folder_columns: Vec<String>,
     /// For each column that is in the names of folders, its value in the current file.
@@ -191,6 +193,7 @@ impl Slices {
             name: String::new(),
             read_ahead: ReadAhead::default(),
             opened: VecDeque::new(),
+            next_footer: None,
             folder_columns: folders.columns.clone(),
             from_folders: Vec::new(),
             sieve: None,
@@ -249,10 +252,25 @@ impl Slices {
         });
         let slice = ParquetSlice::open(file, bytes, &in_file, sieve.as_ref().map(|it| it as _), budget)?;
         self.pruned_row_groups += slice.pruned_row_groups;
+        self.next_footer = self.request_next_footer(open);
         Ok(Box::new(slice))
     }
 
+    /// A failure is met again, and reported, when it is that file's turn.
+    fn request_next_footer(&self, open: &dyn Open) -> Option<PendingTail> {
+        /// A scan of more columns may need all of its memory for them.
+        const MAX_COLUMNS: usize = 32;
+        let (file, _) = self.waiting.as_slice().first()?;
+        if !self.budget.reads_on || file.is_far() || self.logical.fields().len() > MAX_COLUMNS {
+            return None;
+        }
+        OpenFile::new(file, open, &self.read_ahead).ok()?.request_tail(&self.budget).ok()
+    }
+
     fn open_file(&mut self, file: &InputFile, open: &dyn Open) -> Result<OpenFile> {
+        if let Some(pending) = self.next_footer.take() {
+            return pending.wait();
+        }
         let read_ahead = &self.read_ahead;
         if self.opened.is_empty() && file.is_far() {
             let next = self.waiting.as_slice().iter().map(|(file, _)| file);
