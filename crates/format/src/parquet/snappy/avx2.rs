@@ -69,7 +69,9 @@ impl Tags {
     fn parse(&mut self, window: &[u8; REACH]) {
         let all = |byte: u8| _mm256_set1_epi8(byte as i8);
         for at in (0..PARSED).step_by(VECTOR) {
-            let [tag, first, second] = [0, 1, 2].map(|ahead| load(&window[at + ahead..]));
+            let tag = load(&window[at..]);
+            let first = load(&window[at + 1..]);
+            let second = load(&window[at + 2..]);
             let kind = _mm256_and_si256(tag, all(3));
             let is_literal = _mm256_cmpeq_epi8(kind, all(0));
             let is_short_copy = _mm256_cmpeq_epi8(kind, all(1));
@@ -85,15 +87,17 @@ impl Tags {
                 _mm256_and_si256(_mm256_srli_epi16(tag, 5), all(7)),
                 is_short_copy,
             );
-            let [low, high] = [first, high].map(|byte| _mm256_andnot_si256(is_literal, byte));
+            let low = _mm256_andnot_si256(is_literal, first);
+            let high = _mm256_andnot_si256(is_literal, high);
             let is_low_enough =
                 _mm256_or_si256(is_literal, _mm256_cmpeq_epi8(_mm256_max_epu8(low, length), low));
             let overlaps = _mm256_andnot_si256(is_low_enough, _mm256_cmpeq_epi8(high, all(0)));
             let is_long =
                 _mm256_or_si256(_mm256_cmpgt_epi8(length, all(MOVE as u8)), _mm256_cmpeq_epi8(kind, all(3)));
             // All ones make `IRREGULAR`.
-            let [low, high] =
-                [low, high].map(|byte| _mm256_or_si256(byte, _mm256_or_si256(overlaps, is_long)));
+            let is_irregular = _mm256_or_si256(overlaps, is_long);
+            let low = _mm256_or_si256(low, is_irregular);
+            let high = _mm256_or_si256(high, is_irregular);
             let halves = [_mm256_unpacklo_epi8(low, high), _mm256_unpackhi_epi8(low, high)];
             store(&mut self.offsets[at..], _mm256_permute2x128_si256(halves[0], halves[1], 0x20));
             store(
@@ -106,8 +110,9 @@ impl Tags {
         for at in (0..WINDOW).step_by(VECTOR) {
             let size = load(&self.sizes[at..]);
             let next = _mm256_add_epi8(size, positions);
-            let [near, middle, far] =
-                [2, 18, 34].map(|ahead| _mm256_shuffle_epi8(load(&self.sizes[at + ahead..]), next));
+            let near = _mm256_shuffle_epi8(load(&self.sizes[at + 2..]), next);
+            let middle = _mm256_shuffle_epi8(load(&self.sizes[at + 18..]), next);
+            let far = _mm256_shuffle_epi8(load(&self.sizes[at + 34..]), next);
             let next_size = _mm256_blendv_epi8(near, middle, _mm256_cmpgt_epi8(next, all(15)));
             let next_size = _mm256_blendv_epi8(next_size, far, _mm256_cmpgt_epi8(next, all(31)));
             store(&mut self.pair_sizes[at..], _mm256_add_epi8(size, next_size));
