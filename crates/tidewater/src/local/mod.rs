@@ -307,10 +307,10 @@ pub fn size_for_one_query(size: Size) -> Size {
     }
 }
 
-/// Leaves room for the client and its planner, and a quarter for the page cache and other programs.
+/// Leaves a quarter for the page cache and other programs, and at least enough for the client.
 fn worker_memory_within(available: ByteCount) -> ByteCount {
-    const CLIENT_MEMORY: ByteCount = ByteCount::mib(128);
-    let bytes = available.0.saturating_sub(CLIENT_MEMORY.0) / 4 * 3;
+    const CLIENT_MEMORY: ByteCount = ByteCount::mib(96);
+    let bytes = available.0.saturating_sub(CLIENT_MEMORY.0.max(available.0 / 4));
     ByteCount::mib(bytes >> 20).max(DEFAULT_MEMORY)
 }
 

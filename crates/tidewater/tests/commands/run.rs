@@ -95,6 +95,14 @@ fn explain_needs_no_workers_and_analyze_adds_the_figures() {
 }
 
 #[test]
+fn with_no_size_given_one_worker_gets_the_whole_machine() {
+    let folder = scratch();
+    let sql = format!("EXPLAIN {TOTALS}");
+    let plan = tidewater(&["run", &sql, "--table", &trips(&folder)]).succeeded().stdout;
+    assert!(plan.contains("Cluster: 1 worker") && !plan.contains("each worker's 64 MiB"), "{plan}");
+}
+
+#[test]
 fn results_are_printed_in_each_format() {
     let cluster = Cluster::start(3);
     let table = trips(cluster.path(""));
