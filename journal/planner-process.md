@@ -36,9 +36,23 @@ build, on 32 cores with a load average of about 100. The plans were identical.
 | 192 million rows of Parquet, by path | 177 (150 to 199) | 174 (159 to 445) |
 | A cluster table of 16 million rows | 213 (165 to 260) | 267 (186 to 353) |
 
-**Left open.**
+## Limits on memory, and queries that do not aggregate
 
-- The gateway evaluates a query that does not aggregate in its own process. That keeps its place in `--max-queries`, but
-  cannot be stopped within a batch, and an abort there ends the gateway.
-- The planner has no memory limit. It is only the first choice of the out-of-memory killer.
-- Two slow samples hold both of a gateway's turns to sample until they are cancelled or time out.
+**The problem.** Three things were left open at first, and a second audit hit two of them. 12 KB of SQL, with 500 constants such as
+`repeat('x0', 150000)`, took a gateway to 1.9 GiB: the planner had no memory limit, and it sent the folded query to the gateway, which sent it
+back for the next step. Two slow samples held both of the gateway's turns to sample, and so blocked all aggregations. And the gateway
+evaluated a query that does not aggregate in its own process, where it could not be stopped within a batch.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to bound planning's memory | Count the bytes of constants; or `RLIMIT_DATA`, as for executors | The limit. Counting would miss the next cause, such as a regular expression or a sample. The parser's 256 MiB of stack would count although it is not touched, so the limit is raised by that much while the parser runs |
+| How to keep the gateway itself small | Limit the size of replies; or leave the query and its files in the child between steps | The second. The parent now gets only columns, rows and the finished plan |
+| Where to pick rows | A job with no exchange; or the planner process | The planner process, which could already read cluster tables. A job would write and replicate all rows before the first was sent, and would need a cluster for `SELECT 1` |
+| Turns to sample | Keep them but bound the wait; or drop them | Dropped. With a bounded wait they guarantee nothing. The bound is now `--max-queries` times `--planning-memory`, which is more than two samples took |
+
+The other options were only reasoned about. Executors and planners now share how they are started, their framing, and how their
+death is read (`machine/child.rs`).
+
+**A surprise.** The sample was thought to take about 100 MB at most. With 91 computed aggregates, the planner had 230 MiB resident,
+because only the sample's input was bounded, and not what is computed from it. Queries of several hundred aggregates would have hit the
+new limit, so the sample now has at most four million computed values.

@@ -26,11 +26,16 @@ pub enum Error {
 
 impl From<TaskError> for Error {
     fn from(error: TaskError) -> Self {
-        Self::Failed(match error {
-            TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
-            TaskError::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),
-            fault => Failure::new(FailureKind::Faults, fault.to_string()),
-        })
+        Self::Failed(failure_of(error))
+    }
+}
+
+/// What a failed read means to a client, which has nowhere else to try it.
+pub(crate) fn failure_of(error: TaskError) -> Failure {
+    match error {
+        TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
+        TaskError::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),
+        fault => Failure::new(FailureKind::Faults, fault.to_string()),
     }
 }
 

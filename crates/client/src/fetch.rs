@@ -9,9 +9,10 @@ use tidewater_format::{Open, Source, conform, decode_schema, scan};
 use tidewater_model::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
 use tidewater_sql::Sieve;
 
+use crate::error::failure_of;
 use crate::lease::Lease;
 use crate::upload::READER_MEMORY_PER_COLUMN;
-use crate::{Client, Result, no_table, wrong_reply};
+use crate::{Client, Planner, Result, no_table, wrong_reply};
 
 const READER_MEMORY: usize = 64 << 20;
 
@@ -66,10 +67,14 @@ impl Snapshot {
 
     /// The rows, in order. The iterator blocks, so drive it outside the runtime's own threads.
     pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        read(self.source(), None, self.client.remote.clone())
+        read(self.source(), None, self.client.remote.clone()).map(|batch| Ok(batch?))
     }
 
-    /// The snapshot as a query's input.
+    /// Makes the snapshot a query's input.
+    pub(crate) async fn open_in(&self, planner: &Planner) -> Result<()> {
+        planner.open_table(self.source(), self.client.remote.clone()).await
+    }
+
     pub(crate) fn source(&self) -> Source {
         let files = self.manifest.files.iter().map(|file| InputFile {
             location: Location::Stored { id: file.id, holders: file.holders.clone() },
@@ -90,7 +95,7 @@ pub(crate) fn read(
     source: Source,
     sieve: Option<Sieve>,
     open: Arc<dyn Open>,
-) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
     let Source { format, files, schema, folders } = source;
     let sieve = sieve.map(Arc::new);
     files.into_iter().flat_map(move |file| {
@@ -107,6 +112,7 @@ pub(crate) fn read(
         if let Some(sieve) = sieve.clone() {
             scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
         }
-        scan.spilling_to(&std::env::temp_dir()).map(move |batch| Ok(conform(&batch?, &schema)?))
+        scan.spilling_to(&std::env::temp_dir())
+            .map(move |batch| conform(&batch.map_err(failure_of)?, &schema))
     })
 }

@@ -36,7 +36,7 @@ use tokio::runtime::Handle;
 pub use error::{Error, Result};
 pub use fetch::Snapshot;
 pub use output::Output;
-pub use planner::{PLANNER_ARGUMENT, Planner, planner_main};
+pub use planner::{PLANNER_ARGUMENT, Planner, PlannerLimits, StatementKind, planner_main};
 pub use query::{JobName, Options, Prepared, Query, unix_ms};
 pub use table::Table;
 pub use table_names::check_table_names;

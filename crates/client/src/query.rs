@@ -1,19 +1,18 @@
 //! From SQL to an accepted job.
 
-use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use tidewater_control::protocol::{
     Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
 };
-use tidewater_format::{Allowed, Open, Source};
+use tidewater_format::Allowed;
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
 use tidewater_plan::{Estimate, Overrides, Planned};
 use tidewater_scans::Night;
-use tidewater_sql::{Explain, Statement};
+use tidewater_sql::Explain;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::planner::JobRequest;
+use crate::planner::{Binding, JobRequest};
 use crate::retry::fingerprint;
 use crate::table_names::{find, find_path};
 use crate::{Client, Planner, Result, Snapshot, wrong_reply};
@@ -40,15 +39,12 @@ pub struct Query {
     table: String,
     /// None if the table is to be found in the cluster.
     bound: Option<Bound>,
-    /// For a table that is given by its path.
-    allowed: Allowed,
     planner: Planner,
 }
 
-/// A statement, and the files whose columns it was checked against.
+/// A statement that the planner has checked against its files, and holds.
 struct Bound {
-    source: Source,
-    statement: Statement,
+    explain: Explain,
     /// None for a cluster table.
     path: Option<String>,
     state: InputState,
@@ -87,12 +83,12 @@ impl Query {
         let table = planner.table_name(&sql).await?;
         let bound = match find_path(&paths, &table)? {
             Some(path) => {
-                let (source, statement, state) = planner.bind_path(&sql, path, &allowed).await?;
-                Some(Bound { source, statement, path: Some(path.into()), state })
+                let Binding { explain, state, .. } = planner.bind_path(&sql, path, &allowed).await?;
+                Some(Bound { explain, path: Some(path.into()), state })
             }
             None => None,
         };
-        Ok(Self { sql, table, bound, allowed, planner })
+        Ok(Self { sql, table, bound, planner })
     }
 
     /// The name of the table that it reads, unless that was given by its path.
@@ -107,7 +103,7 @@ impl Query {
 
     /// Whether it is known to be an EXPLAIN that runs nothing and reads no cluster table.
     pub fn needs_no_cluster(&self) -> bool {
-        self.bound.as_ref().is_some_and(|bound| matches!(bound.statement.explain, Explain::Plan))
+        self.bound.as_ref().is_some_and(|bound| matches!(bound.explain, Explain::Plan))
     }
 
     /// Plans for workers that need not exist.
@@ -118,38 +114,35 @@ impl Query {
         options: Options,
     ) -> Result<Planned> {
         let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
-        self.plan(bound, None, workers, speeds, false, options).await
+        self.plan(bound, workers, speeds, false, options).await
     }
 
     async fn plan(
         self,
         bound: Bound,
-        table_files: Option<Arc<dyn Open>>,
         workers: Vec<Member>,
         speeds: Speeds,
         is_encrypted: bool,
         options: Options,
     ) -> Result<Planned> {
-        if options.overrides.input_size.is_some() && bound.statement.explain != Explain::Plan {
+        if options.overrides.input_size.is_some() && bound.explain != Explain::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
         let request = JobRequest {
             sql: self.sql,
-            query: bound.statement.query,
-            allowed: self.allowed,
             workers,
             speeds,
             is_encrypted,
             destination: options.destination,
             overrides: options.overrides,
         };
-        self.planner.plan_job(request, bound.source, table_files).await
+        self.planner.plan_job(request).await
     }
 
     async fn bind_to_table(&self, snapshot: &Snapshot) -> Result<Bound> {
-        let source = snapshot.source();
-        let statement = self.planner.plan_statement(&self.sql, &source.schema).await?;
-        Ok(Bound { source, statement, path: None, state: InputState::Table(snapshot.version) })
+        snapshot.open_in(&self.planner).await?;
+        let explain = self.planner.bind(&self.sql).await?;
+        Ok(Bound { explain, path: None, state: InputState::Table(snapshot.version) })
     }
 }
 
@@ -191,10 +184,10 @@ impl Client {
         if workers.is_empty() {
             return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
         }
-        let explain = bound.statement.explain;
+        let explain = bound.explain;
         let fingerprint = fingerprint(&query.sql, bound.path.as_deref(), bound.state, &options);
         let is_encrypted = self.leader.dialer.credentials().is_some();
-        let planning = query.plan(bound, Some(self.remote.clone()), workers, speeds, is_encrypted, options);
+        let planning = query.plan(bound, workers, speeds, is_encrypted, options);
         let planned = match &input {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,

@@ -1,21 +1,19 @@
-//! A table of either kind, to look at its columns or to read it here without a job.
+//! A table of either kind, to look at its columns or to pick its rows without a job.
 
-use std::sync::Arc;
-
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use tidewater_format::{Allowed, Open, Paths, Source};
-use tidewater_sql::Sieve;
+use tidewater_format::Allowed;
+use tidewater_model::ByteCount;
 
-use crate::fetch::read;
 use crate::table_names::find_path;
 use crate::{Client, Planner, Result, Snapshot};
 
-pub struct Table {
-    source: Source,
-    open: Arc<dyn Open>,
-    /// Keeps a cluster table's files.
-    snapshot: Option<Snapshot>,
+pub enum Table {
+    /// The planner that opened it has its files.
+    Outside {
+        schema: SchemaRef,
+        size: ByteCount,
+    },
+    Stored(Box<Snapshot>),
 }
 
 impl Client {
@@ -27,35 +25,40 @@ impl Client {
         allowed: &Allowed,
         planner: &Planner,
     ) -> Result<Table> {
-        if let Some(path) = find_path(paths, name)? {
-            let open = allowed.clone().guard(Arc::new(Paths));
-            return Ok(Table { source: planner.pin(path, allowed).await?, open, snapshot: None });
-        }
-        let snapshot = self.open_for_sql(name).await?;
-        Ok(Table { source: snapshot.source(), open: self.remote.clone(), snapshot: Some(snapshot) })
+        let Some(path) = find_path(paths, name)? else {
+            return Ok(Table::Stored(self.open_for_sql(name).await?.into()));
+        };
+        let (schema, size) = planner.open_path(path, allowed).await?;
+        Ok(Table::Outside { schema, size })
+    }
+}
+
+impl Planner {
+    /// Starts the selection that was described, over the table that it names. [`Planner::next_rows`] then gives
+    /// its rows.
+    pub async fn select(&self, table: Option<&Table>) -> Result<()> {
+        let size = match table {
+            None => ByteCount(0),
+            Some(Table::Outside { size, .. }) => *size,
+            Some(Table::Stored(snapshot)) => {
+                snapshot.open_in(self).await?;
+                ByteCount(snapshot.manifest().files.iter().map(|file| file.size.0).sum())
+            }
+        };
+        self.start_selection(size).await
     }
 }
 
 impl Table {
     pub fn schema(&self) -> SchemaRef {
-        self.source.schema.clone()
-    }
-
-    /// As [`Snapshot::batches`], for some of the columns, and without what the sieve rules out.
-    pub fn batches(
-        &self,
-        columns: SchemaRef,
-        sieve: Option<Sieve>,
-    ) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
-        let mut source = Source { schema: columns.clone(), ..self.source.clone() };
-        if let Some(sieve) = &sieve {
-            source.prune(&columns, &|extents| sieve.may_pass(extents));
+        match self {
+            Self::Outside { schema, .. } => schema.clone(),
+            Self::Stored(snapshot) => snapshot.schema(),
         }
-        read(source, sieve, self.open.clone())
     }
 
     pub async fn close(self) {
-        if let Some(snapshot) = self.snapshot {
+        if let Self::Stored(snapshot) = self {
             snapshot.close().await;
         }
     }

@@ -3,11 +3,9 @@
 //! The worker sends a [`Setup`] once, and a [`Launch`] for each attempt. The executor then sends
 //! [`Call`]s, one at a time, and ends with [`Call::Finished`]. Both ends are the same program.
 
-use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_format::Allowed;
 use tidewater_machine::{ALIGN, DISK_METER_BYTES};
@@ -102,26 +100,4 @@ impl Layout {
 /// Bounds what a broken executor can make its worker allocate. The largest calls list a task's buckets.
 pub fn max_call_bytes(memory: &MemoryPlan) -> usize {
     memory.task.as_usize() / 8
-}
-
-pub fn send<T: Serialize + ?Sized>(socket: &mut impl Write, message: &T) -> io::Result<()> {
-    let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
-    let length = u32::try_from(frame.len() - 4).map_err(io::Error::other)?;
-    frame[..4].copy_from_slice(&length.to_le_bytes());
-    socket.write_all(&frame)
-}
-
-pub fn receive<T: DeserializeOwned>(socket: &mut impl Read, max_bytes: usize) -> io::Result<T> {
-    let mut length = [0; 4];
-    socket.read_exact(&mut length)?;
-    let length = u32::from_le_bytes(length) as usize;
-    if length > max_bytes {
-        return Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("a message of {length} bytes is too long"),
-        ));
-    }
-    let mut frame = vec![0; length];
-    socket.read_exact(&mut frame)?;
-    postcard::from_bytes(&frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

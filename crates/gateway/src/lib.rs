@@ -10,10 +10,9 @@ mod token;
 mod web;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
-use tidewater_client::Client;
+use tidewater_client::{Client, PlannerLimits};
 use tidewater_format::Allowed;
 use tidewater_model::JobReport;
 
@@ -29,8 +28,8 @@ pub struct Gateway {
     pub allowed: Allowed,
     /// How many Flight SQL queries may be under way at once, from planning to the last row.
     pub most_queries: u16,
-    /// How long the planning of one query may take.
-    pub planning_timeout: Duration,
+    /// For the process in which each query is planned, and is answered if it needs no job.
+    pub planner_limits: PlannerLimits,
     /// Puts a report into words, so that EXPLAIN ANALYZE reads as it does on the command line.
     pub describe: fn(&JobReport) -> String,
 }

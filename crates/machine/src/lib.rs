@@ -8,6 +8,7 @@
 mod allowance;
 mod cancel;
 mod cgroup;
+pub mod child;
 pub mod crash;
 mod disk_meter;
 mod file;

@@ -140,7 +140,7 @@ fn set_soft_limit(resource: i32, value: u64) -> io::Result<()> {
 /// It is killed when the thread that started it ends, and is the first choice of the kernel's
 /// out-of-memory killer. It dumps no core. It ignores the signals that ask a whole process group to stop,
 /// because the parent may need it to finish its work first.
-pub fn become_disposable(name: &std::ffi::CStr) -> io::Result<()> {
+pub(crate) fn become_disposable(name: &std::ffi::CStr) -> io::Result<()> {
     // SAFETY: plain system calls on the calling process, and `name` is a valid C string.
     unsafe {
         if libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL) != 0 {

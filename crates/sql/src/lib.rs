@@ -36,7 +36,10 @@ mod string_conditions;
 
 pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};
 pub use footprint::Footprint;
-pub use plan::{CATALOG, Placeholders, Reading, SCHEMA, any_table_name, plan, plan_reading, table_name};
+pub use plan::{
+    CATALOG, PLANNING_STACK_BYTES, Placeholders, Reading, SCHEMA, any_table_name, plan, plan_reading,
+    table_name,
+};
 pub use query::{Explain, Query, Statement};
 pub use selection::Selection;
 pub use sieve::Sieve;

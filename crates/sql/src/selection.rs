@@ -1,18 +1,16 @@
 //! A query that only picks rows and computes columns, such as `SELECT * FROM totals WHERE level = 5`.
 //!
-//! It has nothing to exchange, so it needs no job: whoever reads the table applies it to each batch.
+//! It has nothing to exchange, so it needs no job: the client's planner process applies it to each batch.
 
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use serde::{Deserialize, Serialize};
 use tidewater_model::Failure;
 
 use crate::{GroupEvaluator, Query, RowEvaluator, Sieve};
 
 /// Planned as its SELECT DISTINCT would be, and evaluated as if each row were a group.
-#[derive(Serialize, Deserialize)]
 pub struct Selection(pub(crate) Query);
 
 impl Selection {
@@ -30,13 +28,12 @@ impl Selection {
         self.0.result_schema()
     }
 
-    /// Takes batches in their logical types, and no more of them than LIMIT needs. `emit` is called at
-    /// least once for each, if only with no rows, so that it can call a long search off.
-    pub fn apply<E: From<Failure>>(
+    /// Takes batches in their logical types, and no more of them than LIMIT needs.
+    pub fn apply(
         &self,
-        mut batches: impl Iterator<Item = Result<RecordBatch, E>>,
-        mut emit: impl FnMut(RecordBatch) -> Result<(), E>,
-    ) -> Result<(), E> {
+        mut batches: impl Iterator<Item = Result<RecordBatch, Failure>>,
+        mut emit: impl FnMut(RecordBatch) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         let query = &self.0;
         let (filter, select) = (RowEvaluator::new(query)?, GroupEvaluator::new(query)?);
         let wanted = query.offset..query.limit.map_or(u64::MAX, |limit| query.offset + limit);

@@ -33,6 +33,7 @@ fn main() -> ExitCode {
     }
     if std::env::args_os().skip(1).eq([tidewater_client::PLANNER_ARGUMENT]) {
         tidewater_machine::keep_spare_pages(CLIENT_SPARE_PAGES);
+        tidewater_executor::Allocator::abort_on_failure();
         return tidewater_client::planner_main();
     }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);

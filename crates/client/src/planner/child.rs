@@ -1,26 +1,30 @@
-//! The planner process. Its standard input is the socket to its parent.
+//! The planner process.
 
 use std::collections::HashMap;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::ops::Range;
-use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tidewater_format::{Open, Paths, ReadAt, Source, decode_schema, pin_for};
-use tidewater_machine::{DirectFile, process};
-use tidewater_model::{Failure, InputFile, Location, TaskError};
+use tidewater_format::{Allowed, Open, Paths, ReadAt, Source, decode_schema, encode_schema, pin_for};
+use tidewater_machine::{DirectFile, child, process};
+use tidewater_model::{ByteCount, Failure, Folders, Format, InputFile, TaskError};
 use tidewater_plan::Planned;
-use tidewater_sql::{Sieve, Statement};
+use tidewater_sql::{PLANNING_STACK_BYTES, Reading, Sieve};
 
-use super::protocol::{JobRequest, LENGTH_BYTES, PinnedSource, Step, ToChild, ToParent, decode, encode};
+use super::protocol::{Binding, JobRequest, StatementKind, Step, ToChild, ToParent, encode_batch};
 use crate::InputState;
 use crate::retry::digest_files;
+
+/// The batches of a selection that may wait to be asked for, so that reading goes on while the parent sends.
+const BATCHES_AHEAD: usize = 1;
 
 /// Runs steps until the parent hangs up.
 pub fn main() -> ExitCode {
@@ -35,96 +39,204 @@ pub fn main() -> ExitCode {
 
 /// This thread only receives, so it notices that the parent has gone whatever a step is doing.
 fn serve() -> io::Result<()> {
-    process::become_disposable(c"tidewater-plan")?;
-    let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut socket = child::attach(c"tidewater-plan")?;
     let parent = Arc::new(Parent {
         socket: Mutex::new(socket.try_clone()?),
         next_read_id: AtomicU64::new(0),
         pending_reads: Mutex::default(),
     });
-    // Fails unless it is a socket.
-    socket.local_addr()?;
-    loop {
-        let mut length = [0; LENGTH_BYTES];
-        socket.read_exact(&mut length)?;
-        let mut body = vec![0; u64::from_le_bytes(length) as usize];
-        socket.read_exact(&mut body)?;
-        match decode(body)? {
-            (ToChild::Run(step), _) => {
-                let parent = parent.clone();
-                thread::Builder::new()
-                    .spawn(move || parent.send(&ToParent::Finished, &run(step, &parent)))?;
-            }
-            (ToChild::Bytes { id, outcome }, bytes) => {
-                let reader = parent.pending_reads.lock().remove(&id).expect("each read is answered once");
-                let _ = reader.send(outcome.map(|()| bytes));
-            }
+    let (steps, pending_steps) = mpsc::channel();
+    let mut session =
+        Session { parent: parent.clone(), memory: ByteCount(0), input: None, reading: None, rows: None };
+    thread::Builder::new().spawn(move || {
+        for (step, memory) in pending_steps {
+            session.memory = memory;
+            session.limit_memory(0);
+            let reply = session.run(step);
+            session.parent.send(&ToParent::Finished(reply));
         }
-    }
-}
-
-fn run(step: Step, parent: &Arc<Parent>) -> Vec<u8> {
-    fn reply(outcome: Result<impl Serialize, Failure>) -> Vec<u8> {
-        postcard::to_stdvec(&outcome).expect("plain data")
-    }
-    match step {
-        Step::TableName { sql } => reply(tidewater_sql::table_name(&sql)),
-        Step::AnyTableName { sql } => reply(tidewater_sql::any_table_name(&sql)),
-        Step::PlanStatement { sql, schema } => {
-            reply(decode_schema(&schema).and_then(|schema| tidewater_sql::plan(&sql, &schema)))
-        }
-        Step::PlanReading { sql, schema } => {
-            reply(decode_schema(&schema).and_then(|schema| tidewater_sql::plan_reading(&sql, &schema)))
-        }
-        Step::Pin { path, allowed } => {
-            let pinned =
-                pin_for(&path, &*allowed.guard(Arc::new(Paths)), |source| Ok(((), source.schema.clone())));
-            reply(pinned.map(|(source, ())| PinnedSource::from(source)))
-        }
-        Step::BindPath { sql, path, allowed } => {
-            reply(bind_path(&sql, &path, &*allowed.guard(Arc::new(Paths))))
-        }
-        Step::PlanJob(request, source) => reply(plan_job(*request, source, parent)),
-    }
-}
-
-fn bind_path(
-    sql: &str,
-    path: &str,
-    open: &dyn Open,
-) -> Result<(PinnedSource, Statement, InputState), Failure> {
-    let (source, (statement, listed)) = pin_for(path, open, |source| {
-        let listed = digest_files(&source.files);
-        let statement = tidewater_sql::plan(sql, &source.schema)?;
-        if let Some(sieve) = Sieve::new(&statement.query) {
-            source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
-        }
-        let used = statement.query.columns();
-        Ok(((statement, listed), used))
     })?;
-    let state = match source.files.len() as u64 + source.folders.pruned_files {
-        0 => InputState::Absent,
-        _ => InputState::Files { listed, read: digest_files(&source.files) },
-    };
-    Ok((source.into(), statement, state))
+    loop {
+        match child::receive(&mut socket, usize::MAX)? {
+            ToChild::Run { step, memory } => steps.send((step, memory)).expect("a panic ends the process"),
+            ToChild::Bytes { id, outcome } => {
+                let reader = parent.pending_reads.lock().remove(&id).expect("each read is answered once");
+                let _ = reader.send(outcome);
+            }
+        }
+    }
 }
 
-fn plan_job(request: JobRequest, source: PinnedSource, parent: &Arc<Parent>) -> Result<Planned, Failure> {
-    let JobRequest { sql, query, allowed, workers, speeds, is_encrypted, destination, overrides } = request;
-    tidewater_plan::plan(tidewater_plan::Request {
-        sql: &sql,
-        query,
-        source: &Source::try_from(source)?,
-        open: &*allowed.guard(Arc::new(TableFiles(parent.clone()))),
-        workers: &workers,
-        speeds,
-        is_encrypted,
-        destination,
-        overrides,
-    })
+/// What the steps of one query leave for each other.
+struct Session {
+    parent: Arc<Parent>,
+    memory: ByteCount,
+    input: Option<(Source, Arc<dyn Open>)>,
+    reading: Option<Reading>,
+    /// A selection's encoded batches.
+    rows: Option<mpsc::Receiver<Result<Bytes, Failure>>>,
 }
 
-type ReadOutcome = Result<Vec<u8>, TaskError>;
+impl Session {
+    fn run(&mut self, step: Step) -> Bytes {
+        fn reply(outcome: Result<impl Serialize, Failure>) -> Bytes {
+            postcard::to_stdvec(&outcome).expect("plain data").into()
+        }
+        match step {
+            Step::TableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::table_name(&sql))),
+            Step::AnyTableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::any_table_name(&sql))),
+            Step::OpenPath { path, allowed } => reply(self.open_path(&path, allowed)),
+            Step::OpenTable { files, schema } => reply(self.open_table(files, &schema)),
+            Step::Describe { sql, schema } => reply(self.describe(&sql, &schema)),
+            Step::StartSelection => reply(self.start_selection()),
+            Step::NextRows => reply(self.next_rows()),
+            Step::Bind { sql } => reply(self.bind(&sql)),
+            Step::BindPath { sql, path, allowed } => reply(self.bind_path(&sql, &path, allowed)),
+            Step::PlanJob(request) => reply(self.plan_job(*request)),
+        }
+    }
+
+    fn limit_memory(&self, more: usize) {
+        let limit = self.memory.0.saturating_add(more as u64);
+        process::limit_private_memory(limit).expect("a process may change its own soft limit");
+    }
+
+    /// The parser's stack is large and hardly ever touched, but all of it would count against the limit.
+    fn with_sql_stack<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.limit_memory(PLANNING_STACK_BYTES);
+        let outcome = work();
+        self.limit_memory(0);
+        outcome
+    }
+
+    fn open_path(&mut self, path: &str, allowed: Allowed) -> Result<(Bytes, ByteCount), Failure> {
+        let open = allowed.guard(Arc::new(Paths));
+        let (source, ()) = pin_for(path, &*open, |source| Ok(((), source.schema.clone())))?;
+        let found = (encode_schema(&source.schema), size_of_files(&source.files));
+        self.input = Some((source, open));
+        Ok(found)
+    }
+
+    fn open_table(&mut self, files: Vec<InputFile>, schema: &[u8]) -> Result<(), Failure> {
+        let schema = decode_schema(schema)?;
+        let source = Source { format: Format::Parquet, files, schema, folders: Folders::default() };
+        self.input = Some((source, Arc::new(TableFiles(self.parent.clone()))));
+        Ok(())
+    }
+
+    fn describe(&mut self, sql: &str, schema: &[u8]) -> Result<(StatementKind, Bytes), Failure> {
+        let schema = decode_schema(schema)?;
+        let reading = self.with_sql_stack(|| tidewater_sql::plan_reading(sql, &schema))?;
+        Ok(match reading {
+            // A job's statement is planned again when it is bound.
+            Reading::Job(job) => (StatementKind::Job(job.explain), encode_schema(&job.query.result_schema())),
+            Reading::Selection(ref selection) => {
+                let result = encode_schema(&selection.result_schema());
+                self.reading = Some(reading);
+                (StatementKind::Selection, result)
+            }
+        })
+    }
+
+    fn start_selection(&mut self) -> Result<(), Failure> {
+        let Some(Reading::Selection(selection)) = self.reading.take() else { return Err(out_of_order()) };
+        let input = self.input.take();
+        let (sender, rows) = mpsc::sync_channel(BATCHES_AHEAD);
+        let select = move || {
+            let emit = |batch: RecordBatch| match batch.num_rows() {
+                0 => Ok(()),
+                _ => sender.send(encode_batch(&batch)).map_err(|_| out_of_order()),
+            };
+            let columns = selection.columns();
+            let outcome = match input {
+                Some((mut source, open)) => {
+                    let sieve = selection.sieve();
+                    if let Some(sieve) = &sieve {
+                        source.prune(&columns, &|extents| sieve.may_pass(extents));
+                    }
+                    selection
+                        .apply(crate::fetch::read(Source { schema: columns, ..source }, sieve, open), emit)
+                }
+                // A statement with no FROM reads one row of no columns.
+                None => {
+                    let one_row = RecordBatchOptions::new().with_row_count(Some(1));
+                    let row = RecordBatch::try_new_with_options(columns, Vec::new(), &one_row);
+                    selection.apply([row.map_err(|_| out_of_order())].into_iter(), emit)
+                }
+            };
+            let _ = outcome.map_err(|failure| sender.send(Err(failure)));
+        };
+        let started = thread::Builder::new().spawn(select);
+        started.map_err(|error| Failure::internal(format!("cannot start the query: {error}")))?;
+        self.rows = Some(rows);
+        Ok(())
+    }
+
+    /// The sender goes only once it has sent all rows or a failure, since a panic ends the process.
+    fn next_rows(&self) -> Result<Option<Bytes>, Failure> {
+        self.rows.as_ref().ok_or_else(out_of_order)?.recv().ok().transpose()
+    }
+
+    fn bind(&mut self, sql: &str) -> Result<tidewater_sql::Explain, Failure> {
+        let (source, _) = self.input.as_ref().ok_or_else(out_of_order)?;
+        let statement = self.with_sql_stack(|| tidewater_sql::plan(sql, &source.schema))?;
+        let explain = statement.explain;
+        self.reading = Some(Reading::Job(statement));
+        Ok(explain)
+    }
+
+    fn bind_path(&mut self, sql: &str, path: &str, allowed: Allowed) -> Result<Binding, Failure> {
+        self.input = None;
+        let open = allowed.guard(Arc::new(Paths));
+        let (source, (statement, listed)) = pin_for(path, &*open, |source| {
+            let listed = digest_files(&source.files);
+            let statement = self.with_sql_stack(|| tidewater_sql::plan(sql, &source.schema))?;
+            if let Some(sieve) = Sieve::new(&statement.query) {
+                source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
+            }
+            let used = statement.query.columns();
+            Ok(((statement, listed), used))
+        })?;
+        let state = match source.files.len() as u64 + source.folders.pruned_files {
+            0 => InputState::Absent,
+            _ => InputState::Files { listed, read: digest_files(&source.files) },
+        };
+        let csv_size = if source.format == Format::Csv { size_of_files(&source.files) } else { ByteCount(0) };
+        let binding = Binding { explain: statement.explain, state, csv_size };
+        self.input = Some((source, open));
+        self.reading = Some(Reading::Job(statement));
+        Ok(binding)
+    }
+
+    fn plan_job(&mut self, request: JobRequest) -> Result<Planned, Failure> {
+        let (Some(Reading::Job(statement)), Some((source, open))) = (self.reading.take(), self.input.take())
+        else {
+            return Err(out_of_order());
+        };
+        let JobRequest { sql, workers, speeds, is_encrypted, destination, overrides } = request;
+        tidewater_plan::plan(tidewater_plan::Request {
+            sql: &sql,
+            query: statement.query,
+            source: &source,
+            open: &*open,
+            workers: &workers,
+            speeds,
+            is_encrypted,
+            destination,
+            overrides,
+        })
+    }
+}
+
+fn size_of_files(files: &[InputFile]) -> ByteCount {
+    ByteCount(files.iter().map(|file| file.size.0).sum())
+}
+
+fn out_of_order() -> Failure {
+    Failure::internal("the planner was given a step without those that come before it")
+}
+
+type ReadOutcome = Result<Bytes, TaskError>;
 
 struct Parent {
     socket: Mutex<UnixStream>,
@@ -133,8 +245,8 @@ struct Parent {
 }
 
 impl Parent {
-    fn send(&self, message: &ToParent, payload: &[u8]) {
-        let frame = encode(message, payload).expect("plain data");
+    fn send(&self, message: &ToParent) {
+        let frame = child::encode(message).expect("plain data");
         self.socket.lock().write_all(&frame).expect("the parent kills the planner before it hangs up");
     }
 
@@ -142,20 +254,17 @@ impl Parent {
         let id = self.next_read_id.fetch_add(1, Ordering::Relaxed);
         let (sender, answer) = mpsc::channel();
         self.pending_reads.lock().insert(id, sender);
-        self.send(&ToParent::Read { id, file, bytes }, &[]);
+        self.send(&ToParent::Read { id, file, bytes });
         answer.recv().expect("a pending read is removed only to be answered")
     }
 }
 
-/// Opens the files of cluster tables, and objects in S3.
+/// Opens the files of a cluster table.
 struct TableFiles(Arc<Parent>);
 
 impl Open for TableFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        match file.location {
-            Location::Path { .. } | Location::Object { .. } => Paths.open(file),
-            Location::Stored { .. } => Ok(Arc::new(TableFile { parent: self.0.clone(), file: file.clone() })),
-        }
+        Ok(Arc::new(TableFile { parent: self.0.clone(), file: file.clone() }))
     }
 }
 

@@ -1,26 +1,30 @@
-//! The messages between a planner process and its parent.
-//!
-//! A frame is its length, a message, and then a payload of raw bytes, which may be empty.
+//! The messages between a planner process and its parent, which [`tidewater_machine::child`] carries.
 
-use std::io;
 use std::ops::Range;
 
-use serde::de::DeserializeOwned;
+use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_format::{Allowed, Source, decode_schema, encode_schema};
-use tidewater_model::{Destination, Failure, Folders, Format, InputFile, Member, Speeds, TaskError};
+use tidewater_format::Allowed;
+use tidewater_model::{ByteCount, Destination, Failure, InputFile, Member, Speeds, TaskError};
 use tidewater_plan::Overrides;
-use tidewater_sql::Query;
+use tidewater_sql::Explain;
 
-pub const LENGTH_BYTES: usize = size_of::<u64>();
+use crate::InputState;
 
 #[derive(Serialize, Deserialize)]
 pub enum ToChild {
-    Run(Step),
-    /// The answer to [`ToParent::Read`]. The payload is the bytes that were read.
+    Run {
+        step: Step,
+        memory: ByteCount,
+    },
+    /// The answer to [`ToParent::Read`].
     Bytes {
         id: u64,
-        outcome: Result<(), TaskError>,
+        outcome: Result<Bytes, TaskError>,
     },
 }
 
@@ -28,8 +32,8 @@ pub enum ToChild {
 pub enum ToParent {
     /// Asks for part of a cluster table's file. Many reads may be outstanding.
     Read { id: u64, file: InputFile, bytes: Range<u64> },
-    /// The payload is the step's `Result<T, Failure>`.
-    Finished,
+    /// The step's `Result<T, Failure>`.
+    Finished(Bytes),
 }
 
 /// Each is sent by the method of [`super::Planner`] that has its name.
@@ -37,19 +41,35 @@ pub enum ToParent {
 pub enum Step {
     TableName { sql: String },
     AnyTableName { sql: String },
-    PlanStatement { sql: String, schema: Vec<u8> },
-    PlanReading { sql: String, schema: Vec<u8> },
-    Pin { path: String, allowed: Allowed },
+    OpenPath { path: String, allowed: Allowed },
+    OpenTable { files: Vec<InputFile>, schema: Bytes },
+    Describe { sql: String, schema: Bytes },
+    StartSelection,
+    NextRows,
+    Bind { sql: String },
     BindPath { sql: String, path: String, allowed: Allowed },
-    PlanJob(Box<JobRequest>, PinnedSource),
+    PlanJob(Box<JobRequest>),
 }
 
-/// As [`tidewater_plan::Request`], without the input.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StatementKind {
+    Job(Explain),
+    /// It only picks rows, so the planner process answers it without a job.
+    Selection,
+}
+
+/// What the parent learns of a statement over a path.
+#[derive(Serialize, Deserialize)]
+pub struct Binding {
+    pub explain: Explain,
+    pub state: InputState,
+    pub csv_size: ByteCount,
+}
+
+/// As [`tidewater_plan::Request`], without the query and its input.
 #[derive(Serialize, Deserialize)]
 pub struct JobRequest {
     pub sql: String,
-    pub query: Query,
-    pub allowed: Allowed,
     pub workers: Vec<Member>,
     pub speeds: Speeds,
     pub is_encrypted: bool,
@@ -57,41 +77,17 @@ pub struct JobRequest {
     pub overrides: Overrides,
 }
 
-/// A [`Source`] with its schema encoded.
-#[derive(Serialize, Deserialize)]
-pub struct PinnedSource {
-    format: Format,
-    files: Vec<InputFile>,
-    schema: Vec<u8>,
-    folders: Folders,
+pub fn encode_batch(batch: &RecordBatch) -> Result<Bytes, Failure> {
+    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref()).map_err(unsendable)?;
+    writer.write(batch).map_err(unsendable)?;
+    Ok(writer.into_inner().map_err(unsendable)?.into())
 }
 
-impl From<Source> for PinnedSource {
-    fn from(Source { format, files, schema, folders }: Source) -> Self {
-        Self { format, files, schema: encode_schema(&schema).into(), folders }
-    }
+pub fn decode_batch(bytes: &[u8]) -> Result<RecordBatch, Failure> {
+    let batch = StreamReader::try_new(bytes, None).map_err(unsendable)?.next();
+    batch.ok_or_else(|| Failure::internal("the planner sent no rows"))?.map_err(unsendable)
 }
 
-impl TryFrom<PinnedSource> for Source {
-    type Error = Failure;
-
-    fn try_from(PinnedSource { format, files, schema, folders }: PinnedSource) -> Result<Self, Failure> {
-        Ok(Self { format, files, schema: decode_schema(&schema)?, folders })
-    }
-}
-
-pub fn encode(message: &impl Serialize, payload: &[u8]) -> io::Result<Vec<u8>> {
-    let mut frame = postcard::to_extend(message, vec![0; LENGTH_BYTES]).map_err(io::Error::other)?;
-    frame.extend_from_slice(payload);
-    let length = (frame.len() - LENGTH_BYTES) as u64;
-    frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-    Ok(frame)
-}
-
-/// Splits what follows a frame's length into the message and the payload.
-pub fn decode<T: DeserializeOwned>(mut body: Vec<u8>) -> io::Result<(T, Vec<u8>)> {
-    let (message, payload) = postcard::take_from_bytes(&body).map_err(io::Error::other)?;
-    let message_bytes = body.len() - payload.len();
-    body.drain(..message_bytes);
-    Ok((message, body))
+fn unsendable(error: ArrowError) -> Failure {
+    Failure::internal(format!("the planner's rows cannot be passed on: {error}"))
 }

@@ -1,6 +1,6 @@
 //! The global allocator: the system's, with two changes that a hard memory limit calls for.
 //!
-//! **A failed allocation is repeated without the spare pages, and then ends an executor.** Arrow and others ask
+//! **A failed allocation is repeated without the spare pages, and then ends a child process.** Arrow and others ask
 //! for some buffers fallibly, and report a refusal as an error of their own. The job would then fail with a misleading
 //! message, and the task would not be retried with smaller buffers.
 //!
@@ -20,8 +20,11 @@ static ABORTS_ON_FAILURE: AtomicBool = AtomicBool::new(false);
 /// A program that calls [`crate::main`] must make this its global allocator.
 pub struct Allocator;
 
-pub(super) fn abort_on_failure() {
-    ABORTS_ON_FAILURE.store(true, Relaxed);
+impl Allocator {
+    /// For a child process whose parent tells from its death that it ran out of memory.
+    pub fn abort_on_failure() {
+        ABORTS_ON_FAILURE.store(true, Relaxed);
+    }
 }
 
 #[inline]

@@ -5,10 +5,11 @@ use std::os::unix::net::UnixStream;
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
+use tidewater_machine::child;
 use tidewater_machine::{SharedMemory, SharedSlice};
 use tidewater_model::TaskError;
 
-use crate::protocol::{self, Call, Delivery, Layout};
+use crate::protocol::{Call, Delivery, Layout};
 
 /// Threads take turns to make calls. If the worker goes away during one, the process ends.
 pub struct Channel {
@@ -34,7 +35,7 @@ impl Channel {
 
     /// Makes a call that has no answer.
     pub fn notify(&self, call: &Call) {
-        or_exit(protocol::send(&mut *self.socket.lock(), call));
+        or_exit(child::send(&mut *self.socket.lock(), call));
     }
 
     pub fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, TaskError> {
@@ -72,7 +73,7 @@ impl Channel {
 }
 
 fn round_trip<T: DeserializeOwned>(socket: &mut UnixStream, call: &Call) -> Result<T, TaskError> {
-    or_exit(protocol::send(socket, call).and_then(|()| protocol::receive(socket, usize::MAX)))
+    or_exit(child::send(socket, call).and_then(|()| child::receive(socket, usize::MAX)))
 }
 
 fn or_exit<T>(outcome: std::io::Result<T>) -> T {

@@ -10,18 +10,17 @@ mod services;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
-use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use tidewater_engine::PreparedJob;
-use tidewater_machine::{SharedMemory, keep_spare_pages, process, spare_page_bytes};
+use tidewater_machine::{SharedMemory, child, keep_spare_pages, process, spare_page_bytes};
 use tidewater_model::{ByteCount, JobPlan, MemoryPlan, TaskError};
 
 pub use self::allocator::Allocator;
 use self::channel::Channel;
 use self::services::{RemoteServices, TableFiles};
-use crate::protocol::{self, Call, Launch, Layout, Setup};
+use crate::protocol::{Call, Launch, Layout, Setup};
 
 /// Runs attempts until the worker hangs up. Call it before any thread is started.
 pub fn main() -> ExitCode {
@@ -35,18 +34,11 @@ pub fn main() -> ExitCode {
 }
 
 fn serve() -> io::Result<()> {
-    process::become_disposable(c"tidewater-task")?;
-    allocator::abort_on_failure();
-    // A backtrace would load the program's symbols, for which there is no memory.
-    std::panic::set_hook(Box::new(|panic| {
-        eprintln!("{panic}");
-        std::process::abort();
-    }));
-
+    let mut socket = child::attach(c"tidewater-task")?;
+    Allocator::abort_on_failure();
     let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
     tidewater_machine::DiskUse::publish_in(shared.clone());
-    let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let Setup { memory, allowed, scratch } = protocol::receive(&mut socket, usize::MAX)?;
+    let Setup { memory, allowed, scratch } = child::receive(&mut socket, usize::MAX)?;
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
     let channel = Arc::new(Channel::new(socket, shared, Layout::new(&memory)));
@@ -55,7 +47,7 @@ fn serve() -> io::Result<()> {
     let mut last_stage = None;
     let mut socket = channel.lock();
     loop {
-        let Launch { task, is_new_plan, budget, limit } = protocol::receive(&mut *socket, usize::MAX)?;
+        let Launch { task, is_new_plan, budget, limit } = child::receive(&mut *socket, usize::MAX)?;
         if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
             // Spare pages count against the limit like any others, so they need no memory of their own.
             keep_spare_pages(limit.as_usize());
@@ -64,10 +56,8 @@ fn serve() -> io::Result<()> {
         if is_new_plan {
             // The old one goes first, so that two are never held at once.
             drop(job.take());
-            job = Some(CachedJob {
-                plan: Arc::new(protocol::receive(&mut *socket, usize::MAX)?),
-                prepared: None,
-            });
+            job =
+                Some(CachedJob { plan: Arc::new(child::receive(&mut *socket, usize::MAX)?), prepared: None });
         }
         drop(socket);
         process::limit_private_memory(limit.0)?;
@@ -78,7 +68,7 @@ fn serve() -> io::Result<()> {
             process::release_free_memory();
         }
         socket = channel.lock();
-        protocol::send(&mut *socket, &Call::Finished { outcome, spare_bytes: spare_page_bytes() as u64 })?;
+        child::send(&mut *socket, &Call::Finished { outcome, spare_bytes: spare_page_bytes() as u64 })?;
     }
 }
 

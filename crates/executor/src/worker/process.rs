@@ -1,14 +1,14 @@
 //! One executor's process: starting it, talking to it, watching it, and telling why it died.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::Child;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use tidewater_machine::child::{self, LastOutput, StandardError};
 use tidewater_machine::{Cancel, SharedMemory, process};
 use tidewater_model::{ByteCount, JobPlan, MemoryPlan, StageId, Task, TaskError, TaskStats};
 
@@ -29,7 +29,6 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 const THREAD_STACK_BYTES: usize = 256 << 10;
 /// An executor may keep this fraction of a task's memory allocated between tasks.
 const LEFTOVER_DIVISOR: u64 = 6;
-const MAX_CAUSE_BYTES: u64 = 1000;
 const SIGKILL: i32 = 9;
 
 /// Why an executor did not finish its attempt.
@@ -49,7 +48,7 @@ pub enum Death {
 pub struct Executor {
     child: Child,
     socket: UnixStream,
-    stderr: UnixStream,
+    stderr: StandardError,
     shared: SharedMemory,
     memory: MemoryPlan,
     scratch: PathBuf,
@@ -69,23 +68,14 @@ impl Executor {
     ) -> io::Result<Self> {
         std::fs::create_dir_all(&setup.scratch)?;
         let shared = SharedMemory::create(Layout::new(&setup.memory).transfers.end)?;
-        let (socket, its_socket) = UnixStream::pair()?;
+        let (mut command, socket, stderr) = child::command(crate::ARGUMENT)?;
         socket.set_read_timeout(Some(WATCH_INTERVAL))?;
         socket.set_write_timeout(Some(WATCH_INTERVAL))?;
-        // Nobody reads this until the executor has died, so writing to it must never block.
-        let (stderr, its_stderr) = UnixStream::pair()?;
-        stderr.set_nonblocking(true)?;
-        its_stderr.set_nonblocking(true)?;
-        // This path is the running program, even if its file has been replaced by another version.
-        let child = Command::new("/proc/self/exe")
-            .arg0("tidewater")
-            .arg(crate::ARGUMENT)
+        let child = command
             .env("RUST_MIN_STACK", THREAD_STACK_BYTES.to_string())
-            .env("RUST_BACKTRACE", "0")
-            .stdin(OwnedFd::from(its_socket))
             .stdout(shared.file().try_clone()?)
-            .stderr(OwnedFd::from(its_stderr))
             .spawn()?;
+        drop(command);
         monitor.add(child.id());
         let scratch = setup.scratch.clone();
         let executor = Self {
@@ -100,7 +90,7 @@ impl Executor {
             latest: None,
             spare_bytes: 0,
         };
-        protocol::send(&mut &executor.socket, setup)?;
+        child::send(&mut &executor.socket, setup)?;
         Ok(executor)
     }
 
@@ -149,12 +139,12 @@ impl Executor {
             verdict: None,
         };
         let mut converse = || -> io::Result<_> {
-            protocol::send(&mut socket, &Launch { task: task.clone(), is_new_plan, budget, limit })?;
+            child::send(&mut socket, &Launch { task: task.clone(), is_new_plan, budget, limit })?;
             if is_new_plan {
-                protocol::send(&mut socket, plan)?;
+                child::send(&mut socket, plan)?;
             }
             loop {
-                match protocol::receive(&mut socket, max_call_bytes)? {
+                match child::receive(&mut socket, max_call_bytes)? {
                     Call::Progress => {}
                     Call::Finished { outcome, spare_bytes } => {
                         self.spare_bytes = spare_bytes;
@@ -177,18 +167,12 @@ impl Executor {
             status = self.child.try_wait().ok().flatten();
             std::thread::sleep(Duration::from_millis(1));
         }
-        let mut stderr = Vec::new();
-        let _ = (&self.stderr).take(MAX_CAUSE_BYTES).read_to_end(&mut stderr);
-        let stderr = String::from_utf8_lossy(&stderr).split_whitespace().collect::<Vec<_>>().join(" ");
-        match status {
-            // The standard library prints this when an allocation fails, and then aborts.
-            _ if stderr.starts_with("memory allocation of") => Death::OutOfMemory,
-            // Arrow allocates its buffers itself, and panics when it cannot.
-            _ if stderr.contains("failed to allocate memory for layout") => Death::OutOfMemory,
-            _ if !stderr.is_empty() => Death::Crashed(stderr),
-            Some(status) if status.signal() == Some(SIGKILL) => Death::Killed,
-            Some(status) => Death::Crashed(status.to_string()),
-            None => Death::Crashed(error.to_string()),
+        match (self.stderr.read(), status) {
+            (LastOutput::OutOfMemory, _) => Death::OutOfMemory,
+            (LastOutput::Message(printed), _) => Death::Crashed(printed),
+            (_, Some(status)) if status.signal() == Some(SIGKILL) => Death::Killed,
+            (_, Some(status)) => Death::Crashed(status.to_string()),
+            (_, None) => Death::Crashed(error.to_string()),
         }
     }
 }

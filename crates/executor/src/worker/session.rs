@@ -52,7 +52,7 @@ fn require(is_valid: bool) -> Result<(), TaskError> {
 
 fn encode<T: Serialize>(answer: Result<T, TaskError>) -> Vec<u8> {
     let mut frame = Vec::new();
-    protocol::send(&mut frame, &answer).expect("plain data");
+    tidewater_machine::child::send(&mut frame, &answer).expect("plain data");
     frame
 }
 

@@ -1,18 +1,18 @@
 //! From SQL to rows that are ready to be read.
 //!
 //! An aggregation is a job, and its rows are its result's files. A query that only picks rows is
-//! applied here, to the table as it streams by. That also serves `SELECT 1`, over one row of no columns.
+//! answered by its planner process, as the table streams by. So the gateway itself evaluates no expression.
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
+use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    Client, Error, Explain, JobName, Options, Planner, Prepared, Query, Readable, Result, Snapshot, Table,
+    Client, Error, Explain, JobName, Options, Planner, Prepared, Query, Readable, Result, Snapshot,
+    StatementKind, Table,
 };
 use tidewater_model::{Destination, Failure, FailureKind, JobId, JobReport, JobState};
-use tidewater_sql::{Reading, Selection};
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
 
 use crate::Gateway;
 
@@ -22,14 +22,19 @@ const RESULT_COPIES: u8 = 3;
 /// A statement that has been checked against its table.
 pub struct Checked {
     sql: String,
-    reading: Reading,
+    kind: StatementKind,
+    result: SchemaRef,
     table: Option<Table>,
     planner: Planner,
 }
 
 pub enum Answer {
-    Result(Snapshot),
-    Selected(Box<Selection>, Option<Table>),
+    Result(Box<Snapshot>),
+    Selected {
+        planner: Planner,
+        schema: SchemaRef,
+        table: Option<Table>,
+    },
     /// What EXPLAIN says.
     Text(String),
 }
@@ -44,7 +49,7 @@ pub struct Job {
 impl Checked {
     /// Dropping the future stops the planning.
     pub async fn new(gateway: &Gateway, sql: String) -> Result<Self> {
-        let planner = Planner::new(gateway.planning_timeout);
+        let planner = Planner::new(gateway.planner_limits);
         let table = match planner.any_table_name(&sql).await? {
             Some(name) => {
                 Some(gateway.client.table(&name, &gateway.tables, &gateway.allowed, &planner).await?)
@@ -52,37 +57,33 @@ impl Checked {
             None => None,
         };
         let schema = table.as_ref().map_or_else(|| Schema::empty().into(), Table::schema);
-        let reading = planner.plan_reading(&sql, &schema).await?;
-        Ok(Self { sql, reading, table, planner })
+        let (kind, result) = planner.describe(&sql, &schema).await?;
+        Ok(Self { sql, kind, result, table, planner })
     }
 
     /// Gives the result's columns, and runs nothing.
     pub async fn describe(self) -> SchemaRef {
         close(self.table).await;
-        match self.reading {
-            Reading::Selection(selection) => selection.result_schema(),
-            Reading::Job(statement) if statement.explain == Explain::No => statement.query.result_schema(),
-            Reading::Job(_) => text_schema(),
+        match self.kind {
+            StatementKind::Selection | StatementKind::Job(Explain::No) => self.result,
+            StatementKind::Job(_) => text_schema(),
         }
     }
 
     /// Gives up once `abandoned` ends, but for a submission: dropping that half way could let the
-    /// cancellation overtake it. A turn of `planners` is held while the input is sampled.
+    /// cancellation overtake it.
     pub async fn answer(
         self,
         gateway: &Gateway,
-        planners: &Semaphore,
         job: &mut Job,
         abandoned: impl Future<Output = ()>,
     ) -> Result<Answer> {
-        if let Reading::Selection(selection) = self.reading {
-            return Ok(Answer::Selected(Box::new(selection), self.table));
+        if self.kind == StatementKind::Selection {
+            return Ok(Answer::Selected { planner: self.planner, schema: self.result, table: self.table });
         }
         close(self.table).await;
         let (client, mut abandoned) = (&gateway.client, std::pin::pin!(abandoned));
-        let turn = unless(&mut abandoned, async { Ok(planners.acquire().await) }).await?;
         let prepared = unless(&mut abandoned, prepare(gateway, self.sql, self.planner)).await?;
-        drop(turn);
         let (explain, explanation) = (prepared.explain, prepared.explanation().to_string());
         if explain == Explain::Plan {
             return Ok(Answer::Text(explanation));
@@ -91,7 +92,7 @@ impl Checked {
         job.submit(client, prepared).await?;
         let report = unless(&mut abandoned, job.follow(client)).await?;
         Ok(match explain {
-            Explain::No => Answer::Result(client.open(Readable::Result(job.name.id)).await?),
+            Explain::No => Answer::Result(client.open(Readable::Result(job.name.id)).await?.into()),
             _ => Answer::Text(format!("{explanation}\n{}", (gateway.describe)(&report))),
         })
     }
@@ -182,7 +183,7 @@ impl Answer {
     pub fn schema(&self) -> SchemaRef {
         match self {
             Self::Result(snapshot) => snapshot.schema(),
-            Self::Selected(selection, _) => selection.result_schema(),
+            Self::Selected { schema, .. } => schema.clone(),
             Self::Text(_) => text_schema(),
         }
     }
@@ -192,18 +193,23 @@ impl Answer {
         if let Self::Result(snapshot) = self { Some(snapshot.manifest().rows()) } else { None }
     }
 
-    /// Blocks while it reads, and holds one batch at a time.
-    pub fn read(&self, mut emit: impl FnMut(RecordBatch) -> Result<()>) -> Result<()> {
+    /// Blocks while it reads, and holds one batch at a time. A selection stops at once when `abandoned` ends.
+    pub fn read(
+        &self,
+        abandoned: impl Future<Output = ()>,
+        mut emit: impl FnMut(RecordBatch) -> Result<()>,
+    ) -> Result<()> {
         let misfit = |error: arrow::error::ArrowError| Error::from(Failure::internal(error.to_string()));
         match self {
             Self::Result(snapshot) => snapshot.batches().try_for_each(|batch| emit(batch?)),
-            Self::Selected(selection, Some(table)) => {
-                selection.apply(table.batches(selection.columns(), selection.sieve()), emit)
-            }
-            Self::Selected(selection, None) => {
-                let one_row = RecordBatchOptions::new().with_row_count(Some(1));
-                let row = RecordBatch::try_new_with_options(selection.columns(), Vec::new(), &one_row);
-                selection.apply([row.map_err(misfit)].into_iter(), emit)
+            Self::Selected { planner, table, .. } => {
+                let mut abandoned = std::pin::pin!(abandoned);
+                let runtime = Handle::current();
+                runtime.block_on(unless(&mut abandoned, planner.select(table.as_ref())))?;
+                while let Some(batch) = runtime.block_on(unless(&mut abandoned, planner.next_rows()))? {
+                    emit(batch)?;
+                }
+                Ok(())
             }
             Self::Text(text) => {
                 let lines = Arc::new(StringArray::from_iter_values(text.lines().collect::<Vec<_>>()));
@@ -215,7 +221,7 @@ impl Answer {
     pub async fn close(self) {
         match self {
             Self::Result(snapshot) => snapshot.close().await,
-            Self::Selected(_, table) => close(table).await,
+            Self::Selected { table, .. } => close(table).await,
             Self::Text(_) => {}
         }
     }

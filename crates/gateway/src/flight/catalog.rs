@@ -64,7 +64,7 @@ async fn tables(gateway: &Gateway, asked: &CommandGetTables) -> Result<Vec<(Stri
         if asked.include_schema
             && list(asked.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
-            let planner = Planner::new(gateway.planning_timeout);
+            let planner = Planner::new(gateway.planner_limits);
             match gateway.client.table(&entry.0, &gateway.tables, &gateway.allowed, &planner).await {
                 Ok(table) => {
                     entry.1 = table.schema();

@@ -2,7 +2,7 @@
 //!
 //! Each has a task of its own, which outlives the calls that it answers. A call may be dropped at any
 //! moment, and the task then still cancels the job and lets go of the result. It holds one of a fixed
-//! number of places from start to end, and that bounds the gateway's memory.
+//! number of places from start to end. That bounds the gateway's memory, and the number of its planners.
 //!
 //! Rows are read only as fast as the client takes them.
 
@@ -27,8 +27,6 @@ use super::answer::{Answer, Checked, Job, gone, unless};
 use super::status::{internal, status};
 use crate::Gateway;
 
-/// A sample of the input can take a hundred megabytes.
-const MOST_PLANNERS: usize = 2;
 /// How long a query waits for a place. Their number is bounded by that of the connections' requests.
 const PLACE_PATIENCE: Duration = Duration::from_secs(10);
 /// Drivers fetch at once.
@@ -45,7 +43,6 @@ const BETWEEN_SETTLINGS: Duration = Duration::from_secs(1);
 pub struct Queries {
     gateway: Arc<Gateway>,
     places: Arc<Semaphore>,
-    planners: Semaphore,
     unsettled: Semaphore,
     /// By ticket. Each holds a place.
     unfetched: Mutex<HashMap<Bytes, (SchemaRef, oneshot::Sender<Download>)>>,
@@ -69,7 +66,6 @@ impl Queries {
     pub fn new(gateway: Arc<Gateway>) -> Arc<Self> {
         Arc::new(Self {
             places: Arc::new(Semaphore::new(gateway.most_queries.into())),
-            planners: Semaphore::new(MOST_PLANNERS),
             unsettled: Semaphore::new(MOST_UNSETTLED),
             unfetched: Mutex::default(),
             gateway,
@@ -138,7 +134,7 @@ impl Queries {
         let mut job = Job::new();
         let answering = async {
             let checked = unless(caller.closed(), Checked::new(&self.gateway, sql)).await?;
-            checked.answer(&self.gateway, &self.planners, &mut job, caller.closed()).await
+            checked.answer(&self.gateway, &mut job, caller.closed()).await
         };
         let outcome = match answering.await {
             Ok(answer) => self.offer(answer, caller).await,
@@ -176,7 +172,8 @@ impl Queries {
             answer.close().await;
             return Err(gone());
         };
-        let (sent, answer) = blocking(move || Ok((answer.read(|batch| send(&rows, batch)), answer))).await?;
+        let (sent, answer) =
+            blocking(move || Ok((answer.read(rows.closed(), |batch| send(&rows, batch)), answer))).await?;
         let _ = outcome.send(sent.clone());
         answer.close().await;
         sent
@@ -186,7 +183,7 @@ impl Queries {
 /// Blocks until the client has room.
 fn send(rows: &mpsc::Sender<RecordBatch>, batch: RecordBatch) -> Result<()> {
     if batch.num_rows() == 0 {
-        return if rows.is_closed() { Err(gone()) } else { Ok(()) };
+        return Ok(());
     }
     Handle::current().block_on(rows.send_timeout(batch, READER_PATIENCE)).map_err(|error| match error {
         SendTimeoutError::Closed(_) => gone(),

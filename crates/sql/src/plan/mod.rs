@@ -31,7 +31,6 @@ use std::thread;
 
 use arrow::datatypes::Schema;
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err};
-use serde::{Deserialize, Serialize};
 use tidewater_model::Failure;
 
 pub use self::parameters::Placeholders;
@@ -40,12 +39,11 @@ use crate::compile::cause;
 use crate::{Explain, Selection, Statement};
 
 /// Enough to copy and drop the deepest tree that the longest query can make.
-const STACK_BYTES: usize = 256 << 20;
+pub const PLANNING_STACK_BYTES: usize = 256 << 20;
 const NO_TABLE: &str = "the query names no table: add FROM";
 const NO_AGGREGATE: &str = "a query that does not aggregate; add GROUP BY, an aggregate or DISTINCT";
 
 /// What it takes to answer a statement.
-#[derive(Serialize, Deserialize)]
 pub enum Reading {
     Job(Statement),
     Selection(Selection),
@@ -94,7 +92,7 @@ fn read(sql: &str, schema: &Schema) -> Result<Reading> {
 
 fn on_deep_stack<T: Send>(planning: impl FnOnce() -> Result<T> + Send) -> Result<T, Failure> {
     thread::scope(|scope| {
-        let planner = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, planning);
+        let planner = thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn_scoped(scope, planning);
         let planner =
             planner.map_err(|error| Failure::internal(format!("cannot start the planner: {error}")))?;
         let planned = planner.join().unwrap_or_else(|panic| resume_unwind(panic));

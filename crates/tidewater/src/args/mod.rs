@@ -11,6 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
+use tidewater_client::PlannerLimits;
 use tidewater_model::{ByteCount, JobId, MemoryPlan, Speeds, WorkerId};
 use tidewater_net::ClusterId;
 
@@ -299,7 +300,34 @@ pub struct Planning {
     /// How long the planning of a query may take before it is refused. CSV input adds 1 s for each 10 MiB
     #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
     #[arg(value_parser = humantime::parse_duration)]
-    pub planning_timeout: Duration,
+    planning_timeout: Duration,
+    /// The memory in which one query is planned [default: 512MiB in a gateway, and otherwise 8GiB]
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_PLANNING_MEMORY", value_parser = planning_memory)]
+    planning_memory: Option<ByteCount>,
+}
+
+impl Planning {
+    /// A gateway has many queries at once, from many users.
+    pub const GATEWAY_MEMORY: ByteCount = ByteCount::mib(512);
+    pub const CLIENT_MEMORY: ByteCount = ByteCount::mib(8 << 10);
+    /// The planner's threads take most of this.
+    const MIN_MEMORY: ByteCount = ByteCount::mib(128);
+
+    pub fn limits(&self, default_memory: ByteCount) -> PlannerLimits {
+        PlannerLimits {
+            timeout: self.planning_timeout,
+            memory: self.planning_memory.unwrap_or(default_memory),
+        }
+    }
+}
+
+fn planning_memory(text: &str) -> Result<ByteCount, String> {
+    match text.parse::<ByteCount>().map_err(|error| error.to_string())? {
+        memory if memory < Planning::MIN_MEMORY => {
+            Err(format!("planning needs at least {}", Planning::MIN_MEMORY))
+        }
+        memory => Ok(memory),
+    }
 }
 
 #[derive(Clone, Copy, Debug, Args)]

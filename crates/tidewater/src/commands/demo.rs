@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, JobName, Options, Overrides, Planner, Query};
+use tidewater_client::{Client, JobName, Options, Overrides, Planner, PlannerLimits, Query};
 use tidewater_model::Destination;
 use tidewater_scans::{Night, ROLLUP};
 
@@ -16,7 +16,8 @@ use crate::terminal::report::describe;
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print};
 
-const PLANNING_TIMEOUT: Duration = Duration::from_secs(300);
+const PLANNER_LIMITS: PlannerLimits =
+    PlannerLimits { timeout: Duration::from_secs(300), memory: crate::args::Planning::CLIENT_MEMORY };
 const ROWS_PER_FILE: u64 = 1_000_000;
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -65,7 +66,7 @@ async fn ask(
     let options = Options { destination, overrides: Overrides::default() };
     let prepared = interrupts
         .guard(async {
-            client.prepare(Query::check(sql, tables, Planner::new(PLANNING_TIMEOUT)).await?, options).await
+            client.prepare(Query::check(sql, tables, Planner::new(PLANNER_LIMITS)).await?, options).await
         })
         .await?;
     let name = JobName::new(None);

@@ -169,7 +169,7 @@ impl Running {
     }
 
     fn planner(&self) -> Planner {
-        Planner::new(self.args.planning.planning_timeout)
+        Planner::new(self.args.planning.limits(crate::args::Planning::CLIENT_MEMORY))
     }
 
     fn options(&self) -> Options {

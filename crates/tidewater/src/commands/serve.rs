@@ -42,7 +42,7 @@ pub async fn serve(args: Serve) -> Result<()> {
         tables: args.tables,
         allowed,
         most_queries: args.max_queries,
-        planning_timeout: args.planning.planning_timeout,
+        planner_limits: args.planning.limits(crate::args::Planning::GATEWAY_MEMORY),
         describe,
     };
     // The gateway starts even while its cluster is down, so wrong addresses may show only later.

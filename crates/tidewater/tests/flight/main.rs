@@ -55,6 +55,16 @@ fn planning_that_never_ends_or_crashes_fails_only_its_query() {
 }
 
 #[test]
+fn a_query_that_takes_too_much_memory_fails_alone_and_leaves_the_gateway_small() {
+    check(1, &["--max-queries", "1"], "planning", "exhausting");
+}
+
+#[test]
+fn slow_samples_do_not_delay_other_aggregations() {
+    check(1, &["--planning-timeout", "1h"], "planning", "crowding");
+}
+
+#[test]
 fn a_large_result_streams_in_bounded_memory_and_is_released() {
     check(3, &[], "lifetimes", "streaming");
 }

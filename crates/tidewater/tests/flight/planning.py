@@ -1,4 +1,4 @@
-"""Planning that never ends, or crashes. The gateway has one place, so each step shows that the last gave it back."""
+"""Queries that never end, crash or take all memory. With one place, each step shows that the last gave it back."""
 
 import contextlib
 import subprocess
@@ -11,6 +11,7 @@ from rig import GATEWAY_PID, connect, raises, rows, same, write_outside
 
 CONSTANT = "SELECT count(*) FROM outside WHERE n < misbehave('loop')"
 SAMPLED = "SELECT sum(misbehave(how)) FROM outside"
+SELECTED = "SELECT misbehave(how) FROM outside"
 
 
 def planners():
@@ -35,7 +36,7 @@ def cancelling():
     prepared = "rig.rows(connection, {!r})"
     direct = "c = connection.cursor(); s = c.adbc_statement; s.set_sql_query({!r}); s.execute_query()"
     with connect() as connection:
-        for call in [prepared.format(CONSTANT), direct.format(CONSTANT), prepared.format(SAMPLED)]:
+        for call in [prepared.format(CONSTANT), direct.format(CONSTANT), prepared.format(SAMPLED), prepared.format(SELECTED)]:
             script = f"import rig; connection = rig.connect(); {call}"
             with subprocess.Popen([sys.executable, "-B", "-c", script]) as client:
                 try:
@@ -53,9 +54,40 @@ def failing():
         for sql, words in [
             (CONSTANT, "planning timed out after 10s"),
             (SAMPLED, "planning timed out after 10s"),
+            (SELECTED, "the query timed out after 10s"),
+            ("SELECT misbehave(replace(how, 'loop', 'abort')) FROM outside", "SIGABRT"),
             ("SELECT misbehave('abort')", "SIGABRT"),
             ("SELECT misbehave('panic')", "misbehave() was asked to panic"),
         ]:
             with raises(dbapi.InternalError, words):
                 rows(connection, sql)
             check_recovery(connection)
+
+
+def exhausting():
+    write_outside("SELECT 1 AS n, 'allocate gradually' AS how")
+    constants = ", ".join(f"repeat('x{number}', 150000)" for number in range(500))
+    with connect() as connection:
+        for sql in [
+            f"SELECT count(*) FROM outside WHERE how NOT IN ({constants})",
+            f"SELECT n FROM outside WHERE how NOT IN ({constants})",
+            "SELECT misbehave('allocate at once')",
+            "SELECT misbehave('allocate fallibly')",
+            SAMPLED,
+            SELECTED,
+        ]:
+            with raises(dbapi.InternalError, "needs more than 512 MiB of memory"):
+                rows(connection, sql)
+            check_recovery(connection)
+    peak_kib = int(Path(f"/proc/{GATEWAY_PID}/status").read_text().split("VmHWM:")[1].split()[0])
+    assert peak_kib < 100 << 10, peak_kib
+
+
+def crowding():
+    write_outside("SELECT 1 AS n, 'loop' AS how")
+    script = f"import rig; rig.rows(rig.connect(), {SAMPLED!r})"
+    with contextlib.ExitStack() as stack, connect() as connection:
+        for _ in range(3):
+            stack.callback(stack.enter_context(subprocess.Popen([sys.executable, "-B", "-c", script])).kill)
+        eventually("three planners to spin", lambda: sum(ticks > 50 for ticks in planners()) == 3)
+        same(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
