@@ -18,6 +18,8 @@ use crate::overhead::key_lane_bytes;
 const MOST_ROWS: usize = 128 << 10;
 /// Over all streams, so that a query with many grouping sets is still planned at once.
 const MOST_RECORDS: usize = 1 << 20;
+/// Over all keys and arguments, so that a query with many of them is planned within the planner's memory limit.
+const MAX_VALUES: usize = 4 << 20;
 /// Fewer sightings than this may be chance.
 const HOT_SIGHTINGS: usize = 8;
 /// What all of a plan's dictionaries may take on a worker. A column that gets none only costs time.
@@ -166,7 +168,9 @@ impl Sample {
         open: &dyn Open,
         workers: u32,
     ) -> Result<Self, Failure> {
-        let wanted = (MOST_RECORDS / program.grouping().streams()).clamp(1024, MOST_ROWS);
+        let computed = program.query.keys().len() + program.query.arguments().len();
+        let wanted = (MOST_RECORDS / program.grouping().streams()).min(MAX_VALUES / computed.max(1));
+        let wanted = wanted.clamp(1024, MOST_ROWS);
         let sample = tidewater_format::sample(source, &program.query.columns(), wanted, open)?;
         program.input_dictionaries = sample.dictionary_bytes;
         let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
