@@ -29,6 +29,8 @@ pub struct Expected {
     /// Rows that pass the filter.
     pub rows: u64,
     pub hottest: Hottest,
+    /// What `EXPLAIN` says of the plan.
+    pub explanation: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

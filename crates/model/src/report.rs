@@ -46,6 +46,8 @@ pub struct JobReport {
     pub coverage: Option<Receipt>,
     /// Its text, or the first [`JobReport::MOST_SQL_BYTES`] of it.
     pub sql: String,
+    /// What `EXPLAIN` says of it, or the first [`JobReport::MAX_PLAN_BYTES`] of that.
+    pub plan: String,
     /// When it left the queue, in seconds from its acceptance. A new leader goes by the earliest task that any
     /// worker remembers.
     pub timed_from_s: f64,
@@ -57,6 +59,7 @@ pub struct JobReport {
 
 impl JobReport {
     pub const MOST_SQL_BYTES: usize = 2048;
+    pub const MAX_PLAN_BYTES: usize = 4096;
     /// Before this share of the work is done, a guess at the time left would mislead.
     const ENOUGH_TO_GUESS: f64 = 0.03;
 

@@ -22,8 +22,8 @@ mod strategy;
 use serde::{Deserialize, Serialize};
 use tidewater_format::{Open, Source};
 use tidewater_model::{
-    ByteCount, Destination, Expected, Failure, FileList, JobPlan, LEADER_RESTS_FROM, Member, MemoryPlan,
-    Speeds, Splits,
+    ByteCount, Destination, Expected, Failure, FileList, JobPlan, JobReport, LEADER_RESTS_FROM, Member,
+    MemoryPlan, Speeds, Splits,
 };
 use tidewater_sql::Query;
 
@@ -143,7 +143,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     // A job that lacks this much disk is refused, and none should be for a guess.
     let runs: f64 = shaped.iter().map(|shaped| shaped.stored_bytes).sum();
     let disk = if sample.is_guess { 0.0 } else { runs + result * f64::from(destination.copies) };
-    let plan = JobPlan {
+    let mut plan = JobPlan {
         sql: sql.into(),
         input,
         exchanges: shaped.iter().map(|shaped| shaped.exchange.clone()).collect(),
@@ -151,7 +151,11 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         result_schema: tidewater_format::encode_schema(&program.query.result_schema()),
         grouping_sets: program.query.sets().len() as u32,
         disk: ByteCount(disk as u64),
-        expected: Expected { rows: sample.rows as u64, hottest: sample.hottest.clone() },
+        expected: Expected {
+            rows: sample.rows as u64,
+            hottest: sample.hottest.clone(),
+            explanation: String::new(),
+        },
         destination,
     };
     let explanation = Explanation {
@@ -164,8 +168,11 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         cluster,
         splits,
         estimate,
-    };
-    Ok(Planned { explanation: explanation.text(), plan, estimate })
+    }
+    .text();
+    plan.expected.explanation =
+        explanation[..explanation.floor_char_boundary(JobReport::MAX_PLAN_BYTES)].into();
+    Ok(Planned { explanation, plan, estimate })
 }
 
 /// Refuses a query that cannot run on workers with this `cap`. `memory_with` divides any cap as they would.

@@ -278,6 +278,7 @@ impl JobMetrics {
                 None => plan.expected.hottest.report(plan.expected.rows, false),
             },
             coverage: receipt.cloned(),
+            plan: plan.expected.explanation.clone(),
             sql: plan.sql[..plan.sql.floor_char_boundary(JobReport::MOST_SQL_BYTES)].into(),
             ..JobReport::default()
         }

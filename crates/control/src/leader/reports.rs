@@ -18,6 +18,8 @@ use crate::protocol::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStat
 const MOST_FAILURE_BYTES: usize = 4096;
 /// A list of N workers in the log costs the leader's link N² rows, so a longer one is not replicated.
 const MOST_WORKERS_LOGGED: usize = 64;
+/// The reports that are kept have a total size, so those of the many quick jobs leave their plans out.
+const MIN_SECONDS_TO_KEEP_PLAN: f64 = 1.0;
 const MOST_LIST_BYTES: usize = 256 << 10;
 
 /// The figures for each worker of the latest jobs, where they were too many for the log. They go
@@ -67,6 +69,9 @@ pub(super) fn ending(
             Err(kind)
         }
     };
+    if report.seconds < MIN_SECONDS_TO_KEEP_PLAN {
+        report.plan.clear();
+    }
     let (progress, seconds, output) = (report.progress, report.seconds, report.output.clone());
     Ending { result, progress, seconds, output, report: crate::encode(&report) }
 }

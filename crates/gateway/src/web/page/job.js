@@ -17,7 +17,8 @@ export function jobPage(cluster, job, report, choices) {
     h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), race(job, cluster), hasRun && figures(report)),
     hasRun && stages(job, report),
     h('div.columns',
-      h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql))),
+      h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql)),
+        report?.plan && card('sql.plan', 'Plan', h('small', 'as EXPLAIN gives it'), h('pre', report.plan))),
       hasRun && h('div.column', losses(report), excludedWorkers(report), slowWorkers(report), slowestTasks(report), hotKeys(report), receipt(report))),
   ];
 }
