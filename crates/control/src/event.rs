@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_consensus::{Roster, Write};
 use tidewater_model::{
-    AttemptId, ByteCount, FileId, JobId, JobPlan, Load, Measure, RunMove, Sealed, StoredFile, Task,
-    TaskError, WorkerId,
+    AttemptId, ByteCount, FileId, JobId, JobPlan, Load, Probe, RunMove, Sealed, StoredFile, Task, TaskError,
+    WorkerId,
 };
 
 use crate::crash::CrashCause;
@@ -53,7 +53,7 @@ pub enum Event {
     Vitals(Vitals),
     /// The measurements of the window that has just ended.
     Load(Load),
-    /// Owed once for each [`Action::Probe`], in the unit of its measure's rate. It is zero if the probe failed.
+    /// Owed once for each [`Action::Probe`], in the unit of its measure's throughput.
     Probed {
         rate: u64,
     },
@@ -113,7 +113,7 @@ pub enum Action {
     DropJob(JobId),
     /// Copy a file to this disk from its `holders`, in place of any corrupt copy. One at a time.
     Fetch(StoredFile),
-    /// Load a resource for a moment and measure its rate. One at a time.
+    /// Saturate a resource for a moment, and give [`Event::Probed`].
     Probe(Probe),
     /// Delete these stored files, and give [`Event::FileGone`] for each.
     DeleteFiles(Vec<FileId>),
@@ -140,11 +140,4 @@ pub enum Action {
     Retired {
         drained: bool,
     },
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Probe {
-    pub measure: Measure,
-    /// The other end, for a probe of the link.
-    pub peer: WorkerId,
 }

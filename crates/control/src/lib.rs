@@ -35,7 +35,7 @@ use tidewater_model::WorkerId;
 use crate::catalog::Change;
 use crate::context::Context;
 pub use crate::crash::CrashCause;
-pub use crate::event::{Action, Event, Probe, Ticket};
+pub use crate::event::{Action, Event, Ticket};
 use crate::leader::Leader;
 use crate::message::{Body, Envelope, Kind};
 pub use crate::message::{Message, Vitals};
@@ -94,7 +94,7 @@ impl Control {
             }
             Event::Vitals(vitals) => self.worker.vitals = vitals,
             Event::Load(load) => self.worker.record_load(load),
-            Event::Probed { rate } => self.worker.health.record_probe(rate, cx.now),
+            Event::Probed { rate } => self.worker.record_probe(rate),
             Event::Stop { grace } => self.worker.begin_stop(cx, grace),
         }
         // A deposed leader must be gone before the next event, which it would otherwise act on.

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{
-    AttemptId, ByteCount, FileId, JobId, Load, RunMove, Sealed, Slowness, Speeds, Task, TaskError, WorkerId,
+    AttemptId, ByteCount, FileId, JobId, Load, Probe, RunMove, Sealed, Slowness, Speeds, Task, TaskError,
+    WorkerId,
 };
 
 use crate::channel::Batch;
@@ -143,6 +144,7 @@ pub(crate) enum Order {
     },
     /// The worker has been found slow, or with None, is no longer so.
     Slow(Option<Slowness>),
+    Probe(Probe),
 }
 
 impl Order {

@@ -1,4 +1,4 @@
-//! Measuring how long this process keeps its disk busy, and how many bytes it moves in that time.
+//! Measuring how long this process keeps its disk busy, and how much work it does in that time.
 //!
 //! A child process keeps its counters in shared memory. Its parent can then read them at any time, even
 //! while every thread of the child waits for the disk.
@@ -11,6 +11,10 @@ use crate::SharedMemory;
 
 /// The counters take this many bytes at the start of a shared mapping.
 pub const DISK_METER_BYTES: usize = crate::ALIGN;
+
+/// A disk that is limited in operations a second moves few bytes in small ones, and is not slow for that. So each
+/// operation counts as this many more bytes. A cloud volume of 125 MiB/s and 3,000 a second has a ratio of 43 KiB.
+const OPERATION_COST_BYTES: u64 = 32 << 10;
 
 static PRIVATE: Counters =
     Counters { bytes: AtomicU64::new(0), busy_ns: AtomicU64::new(0), busy_since_ns: AtomicU64::new(0) };
@@ -28,6 +32,7 @@ struct Counters {
 /// Totals since a process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskUse {
+    /// Including a fixed cost for each operation.
     pub bytes: u64,
     /// The time for which at least one read or write was in flight.
     pub busy: Duration,
@@ -74,7 +79,7 @@ pub(crate) fn metered<T>(bytes: usize, operation: impl FnOnce() -> T) -> T {
         }
     }
     let outcome = operation();
-    counters.bytes.fetch_add(bytes as u64, Relaxed);
+    counters.bytes.fetch_add(bytes as u64 + OPERATION_COST_BYTES, Relaxed);
     let mut in_flight = IN_FLIGHT.lock().unwrap_or_else(PoisonError::into_inner);
     *in_flight -= 1;
     if *in_flight == 0 {

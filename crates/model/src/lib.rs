@@ -36,7 +36,7 @@ pub use function::{Aggregate, Function};
 pub use hottest::Hottest;
 pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
 pub use input::{Folders, Format, Input, InputFile, LARGEST_FILE, Location, Slice, Split, Splits};
-pub use load::{Load, Measure, Resource, Slowness, Usage};
+pub use load::{Load, Measure, Probe, Resource, Slowness, Usage};
 pub use member::{LEADER_RESTS_FROM, Member};
 pub use memory::{MemoryPlan, RunBudget};
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};

@@ -11,9 +11,9 @@ use crate::WorkerId;
 pub struct Load {
     /// Busy while the whole process is not run at all. Its rate is the processor's, scaled by the time awake.
     pub pauses: Usage,
-    /// Busy while a task runs or waits for a core. Its unit is a step of a fixed calculation.
+    /// Busy while a task runs or waits for a core. Its unit is a step of a fixed calculation, for each slot.
     pub processor: Usage,
-    /// Busy while a read or a write is in flight. Its unit is a byte.
+    /// Busy while a read or a write is in flight. Its unit is a byte, and each operation adds a fixed cost.
     pub disk: Usage,
     /// Busy while requests to several peers are in flight and none of those peers lags. Its unit is a byte.
     pub inbound: Usage,
@@ -56,18 +56,19 @@ pub enum Measure {
     Pauses,
     Processor,
     Disk,
-    Link,
+    Inbound,
+    Outbound,
 }
 
 impl Measure {
     /// A worker that is paused also looks slow in every other way, so the order is that of the diagnosis.
-    pub const ALL: [Self; 4] = [Self::Pauses, Self::Processor, Self::Disk, Self::Link];
+    pub const ALL: [Self; 5] = [Self::Pauses, Self::Processor, Self::Disk, Self::Inbound, Self::Outbound];
 
     pub fn resource(self) -> Resource {
         match self {
             Self::Pauses | Self::Processor => Resource::Processor,
             Self::Disk => Resource::Disk,
-            Self::Link => Resource::Link,
+            Self::Inbound | Self::Outbound => Resource::Link,
         }
     }
 
@@ -76,9 +77,21 @@ impl Measure {
             Self::Pauses => load.pauses,
             Self::Processor => load.processor,
             Self::Disk => load.disk,
-            Self::Link => load.inbound,
+            Self::Inbound => load.inbound,
+            // A sender cannot tell how busy its link is, because the kernel's buffers hide that.
+            Self::Outbound => Usage { throughput: load.sent_bytes_per_second, ..Usage::default() },
         }
     }
+}
+
+/// An order to saturate a resource for a window, and to report the worker's whole throughput meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub measure: Measure,
+    /// A higher rate would prove nothing more, so the probe need not load the resource any further.
+    pub max_rate: u64,
+    /// The other ends, for a probe of the link.
+    pub peers: Vec<WorkerId>,
 }
 
 /// The verdict on a slow worker.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewater_consensus::Roster;
 use tidewater_control::protocol::Reply;
 use tidewater_control::{Action, Control, Event, Ticket};
+use tidewater_model::Probe;
 use tidewater_model::QuorumRisk;
 use tidewater_net::{ClusterId, Dialer, Identity};
 use tidewater_store::Store;
@@ -18,7 +19,6 @@ use tokio::time::{Instant, sleep_until};
 use crate::callers::Call;
 use crate::crash_note::CrashNoteWriter;
 use crate::hands::{Chore, Hands};
-use crate::load::Prober;
 use crate::outbox::Outbox;
 
 /// Events are handled in batches, which lets the control plane batch its messages. This many at
@@ -45,7 +45,7 @@ pub(crate) struct Driver {
     roster: Option<Arc<Roster>>,
     outbox: Outbox,
     hands: Hands,
-    prober: Prober,
+    prober: std::sync::mpsc::Sender<Probe>,
     crash_notes: CrashNoteWriter,
     replies: HashMap<Ticket, oneshot::Sender<Reply>>,
     tickets: u64,
@@ -58,7 +58,7 @@ impl Driver {
         dialer: Dialer,
         store: Arc<Store>,
         hands: Hands,
-        prober: Prober,
+        prober: std::sync::mpsc::Sender<Probe>,
         crash_notes: CrashNoteWriter,
     ) -> Self {
         let (outbox, replies) = (Outbox::new(dialer.credentials().cloned()), HashMap::new());
@@ -147,7 +147,7 @@ impl Driver {
             Action::DropJob(job) => self.hands.chore(Chore::DropJob(job)),
             Action::DeleteFiles(files) => self.hands.chore(Chore::DeleteFiles(files)),
             Action::Fetch(file) => self.hands.fetch(file),
-            Action::Probe(probe) => self.prober.probe(probe),
+            Action::Probe(probe) => self.prober.send(probe).expect("the monitor outlives the driver"),
             Action::Joined { id, cluster } => {
                 let me = Identity { cluster: ClusterId(cluster), worker: id };
                 tracing::info!(worker = %me.worker, cluster = %me.cluster, "this worker is a member");

@@ -11,7 +11,7 @@
 //! | `slot`       | supervises one executor process, and answers its calls    | disk and network |
 //! | `evict`      | writing runs to disk before their memory is needed        | the disk         |
 //! | `load`       | measuring how busy and how fast each resource is          | nothing          |
-//! | `probe`      | testing a resource that has been found slow               | disk and network |
+//! | `probe`      | loading a resource while the leader has it probed         | disk and network |
 //! | `crash-note` | the list of running tasks, for the next process           | the disk         |
 //! | `stderr`     | log lines                                                 | their reader     |
 //!
@@ -59,7 +59,6 @@ use crate::driver::{Driver, Ending};
 use crate::folder::DataFolder;
 pub use crate::folder::{Layout, departure_mark, mark_departure};
 use crate::hands::{Events, Hands, tell};
-use crate::load::Prober;
 pub use crate::log_file::LogContents;
 pub use crate::restart_marker::{DEFAULT_RUNTIME_DIR, remove_restart_markers};
 pub use crate::salvage::LogImage;
@@ -189,8 +188,9 @@ async fn live(
         events.clone(),
         speeds,
     )?;
-    load::start_monitor(memory.slots, executors.clone(), dialer.clone(), events.clone())?;
-    let prober = Prober::start(folder.runs().join("probe"), executors.clone(), events.clone())?;
+    let probe_file = folder.runs().join("probe");
+    let prober =
+        load::start_monitor(memory.slots, executors.clone(), dialer.clone(), probe_file, events.clone())?;
     let (callers, calls) = Callers::new(me.memory, executors, store.clone(), data.clone());
     if let Some(address) = config.health {
         let unbound = |source| NodeError::Listen { address, source };

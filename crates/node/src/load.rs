@@ -1,21 +1,21 @@
-//! Measuring this worker's load, and probing a resource that the leader has found slow.
+//! Measuring this worker's load, and probing a resource when the leader asks.
 //!
-//! A resource's rate is the work that it did divided by the time for which it was busy. Unlike a latency,
-//! that does not depend on how much work was queued, so the rates of different workers can be compared.
-//! A slow worker gets no tasks and so has no load. Probes then show when it has recovered.
+//! A resource's rate is the work that it did divided by the time for which it was busy, so the rates of
+//! different workers can be compared. A probe only adds load: the same meters then show what the resource can do.
 
 use std::hint::black_box;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidewater_control::{Event, Probe};
+use tidewater_control::Event;
 use tidewater_executor::{Activity, Executors};
 use tidewater_machine::{DirectFile, Pages, process};
-use tidewater_model::{Load, Measure, Usage};
+use tidewater_model::{Load, Measure, Probe, Usage};
 use tidewater_net::Dialer;
 
 use crate::hands::{Events, tell};
@@ -33,50 +33,102 @@ const MIN_BUSY_TIME: Duration = Duration::from_millis(10);
 /// About 15 µs of calculation.
 const STEPS_IN_SAMPLE: u64 = 4096;
 
-const PROBE_TIME: Duration = Duration::from_millis(500);
 const PROBE_BLOCK_BYTES: usize = 256 << 10;
 const PROBE_FILE_BLOCKS: u64 = 16;
-const MAX_PROBE_BLOCKS: u64 = 128;
 
-/// Starts the thread that gives an [`Event::Load`] for every window.
+/// Starts the thread that gives an [`Event::Load`] for every window, and an [`Event::Probed`] for every probe
+/// that it is sent. `probe_file` is created for each probe of the disk, and removed again.
 pub(crate) fn start_monitor(
     slots: u32,
     executors: Arc<Executors>,
     dialer: Dialer,
+    probe_file: PathBuf,
     events: Events,
-) -> io::Result<()> {
-    let monitor = Monitor { slots, executors, dialer, fine_until: Instant::now() };
-    thread::Builder::new().name("load".into()).spawn(move || monitor.run(&events)).map(drop)
+) -> io::Result<Sender<Probe>> {
+    let (sender, probes) = mpsc::channel();
+    let monitor = Monitor {
+        slots,
+        executors,
+        dialer,
+        probe_file,
+        fine_until: Instant::now(),
+        sent_bytes: 0,
+        received_bytes: 0,
+    };
+    thread::Builder::new().name("load".into()).spawn(move || monitor.run(&probes, &events))?;
+    Ok(sender)
 }
 
 struct Monitor {
     slots: u32,
     executors: Arc<Executors>,
     dialer: Dialer,
+    probe_file: PathBuf,
     fine_until: Instant,
+    /// The totals at the end of the last window.
+    sent_bytes: u64,
+    received_bytes: u64,
 }
 
 impl Monitor {
-    fn run(mut self, events: &Events) {
+    fn run(mut self, probes: &Receiver<Probe>, events: &Events) {
         while !events.is_closed() {
-            tell(events, Event::Load(self.measure_window()));
+            let mut probe = None;
+            let load = self.measure_window(|| {
+                probe = probes.try_recv().ok();
+                probe.is_some()
+            });
+            match probe {
+                Some(probe) => self.probe(&probe, events),
+                None => tell(events, Event::Load(load)),
+            }
         }
     }
 
-    fn measure_window(&mut self) -> Load {
-        let sent_before = self.dialer.sent_bytes();
-        let received_before = self.dialer.received_bytes();
-        let (window, paused) = self.sample_window();
+    fn probe(&mut self, probe: &Probe, events: &Events) {
+        let is_over = AtomicBool::new(false);
+        let slots =
+            if matches!(probe.measure, Measure::Pauses | Measure::Processor) { self.slots } else { 1 };
+        let executors = self.executors.clone();
+        let file = self.probe_file.clone();
+        let add_load = || {
+            match probe.measure {
+                // A quota pauses only a process that keeps its cores busy.
+                Measure::Pauses | Measure::Processor => load_processor(&is_over),
+                Measure::Disk => {
+                    if let Err(error) = load_disk(&file, probe.max_rate, &is_over) {
+                        tracing::debug!(%error, "a probe of the disk failed");
+                    }
+                }
+                Measure::Inbound | Measure::Outbound => executors.shuffle().load_link(probe, WINDOW),
+            }
+        };
+        thread::scope(|scope| {
+            let spawn = |_| thread::Builder::new().name("probe".into()).spawn_scoped(scope, add_load).ok();
+            let threads: Vec<_> = (0..slots).filter_map(spawn).collect();
+            let load = self.measure_window(|| threads.iter().all(|thread| thread.is_finished()));
+            is_over.store(true, Ordering::Relaxed);
+            // The result does not wait for the threads, which may be in a long queue.
+            tell(events, Event::Probed { rate: probe.measure.of(&load).throughput });
+        });
+    }
+
+    /// The window ends early if `is_cut_short` says so.
+    fn measure_window(&mut self, is_cut_short: impl FnMut() -> bool) -> Load {
+        let (window, paused) = self.sample_window(is_cut_short);
+        let sent_before = std::mem::replace(&mut self.sent_bytes, self.dialer.sent_bytes());
+        let received_before = std::mem::replace(&mut self.received_bytes, self.dialer.received_bytes());
         let activity = self.executors.take_activity();
         let link = self.executors.shuffle().link_meter().take_window();
         let speed = processor_speed();
-        let received = per_second(self.dialer.received_bytes() - received_before, window);
+        let received = per_second(self.received_bytes - received_before, window);
         let congested_rate = (link.congested >= window / 2).then_some(received);
+        let awake_rate = (speed * (1.0 - paused.div_duration_f64(window))) as u64;
         Load {
             pauses: Usage {
                 busy_percent: percent(paused, window),
-                rate: Some(awake_rate(speed, paused, window)),
-                throughput: 0,
+                rate: Some(awake_rate),
+                throughput: awake_rate,
             },
             processor: self.processor_usage(&activity, speed, window),
             disk: usage(activity.disk.bytes, activity.disk.busy.min(window), window),
@@ -85,13 +137,13 @@ impl Monitor {
                 rate: link.rate.max(congested_rate),
                 throughput: received,
             },
-            sent_bytes_per_second: per_second(self.dialer.sent_bytes() - sent_before, window),
+            sent_bytes_per_second: per_second(self.sent_bytes - sent_before, window),
             awaited_peer: link.longest_wait.filter(|&(_, wait)| wait >= window / 2).map(|(peer, _)| peer),
         }
     }
 
     /// Returns the length of the window, and how much of it this process was paused for.
-    fn sample_window(&mut self) -> (Duration, Duration) {
+    fn sample_window(&mut self, mut is_cut_short: impl FnMut() -> bool) -> (Duration, Duration) {
         let began = Instant::now();
         let mut sampled = began;
         let mut paused = Duration::ZERO;
@@ -108,8 +160,13 @@ impl Monitor {
             // A pause is neither the link's fault nor a peer's, so only the interval is attributed.
             self.executors.shuffle().link_meter().sample(interval, now);
             sampled = now;
+            if is_cut_short() {
+                break;
+            }
         }
-        (sampled - began, less_queueing(paused, queued_before))
+        // Waiting for a core is not a pause. On an overloaded machine it strikes one worker or another at random.
+        let queued = process::run_queue_time().saturating_sub(queued_before);
+        (sampled - began, paused.saturating_sub(queued))
     }
 
     /// The worker's own threads count as work, so a task that they keep from a core is not slow.
@@ -120,7 +177,7 @@ impl Monitor {
         Usage {
             busy_percent: percent(busy, capacity),
             rate: (busy >= window / 4).then(|| per_second(steps, busy)),
-            throughput: per_second(steps, window),
+            throughput: per_second(steps, capacity),
         }
     }
 }
@@ -131,15 +188,6 @@ fn usage(work: u64, busy: Duration, window: Duration) -> Usage {
         rate: (busy >= MIN_BUSY_TIME).then(|| per_second(work, busy)),
         throughput: per_second(work, window),
     }
-}
-
-/// Waiting for a core is not a pause. On an overloaded machine it strikes one worker or another at random.
-fn less_queueing(paused: Duration, queued_before: Duration) -> Duration {
-    paused.saturating_sub(process::run_queue_time().saturating_sub(queued_before))
-}
-
-fn awake_rate(speed: f64, paused: Duration, window: Duration) -> u64 {
-    (speed * (1.0 - paused.div_duration_f64(window))) as u64
 }
 
 fn percent(part: Duration, whole: Duration) -> u8 {
@@ -169,83 +217,24 @@ fn calculate_sample() {
     );
 }
 
-/// Runs one probe at a time, and gives an [`Event::Probed`] for each.
-pub(crate) struct Prober(Sender<Probe>);
-
-impl Prober {
-    /// `file` is created for each probe of the disk, and removed again.
-    pub fn start(file: PathBuf, executors: Arc<Executors>, events: Events) -> io::Result<Self> {
-        let (probes, waiting) = mpsc::channel();
-        thread::Builder::new().name("probe".into()).spawn(move || {
-            for probe in waiting {
-                let rate = run_probe(probe, &file, &executors);
-                let rate = rate.inspect_err(|error| tracing::debug!(%error, "a probe failed")).unwrap_or(0);
-                tell(&events, Event::Probed { rate });
-            }
-        })?;
-        Ok(Self(probes))
-    }
-
-    pub fn probe(&self, probe: Probe) {
-        self.0.send(probe).expect("the thread outlives its queue");
-    }
-}
-
-fn run_probe(Probe { measure, peer }: Probe, file: &Path, executors: &Executors) -> io::Result<u64> {
-    match measure {
-        Measure::Pauses => Ok(probe_pauses()),
-        // Tasks have a low priority, and a thread cannot raise its own again, so this takes a new thread.
-        Measure::Processor => {
-            let probing = thread::Builder::new().spawn(|| {
-                process::yield_to_control();
-                probe_processor()
-            })?;
-            Ok(probing.join().unwrap_or(0))
-        }
-        Measure::Disk => probe_disk(file),
-        Measure::Link => executors.shuffle().probe_link(peer, PROBE_TIME).map_err(io::Error::other),
-    }
-}
-
-/// It keeps a core busy, because a quota pauses only a machine or a process that does.
-fn probe_pauses() -> u64 {
-    let began = Instant::now();
-    let mut sampled = began;
-    let mut paused = Duration::ZERO;
-    let queued_before = process::run_queue_time();
-    while sampled < began + PROBE_TIME {
+/// It competes for a core at the low priority of a task.
+fn load_processor(is_over: &AtomicBool) {
+    process::yield_to_control();
+    while !is_over.load(Ordering::Relaxed) {
         calculate_sample();
-        let gap = sampled.elapsed();
-        if gap >= MIN_PAUSE {
-            paused += gap;
-        }
-        sampled += gap;
     }
-    awake_rate(processor_speed(), less_queueing(paused, queued_before), sampled - began)
 }
 
-fn probe_processor() -> u64 {
-    let began = Instant::now();
-    let mut steps = 0;
-    while began.elapsed() < PROBE_TIME {
-        calculate_sample();
-        steps += STEPS_IN_SAMPLE;
-    }
-    per_second(steps, began.elapsed())
-}
-
-fn probe_disk(path: &Path) -> io::Result<u64> {
+fn load_disk(path: &Path, max_rate: u64, is_over: &AtomicBool) -> io::Result<()> {
     let file = DirectFile::create(path)?;
     std::fs::remove_file(path)?;
     let mut buffer = Pages::new(PROBE_BLOCK_BYTES);
     let block_bytes = PROBE_BLOCK_BYTES as u64;
-    let began = Instant::now();
-    let mut blocks = 0;
-    while blocks < MAX_PROBE_BLOCKS && began.elapsed() < PROBE_TIME {
-        let offset = blocks % PROBE_FILE_BLOCKS * block_bytes;
+    let blocks = (max_rate as f64 * WINDOW.as_secs_f64()) as u64 / (2 * block_bytes);
+    for block in (0..=blocks).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+        let offset = block % PROBE_FILE_BLOCKS * block_bytes;
         file.write(offset, &buffer[..PROBE_BLOCK_BYTES])?;
         file.read(offset..offset + block_bytes, &mut buffer)?;
-        blocks += 1;
     }
-    Ok(per_second(2 * blocks * block_bytes, began.elapsed()))
+    Ok(())
 }

@@ -1,53 +1,56 @@
-//! Measuring this worker's link with a transfer of zeros in each direction.
+//! Saturating this worker's link in one direction, with transfers of zeros.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tidewater_model::WorkerId;
+use futures::future::join_all;
+use tidewater_model::{Measure, Probe, WorkerId};
 use tidewater_net::{Connection, NetError, Service};
 
 use crate::Shuffle;
 use crate::protocol::Request;
 
-/// Each direction of one round moves this many frames of this size.
-const FRAMES_IN_ROUND: usize = 64;
+/// Each peer's share is moved in this many rounds, so that little of it can hide in the kernel's buffers.
+const ROUNDS: u32 = 16;
 const FRAME_BYTES: usize = 32 << 10;
-const MAX_ROUNDS: usize = 16;
+static ZEROS: [u8; FRAME_BYTES] = [0; FRAME_BYTES];
 
 impl Shuffle {
-    /// The bytes a second between this worker and a peer, over about this much time. It blocks.
-    pub fn probe_link(&self, peer: WorkerId, duration: Duration) -> Result<u64, NetError> {
-        self.runtime.block_on(async {
-            let began = Instant::now();
-            let mut rounds = 0;
-            while rounds < MAX_ROUNDS && began.elapsed() < duration {
-                let mut connection = self.dialer.call(peer, Service::Shuffle, &Request::Probe).await?;
-                receive_zeros(&mut connection).await?;
-                send_zeros(&mut connection).await?;
-                connection.receive_message::<bool>(1).await?;
-                self.dialer.release(connection);
-                rounds += 1;
-            }
-            Ok(((2 * rounds * FRAMES_IN_ROUND * FRAME_BYTES) as f64 / began.elapsed().as_secs_f64()) as u64)
-        })
+    /// Blocks for `duration`, or until it has moved as much as the probe's rate allows in that time. A peer that
+    /// fails just adds no load.
+    pub fn load_link(&self, probe: &Probe, duration: Duration) {
+        let rounds = f64::from(ROUNDS) * probe.peers.len() as f64;
+        let bytes = (probe.max_rate as f64 * duration.as_secs_f64() / rounds).ceil() as u32;
+        let (upload_bytes, download_bytes) =
+            if probe.measure == Measure::Outbound { (bytes, 1) } else { (0, bytes) };
+        let flows = probe.peers.iter().map(|&peer| self.exchange_zeros(peer, upload_bytes, download_bytes));
+        self.runtime.block_on(async { drop(tokio::time::timeout(duration, join_all(flows)).await) });
+    }
+
+    async fn exchange_zeros(
+        &self,
+        peer: WorkerId,
+        upload_bytes: u32,
+        download_bytes: u32,
+    ) -> Result<(), NetError> {
+        let mut connection = self.dialer.connect(peer, Service::Shuffle).await?;
+        for _ in 0..ROUNDS {
+            connection.send_message(&Request::Probe { upload_bytes, download_bytes }).await?;
+            send_zeros(&mut connection, upload_bytes).await?;
+            receive_zeros(&mut connection, download_bytes).await?;
+        }
+        Ok(())
     }
 }
 
-pub(crate) async fn answer_probe(connection: &mut Connection) -> Result<(), NetError> {
-    send_zeros(connection).await?;
-    receive_zeros(connection).await?;
-    connection.send_message(&true).await
-}
-
-async fn send_zeros(connection: &mut Connection) -> Result<(), NetError> {
-    let zeros = vec![0; FRAME_BYTES];
-    for _ in 0..FRAMES_IN_ROUND {
-        connection.send(&[&zeros]).await?;
+pub(crate) async fn send_zeros(connection: &mut Connection, bytes: u32) -> Result<(), NetError> {
+    for sent in (0..bytes as usize).step_by(FRAME_BYTES) {
+        connection.send(&[&ZEROS[..FRAME_BYTES.min(bytes as usize - sent)]]).await?;
     }
     Ok(())
 }
 
-async fn receive_zeros(connection: &mut Connection) -> Result<(), NetError> {
-    for _ in 0..FRAMES_IN_ROUND {
+pub(crate) async fn receive_zeros(connection: &mut Connection, bytes: u32) -> Result<(), NetError> {
+    for _ in (0..bytes).step_by(FRAME_BYTES) {
         connection.receive(FRAME_BYTES).await?;
     }
     Ok(())

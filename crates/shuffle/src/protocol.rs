@@ -17,8 +17,8 @@ pub enum Request {
     /// Answered by a `Result<Header, Lost>`, then the bytes without frames, and then a
     /// `Result<(), Lost>` that says whether they could all be read.
     Transfer(Selection, Extent),
-    /// Answered by frames of zeros. The caller sends as many back, and is then sent a `bool`.
-    Probe,
+    /// Followed by frames of zeros, and answered by more of them.
+    Probe { upload_bytes: u32, download_bytes: u32 },
 }
 
 /// Which of a selection's bytes a transfer is for.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewater_net::{Connection, NetError};
 
 use crate::RunStore;
-use crate::probe::answer_probe;
+use crate::probe::{receive_zeros, send_zeros};
 use crate::protocol::{Extent, Lost, MAX_MESSAGE_BYTES, Request, Selection};
 use crate::store::Unread;
 
@@ -23,7 +23,7 @@ impl RunStore {
         while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_room).await {
             let job = match &request {
                 Request::Describe(selection) | Request::Transfer(selection, _) => Some(selection.job),
-                Request::Probe => None,
+                Request::Probe { .. } => None,
             };
             // Boxed, so that an idle connection does not carry the state of a transfer.
             if let Err(error) = Box::pin(self.answer(&mut connection, request)).await {
@@ -45,7 +45,10 @@ impl RunStore {
                 connection.gather_packets(false);
                 sent
             }
-            Request::Probe => answer_probe(connection).await,
+            Request::Probe { upload_bytes, download_bytes } => {
+                receive_zeros(connection, upload_bytes).await?;
+                send_zeros(connection, download_bytes).await
+            }
         }
     }
 

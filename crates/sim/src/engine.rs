@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use tidewater_control::{Event, Probe};
+use tidewater_control::Event;
 use tidewater_model::{
-    ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, Location, Ranges, Resource, Sealed, Source,
-    SourceList, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
+    ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, Location, Probe, Ranges, Resource, Sealed,
+    Source, SourceList, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
 };
 
 use crate::executor::Sim;
@@ -102,7 +102,7 @@ pub async fn run_errand(sim: Sim, pid: Pid, errand: Errand) {
         }
         Errand::Scrub => hand.scrub().await,
         Errand::MeasureLoad => slow::measure_load(&hand.sim, pid).await,
-        Errand::Probe(probe) => slow::probe(&hand.sim, pid, probe).await,
+        Errand::Probe(probe) => slow::probe(&hand.sim, pid, &probe).await,
     }
 }
 

@@ -3,13 +3,19 @@
 //! A slow resource makes every task that uses it ten times as long, on its own machine and on those that
 //! read from it or send it replicas. Healthy machines differ twofold. When nothing else goes wrong, the cluster
 //! must name the slow machine and its resource, name no other, move the leader off it, and take it back.
+//!
+//! The meters are those of a cluster that shuffles all the time, and they do not show true rates. Queues give some
+//! healthy machines a small share for seconds on end, readers gather at one source, and a reader that waits measures
+//! no rate. Only a probe comes near a resource's capacity.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use tidewater_control::Event;
 use tidewater_control::protocol::{Reply, Request};
-use tidewater_control::{Event, Probe};
-use tidewater_model::{Load, Resource, Usage};
+use tidewater_model::{Load, Probe, Resource, Usage};
 
 use crate::clients::Client;
 use crate::executor::Sim;
@@ -20,6 +26,8 @@ use crate::{Promise, Weather};
 pub const SLOWDOWN: u64 = 10;
 const BASE_RATE: u64 = 1 << 20;
 const WINDOW: Duration = Duration::from_millis(500);
+/// How long the queues stay where they are.
+const QUEUE_PERIOD: Duration = Duration::from_secs(3);
 /// A machine whose slow resource has been saturated for this long must have been named.
 const DETECTION_BOUND: Duration = Duration::from_secs(4);
 /// Each relapse doubles the time that this takes, and a run has a few.
@@ -96,16 +104,18 @@ async fn slow_machines(sim: &Sim) -> Option<Vec<(usize, Resource)>> {
 pub async fn measure_load(sim: &Sim, pid: Pid) {
     loop {
         sim.sleep(WINDOW).await;
+        let now = sim.now();
         let mut world = sim.world();
-        let load = world.load_of(pid.at);
+        let load = world.load_of(pid.at, now);
         world.tell(pid.at, Event::Load(load));
     }
 }
 
-pub async fn probe(sim: &Sim, pid: Pid, probe: Probe) {
+pub async fn probe(sim: &Sim, pid: Pid, probe: &Probe) {
     sim.sleep(WINDOW).await;
     let mut world = sim.world();
-    let rate = world.rate_of(pid.at, probe.measure.resource());
+    let capacity = world.capacity_of(pid.at, probe.measure.resource());
+    let rate = (capacity * world.random.random_range(90..=100) / 100).min(probe.max_rate);
     world.tell(pid.at, Event::Probed { rate });
 }
 
@@ -122,24 +132,54 @@ impl World {
         }
     }
 
-    fn rate_of(&self, at: usize, resource: Resource) -> u64 {
+    fn capacity_of(&self, at: usize, resource: Resource) -> u64 {
         let healthy = BASE_RATE * (1 + at as u64 % 2);
         if self.machines[at].slow_resource == Some(resource) { healthy / SLOWDOWN } else { healthy }
     }
 
-    /// Machines are taken to be busy all the time, with the processor as the limit unless something is slow.
-    fn load_of(&self, at: usize) -> Load {
-        let bottleneck = self.machines[at].slow_resource.unwrap_or(Resource::Processor);
-        let usage = |resource| {
-            let busy_percent = if resource == bottleneck { 100 } else { 20 };
-            let rate = self.rate_of(at, resource);
+    fn load_of(&mut self, at: usize, now: Duration) -> Load {
+        let period = now.as_millis() / QUEUE_PERIOD.as_millis();
+        let present: Vec<usize> = self.present().collect();
+        let slow: Vec<usize> =
+            present.iter().copied().filter(|&it| self.machines[it].slow_resource.is_some()).collect();
+        let is_overloaded = slow.len() == present.len();
+        let own = self.machines[at].slow_resource;
+        let bottleneck = match slow[..] {
+            _ if is_overloaded => Some(present[hash(period) as usize % present.len()]),
+            [only] => Some(only).filter(|&it| self.machines[it].slow_resource == Some(Resource::Link)),
+            _ => None,
+        };
+        let is_short_of_its_share = is_overloaded && hash((at, period)).is_multiple_of(8);
+        let mut usage = |resource, busy_percent: u8| {
+            let share = if is_short_of_its_share && own == Some(resource) { 5..=20 } else { 60..=100 };
+            let rate = self.capacity_of(at, resource) * self.random.random_range(share) / 100;
             Usage { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
         };
+        let processor = usage(Resource::Processor, if own == Some(Resource::Disk) { 20 } else { 100 });
+        let disk = usage(Resource::Disk, if own == Some(Resource::Disk) { 100 } else { 60 });
+        let inbound = usage(Resource::Link, if is_overloaded { 100 } else { 30 });
+        let is_bottleneck = bottleneck == Some(at);
         Load {
-            processor: usage(Resource::Processor),
-            disk: usage(Resource::Disk),
-            inbound: usage(Resource::Link),
+            processor,
+            disk,
+            inbound: if bottleneck.is_some() && !is_overloaded { Usage::default() } else { inbound },
+            sent_bytes_per_second: if is_bottleneck {
+                self.capacity_of(at, Resource::Link)
+            } else {
+                inbound.throughput
+            },
+            awaited_peer: self
+                .homes
+                .iter()
+                .rfind(|&(_, &home)| !is_bottleneck && bottleneck == Some(home))
+                .map(|(&id, _)| id),
             ..Load::default()
         }
     }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
 }

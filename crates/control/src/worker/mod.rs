@@ -2,7 +2,6 @@
 
 mod attempts;
 mod crashes;
-mod health;
 mod keeper;
 mod stop;
 
@@ -14,7 +13,6 @@ use tidewater_model::{AttemptId, JobId, Load, Sealed, TaskError, WorkerId};
 
 use self::attempts::Attempts;
 use self::crashes::CrashReporter;
-use self::health::Health;
 use self::keeper::Keeper;
 use self::stop::Stop;
 use crate::catalog::Change;
@@ -22,7 +20,7 @@ use crate::channel::{Batch, Channel};
 use crate::context::Context;
 use crate::crash::CrashCause;
 use crate::event::Action;
-use crate::message::{Body, News, Order, Orders, Report, SessionId, Vitals};
+use crate::message::{Body, HealthReport, News, Order, Orders, Report, SessionId, Vitals};
 
 /// A worker with no news reports this often, so six reports in a row must be lost for it to die.
 const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -42,7 +40,7 @@ pub(crate) struct Worker {
     attempts: Attempts,
     crashes: CrashReporter,
     pub keeper: Keeper,
-    pub health: Health,
+    health: HealthReport,
     pub vitals: Vitals,
 }
 
@@ -59,7 +57,7 @@ impl Worker {
             attempts: Attempts::new(slots),
             crashes: CrashReporter::new(boot),
             keeper: Keeper::default(),
-            health: Health::default(),
+            health: HealthReport::default(),
             vitals: Vitals::default(),
         }
     }
@@ -90,6 +88,7 @@ impl Worker {
                 Order::Drop(job, attempt) => self.attempts.drop_run(cx, job, attempt),
                 Order::RollCall(number) => self.channel.push(News::Present(number)),
                 Order::Slow(slowness) => self.health.slowness = slowness,
+                Order::Probe(probe) => cx.act(Action::Probe(probe)),
                 Order::Current { question, version } => self.keeper.answered(question, version),
             }
         }
@@ -105,9 +104,14 @@ impl Worker {
         self.attempts.ended(cx, &mut self.channel, job, attempt, result);
     }
 
+    pub fn record_probe(&mut self, rate: u64) {
+        self.health.probed_rate = Some(rate);
+        self.next_report = Duration::ZERO;
+    }
+
     /// A worker that keeps being paused may not be awake for its next heartbeat, so it reports at once.
     pub fn record_load(&mut self, load: Load) {
-        self.health.record_load(load);
+        self.health.load = Some(load);
         if load.pauses.busy_percent >= URGENT_PAUSE_PERCENT {
             self.next_report = Duration::ZERO;
         }
@@ -175,7 +179,6 @@ impl Worker {
             return;
         }
         self.keeper.tick(cx, &mut self.channel, &self.down);
-        self.health.tick(cx, |worker| self.down.contains(&worker));
         if self.channel.tick(elapsed) {
             self.next_report = Duration::ZERO;
         }
@@ -200,11 +203,18 @@ impl Worker {
                 votes: self.votes,
                 stopping: self.stop.as_mut().map(|stop| stop.report(cx.now)),
                 vitals: self.vitals,
-                health: self.health.take_report(),
+                health: self.take_health_report(),
                 batch,
             };
             cx.send(leader, Body::Report(report));
         }
+    }
+
+    /// Each measurement is reported once. The leader's verdict is repeated, so that it outlasts that leader.
+    fn take_health_report(&mut self) -> Option<Box<HealthReport>> {
+        let report = self.health;
+        self.health = HealthReport { slowness: report.slowness, ..HealthReport::default() };
+        (report != HealthReport::default()).then(|| Box::new(report))
     }
 
     fn is_in_session(&self, cx: &Context) -> bool {

@@ -69,7 +69,8 @@ impl Script {
     }
 
     fn slow_down_first(&mut self, serving_bytes_per_second: u64) {
-        let slowness = Slowness { measure: Measure::Link, rate: 1, peer_rate: 10, serving_bytes_per_second };
+        let slowness =
+            Slowness { measure: Measure::Outbound, rate: 1, peer_rate: 10, serving_bytes_per_second };
         self.schedule.set_slow_workers(&[(FIRST, slowness)], self.now);
     }
 

@@ -1,73 +1,83 @@
-//! Finding slow workers by comparing their measured rates, as peer-comparison failure detectors do.
+//! Telling a slow worker from an overloaded cluster, by a controlled experiment.
 //!
-//! A window of a worker's load is a *strike* against it when all of these hold for one of its resources:
+//! 1. A passive sign, from [`super::meters`], in two windows in a row makes a worker a *suspect*.
+//! 2. In a *trial*, the suspect and two healthy *controls* run the same probe at the same time. Each saturates the
+//!    resource and reports its whole throughput, which does not depend on how much else is queued there.
+//! 3. The suspect is slow if both controls reach four times its throughput.
 //!
-//! - The resource is saturated, so it is what limits the worker. A slow disk with time to spare does no harm.
-//! - Its rate is under a quarter of the lower quartile of the peers' rates. So a cluster that is slow
-//!   everywhere has no slow worker, and neither has one whose machines differ twofold or erratically.
-//! - That is still so when the work of the other workers that share the resource is added.
-//!
-//! Three strikes make a worker slow, and two good probes in a row clear it. Each relapse doubles the time
-//! before it can be cleared again, in case its probes are easier than its work.
+//! Many suspects at once mean overload, and none is tried. A slow worker goes on probing, and two good probes in
+//! a row clear it. Each relapse doubles the time before it can be cleared, in case probes are easier than work.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::time::Duration;
 
-use tidewater_model::{Load, Measure, Slowness, WorkerId};
+use tidewater_model::{Load, Measure, Probe, Resource, Slowness, WorkerId};
 
+use super::meters::{Meters, Summary};
+use crate::message::Order;
+
+const SIGNS_FOR_TRIAL: u8 = 2;
+const CONTROLS: usize = 2;
 const SLOW_FACTOR: u64 = 4;
-/// A probe is good if it reaches the peers' rate divided by this.
-const RECOVERED_FACTOR: u64 = 3;
-const STRIKES_FOR_VERDICT: u8 = 3;
-const GOOD_PROBES_TO_RECOVER: u8 = 2;
-const SATURATED_PERCENT: u8 = 70;
-/// A disk or a link that keeps the processor busier than this is not holding the worker back by much.
-const MAX_STARVED_PROCESSOR_PERCENT: u8 = 40;
-/// A disk that is busier than this may be why the worker serves its readers slowly.
-const MAX_IDLE_DISK_PERCENT: u8 = 50;
-const MIN_PEERS: usize = 2;
-/// At most one worker in this many is slow at a time, but one always can be.
+/// A probe stops at this many times the suspect's throughput. So a suspect is acquitted if its probe triples that,
+/// since the resource was then not the limit.
+const PROBE_FACTOR: u64 = 3 * SLOW_FACTOR;
+/// A probe of a link has this many peers, so that no busy peer limits it.
+const LINK_PROBE_PEERS: usize = 8;
+/// At most one worker in this many is suspected or slow at a time, but one always can be.
 const WORKERS_PER_SLOW_WORKER: usize = 4;
-/// How long a load describes the present, and how long a rate is still compared with.
-const LOAD_LIFETIME: Duration = Duration::from_millis(1200);
-const RATE_LIFETIME: Duration = Duration::from_secs(10);
+/// Probes add to an overload. So there is one trial at a time for this many workers, and a pause after an acquittal.
+const WORKERS_PER_TRIAL: usize = 32;
+const PAUSE_AFTER_ACQUITTAL: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Between one worker's probes. After each acquittal in a row it doubles, up to four times as long.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A probe is good if it reaches the controls' rate divided by this.
+const RECOVERED_FACTOR: u64 = 3;
+const GOOD_PROBES_TO_RECOVER: u8 = 2;
 const MIN_SLOW_TIME: Duration = Duration::from_secs(4);
-/// A verdict ends after this long whatever the probes say, because the peers' rate may have been a fluke.
+/// A verdict ends after this long whatever the probes say, because the whole cluster may have slowed down.
 const MAX_SLOW_TIME: Duration = Duration::from_secs(600);
 
 /// Every worker that has a session with this leader.
 #[derive(Default)]
 pub struct SlowWorkers {
+    meters: Meters,
     workers: BTreeMap<WorkerId, History>,
     verdicts: BTreeMap<WorkerId, Verdict>,
+    trials: Vec<Trial>,
+    next_trial: Duration,
+    /// Workers take turns as controls and peers, so that no one of them spoils every probe.
+    turn: usize,
+    orders: Vec<(WorkerId, Order)>,
 }
 
 #[derive(Default)]
 struct History {
-    host: String,
-    device: u64,
-    load: Load,
-    load_at: Duration,
-    is_reviewed: bool,
-    /// For each measure, the latest rate and when it was reported.
-    rates: [Option<(u64, Duration)>; Measure::ALL.len()],
-    strikes: u8,
+    has_new_load: bool,
+    /// The latest sign against it, and in how many windows in a row there has been one.
+    sign: Option<(Measure, u8)>,
+    /// Until then it owes the result of a probe.
+    probing_until: Duration,
+    next_probe: Duration,
+    acquittals: u32,
     relapses: u32,
     cleared_at: Option<Duration>,
+}
+
+struct Trial {
+    measure: Measure,
+    max_rate: u64,
+    /// The suspect and then the controls, with the results of their probes.
+    results: Vec<(WorkerId, Option<u64>)>,
+    deadline: Duration,
 }
 
 struct Verdict {
     slowness: Slowness,
     since: Duration,
     good_probes: u8,
-}
-
-/// What one review works out once for all workers.
-struct Survey {
-    medians: [Option<u64>; Measure::ALL.len()],
-    /// The workers that many readers are waiting for.
-    awaited: Vec<WorkerId>,
 }
 
 impl SlowWorkers {
@@ -88,208 +98,193 @@ impl SlowWorkers {
         slowness: Option<Slowness>,
         now: Duration,
     ) {
-        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).into();
-        self.workers.insert(worker, History { host, device, is_reviewed: true, ..History::default() });
-        self.verdicts.extend(slowness.map(|slowness| (worker, Verdict::new(slowness, now))));
+        self.meters.add(worker, address, device);
+        self.workers.insert(worker, History::default());
+        self.verdicts
+            .extend(slowness.map(|slowness| (worker, Verdict { slowness, since: now, good_probes: 0 })));
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
+        self.meters.remove(worker);
         self.workers.remove(&worker);
         self.verdicts.remove(&worker);
+        self.trials.retain(|trial| trial.results.iter().all(|&(other, _)| other != worker));
     }
 
     pub fn record_load(&mut self, worker: WorkerId, load: Load, now: Duration) {
-        let Some(history) = self.workers.get_mut(&worker) else { return };
-        history.load = load;
-        history.load_at = now;
-        history.is_reviewed = false;
-        for (latest, measure) in history.rates.iter_mut().zip(Measure::ALL) {
-            *latest = measure.of(&load).rate.map(|rate| (rate, now)).or(*latest);
+        self.meters.record(worker, load, now);
+        self.workers.entry(worker).and_modify(|history| history.has_new_load = true);
+    }
+
+    pub fn record_probe(&mut self, worker: WorkerId, rate: u64) {
+        self.workers.entry(worker).and_modify(|history| history.probing_until = Duration::ZERO);
+        let results = self.trials.iter_mut().flat_map(|trial| &mut trial.results);
+        results.filter(|(other, _)| *other == worker).for_each(|(_, result)| _ = result.get_or_insert(rate));
+        if let Some(verdict) = self.verdicts.get_mut(&worker) {
+            let is_good = rate.saturating_mul(RECOVERED_FACTOR) >= verdict.slowness.peer_rate;
+            verdict.good_probes = if is_good { verdict.good_probes.saturating_add(1) } else { 0 };
         }
     }
 
-    pub fn record_probe(&mut self, worker: WorkerId, rate: u64, now: Duration) {
-        let Some(Slowness { measure, peer_rate, .. }) = self.get(worker) else { return };
-        // If the peers have become as slow, it is no longer worth doing without this worker.
-        let peer_rate = self.peer_rate(worker, measure, now).map_or(peer_rate, |now| now.min(peer_rate));
-        let is_good = rate.saturating_mul(RECOVERED_FACTOR) >= peer_rate;
-        self.verdicts.entry(worker).and_modify(|verdict| {
-            verdict.good_probes = if is_good { verdict.good_probes.saturating_add(1) } else { 0 }
-        });
+    /// Acts on what has been recorded since the last review. Returns probes to run, and changes of verdict.
+    pub(in crate::leader) fn review(&mut self, now: Duration) -> Vec<(WorkerId, Order)> {
+        let is_over =
+            |trial: &mut Trial| now >= trial.deadline || trial.results.iter().all(|(_, it)| it.is_some());
+        for trial in self.trials.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.conclude(&trial, now);
+        }
+        self.review_verdicts(now);
+        if self.workers.values().any(|history| history.has_new_load) {
+            self.review_signs(now);
+        }
+        std::mem::take(&mut self.orders)
     }
 
-    /// Judges the loads that have arrived since the last review. Returns the verdicts that have changed.
-    pub fn review(&mut self, now: Duration) -> Vec<(WorkerId, Option<Slowness>)> {
-        let mut changes: Vec<_> =
-            self.clear_recovered(now).into_iter().map(|worker| (worker, None)).collect();
-        let unreviewed = self.workers.iter_mut().filter_map(|(&worker, history)| {
-            (!std::mem::replace(&mut history.is_reviewed, true)).then_some(worker)
-        });
-        let unreviewed: Vec<WorkerId> = unreviewed.collect();
-        if unreviewed.is_empty() {
-            return changes;
+    fn review_signs(&mut self, now: Duration) {
+        let summary = self.meters.summarize(now);
+        for (&worker, history) in self.workers.iter_mut().filter(|(_, history)| history.has_new_load) {
+            let count = history.sign.map_or(1, |(_, count)| count.saturating_add(1));
+            let sign =
+                self.meters.sign(worker, &summary, now).filter(|_| !self.verdicts.contains_key(&worker));
+            history.sign = sign.map(|measure| (measure, count));
+            history.has_new_load = false;
         }
-        let survey = self.survey(now);
-        for worker in unreviewed {
-            if !self.verdicts.contains_key(&worker) {
-                changes.extend(self.judge(worker, &survey, now).map(|slowness| (worker, Some(slowness))));
+        let signs = self.workers.iter().filter_map(|(&worker, history)| Some((worker, history.sign?)));
+        let mut suspects: Vec<_> = signs.filter(|&(_, (_, count))| count >= SIGNS_FOR_TRIAL).collect();
+        if now < self.next_trial || suspects.len() + self.verdicts.len() > self.max_slow_workers() {
+            return;
+        }
+        suspects.sort_by_key(|&(_, (_, count))| Reverse(count));
+        let max_trials = (self.workers.len() / WORKERS_PER_TRIAL).max(1);
+        for (suspect, (measure, _)) in suspects {
+            if self.trials.len() < max_trials && self.may_probe(suspect, measure, now) {
+                self.begin_trial(suspect, measure, &summary, now);
             }
         }
-        changes
     }
 
-    fn clear_recovered(&mut self, now: Duration) -> Vec<WorkerId> {
-        let is_over = |worker: &WorkerId, verdict: &mut Verdict| {
-            let min_time = MIN_SLOW_TIME * (1 << self.workers[worker].relapses.min(8));
-            let has_recovered =
-                verdict.good_probes >= GOOD_PROBES_TO_RECOVER && now >= verdict.since + min_time;
-            has_recovered || now >= verdict.since + MAX_SLOW_TIME
-        };
-        let cleared: Vec<WorkerId> =
-            self.verdicts.extract_if(.., is_over).map(|(worker, _)| worker).collect();
-        for worker in &cleared {
-            tracing::info!(%worker, "is no longer considered slow");
-            let history = self.workers.get_mut(worker).expect("a slow worker has a session");
-            history.cleared_at = Some(now);
-            history.strikes = 0;
-            history.rates = Default::default();
+    fn begin_trial(&mut self, suspect: WorkerId, measure: Measure, summary: &Summary, now: Duration) {
+        let Some(load) = self.meters.load(suspect, now) else { return };
+        let rate = self.meters.machine_rate(suspect, measure, measure.of(load).throughput, now);
+        let mut max_rate = rate.saturating_mul(PROBE_FACTOR);
+        // A disk or a processor that does next to nothing while it is busy still has to match the others.
+        if measure.resource() != Resource::Link {
+            max_rate = max_rate.max(summary.median_rates[measure as usize].unwrap_or(0));
         }
-        cleared
-    }
-
-    fn survey(&self, now: Duration) -> Survey {
-        let median = |measure| {
-            let mut rates: Vec<u64> = self.healthy().filter_map(|(_, it)| it.rate(measure, now)).collect();
-            let middle = rates.len() / 2;
-            (!rates.is_empty()).then(|| *rates.select_nth_unstable(middle).1)
-        };
-        let mut waiting_readers = BTreeMap::<WorkerId, usize>::new();
-        for load in self.healthy().filter_map(|(_, history)| history.current_load(now)) {
-            // A reader whose processor is saturated is only fetching ahead.
-            if let Some(peer) = load.awaited_peer.filter(|_| load.processor.busy_percent < SATURATED_PERCENT)
-            {
-                *waiting_readers.entry(peer).or_default() += 1;
+        let mut workers = vec![suspect];
+        for candidate in self.healthy_peers(suspect, measure, now) {
+            let is_independent = workers.iter().all(|&other| !self.meters.share(candidate, other, measure));
+            if workers.len() <= CONTROLS && is_independent && !self.is_probing(candidate, now) {
+                workers.push(candidate);
             }
         }
-        // In a grid, a worker has about as many readers as the square root of the cluster's size.
-        let min_readers = self.workers.len().isqrt().div_ceil(2).max(MIN_PEERS);
-        waiting_readers.retain(|_, readers| *readers >= min_readers);
-        Survey { medians: Measure::ALL.map(median), awaited: waiting_readers.into_keys().collect() }
-    }
-
-    fn judge(&mut self, worker: WorkerId, survey: &Survey, now: Duration) -> Option<Slowness> {
-        let strike = Measure::ALL.into_iter().find_map(|measure| self.strike(worker, measure, survey, now));
-        let has_room = self.verdicts.len() < (self.workers.len() / WORKERS_PER_SLOW_WORKER).max(1);
-        let history = self.workers.get_mut(&worker)?;
-        history.strikes = match strike {
-            Some(_) => (history.strikes + 1).min(STRIKES_FOR_VERDICT),
-            None => history.strikes.saturating_sub(1),
-        };
-        let slowness = strike.filter(|_| history.strikes == STRIKES_FOR_VERDICT && has_room)?;
-        let is_relapse = history.cleared_at.is_some_and(|at| now < at + MAX_SLOW_TIME);
-        history.relapses = if is_relapse { history.relapses + 1 } else { 0 };
-        let percent_of_peers = (100.0 * slowness.relative_rate()) as u32;
-        tracing::warn!(%worker, resource = %slowness.measure.resource(), percent_of_peers, "is slow");
-        self.verdicts.insert(worker, Verdict::new(slowness, now));
-        Some(slowness)
-    }
-
-    fn strike(&self, worker: WorkerId, measure: Measure, survey: &Survey, now: Duration) -> Option<Slowness> {
-        let history = &self.workers[&worker];
-        let rate = saturated_rate(measure, &history.load, survey.awaited.contains(&worker))?;
-        // The median rules out nearly every worker without a pass over its peers.
-        if rate.saturating_mul(SLOW_FACTOR) >= survey.medians[measure as usize]? {
-            return None;
+        if workers.len() > CONTROLS {
+            workers.iter().for_each(|&worker| self.probe(worker, measure, max_rate, now));
+            let results = workers.into_iter().map(|worker| (worker, None)).collect();
+            self.trials.push(Trial { measure, max_rate, results, deadline: now + PROBE_TIMEOUT });
         }
-        let peer_rate = self.peer_rate(worker, measure, now)?;
-        let sharers =
-            self.workers.iter().filter(|&(&id, other)| id != worker && history.shares(measure, other));
-        let shared_rate = sharers
-            .filter_map(|(_, other)| other.current_load(now))
-            .map(|load| throughput(measure, load))
-            .fold(rate, u64::saturating_add);
+    }
+
+    fn conclude(&mut self, trial: &Trial, now: Duration) {
+        let &Trial { measure, max_rate, ref results, .. } = trial;
+        let suspect = results[0].0;
+        let rate_of = |&(worker, result): &(WorkerId, Option<u64>)| {
+            Some(self.meters.machine_rate(worker, measure, result?, now).min(max_rate))
+        };
+        let Some(rates) = results.iter().map(rate_of).collect::<Option<Vec<u64>>>() else { return };
+        tracing::debug!(%suspect, ?measure, ?rates, max_rate, "compared a suspect with two controls");
+        let rate = rates[0];
+        let peer_rate = rates[1..].iter().copied().min().unwrap_or(0);
+        let history = self.workers.get_mut(&suspect).expect("a trial ends with any of its sessions");
+        if rate.saturating_mul(SLOW_FACTOR) >= peer_rate {
+            history.next_probe = now + PROBE_INTERVAL * (1 << history.acquittals.min(2));
+            history.acquittals += 1;
+            self.next_trial = now + PAUSE_AFTER_ACQUITTAL;
+            return;
+        }
         let serving_bytes_per_second = match measure {
             // Every request may have to wait out a pause, however little it asks for.
             Measure::Pauses => 0,
             // Serving takes processor time too, so only what it is seen to send can be counted on.
-            Measure::Processor => history.load.sent_bytes_per_second,
-            Measure::Disk | Measure::Link => rate,
+            Measure::Processor => self.meters.load(suspect, now).map_or(0, |load| load.sent_bytes_per_second),
+            Measure::Disk | Measure::Inbound | Measure::Outbound => results[0].1.unwrap_or(0),
         };
-        (shared_rate.saturating_mul(SLOW_FACTOR) < peer_rate).then_some(Slowness {
-            measure,
-            rate,
-            peer_rate,
-            serving_bytes_per_second,
-        })
-    }
-
-    /// The lower quartile of the rates of the healthy workers that do not share the resource with this one.
-    fn peer_rate(&self, worker: WorkerId, measure: Measure, now: Duration) -> Option<u64> {
-        let history = self.workers.get(&worker)?;
-        let peers = self.healthy().filter(|&(id, other)| id != worker && !history.shares(measure, other));
-        let mut rates: Vec<u64> = peers.filter_map(|(_, other)| other.rate(measure, now)).collect();
-        let quartile = rates.len() / 4;
-        (rates.len() >= MIN_PEERS).then(|| *rates.select_nth_unstable(quartile).1)
-    }
-
-    fn healthy(&self) -> impl Iterator<Item = (WorkerId, &History)> {
-        self.workers
-            .iter()
-            .map(|(&id, history)| (id, history))
-            .filter(|(id, _)| !self.verdicts.contains_key(id))
-    }
-}
-
-impl History {
-    fn current_load(&self, now: Duration) -> Option<&Load> {
-        (now < self.load_at + LOAD_LIFETIME).then_some(&self.load)
-    }
-
-    fn rate(&self, measure: Measure, now: Duration) -> Option<u64> {
-        self.rates[measure as usize].filter(|&(_, at)| now < at + RATE_LIFETIME).map(|(rate, _)| rate)
-    }
-
-    /// Whether the two workers compete for the resource. Traffic over the loopback interface uses no link.
-    fn shares(&self, measure: Measure, other: &Self) -> bool {
-        let is_loopback =
-            || self.host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        self.host == other.host
-            && match measure {
-                Measure::Pauses => false,
-                Measure::Processor => true,
-                Measure::Disk => self.device == other.device,
-                Measure::Link => !is_loopback(),
+        let slowness = Slowness { measure, rate, peer_rate, serving_bytes_per_second };
+        for worker in [suspect].into_iter().chain(self.meters.sharers(suspect, measure)).collect::<Vec<_>>() {
+            if self.verdicts.len() < self.max_slow_workers() && !self.verdicts.contains_key(&worker) {
+                self.declare_slow(worker, slowness, now);
             }
-    }
-}
-
-impl Verdict {
-    fn new(slowness: Slowness, since: Duration) -> Self {
-        Self { slowness, since, good_probes: 0 }
-    }
-}
-
-/// The resource's rate, if the resource is what limits the worker.
-fn saturated_rate(measure: Measure, load: &Load, is_awaited: bool) -> Option<u64> {
-    let usage = measure.of(load);
-    let rate = usage.rate.filter(|_| usage.busy_percent >= SATURATED_PERCENT);
-    let is_processor_starved = load.processor.busy_percent <= MAX_STARVED_PROCESSOR_PERCENT;
-    match measure {
-        Measure::Pauses | Measure::Processor => rate,
-        Measure::Disk => rate.filter(|_| is_processor_starved),
-        Measure::Link => {
-            let is_disk_idle = load.disk.busy_percent <= MAX_IDLE_DISK_PERCENT;
-            let outbound = (is_awaited && is_disk_idle).then_some(load.sent_bytes_per_second);
-            // A link that carries nothing is cut, or its peers are dead. Timeouts deal with both.
-            let slowest = rate.into_iter().chain(outbound).filter(|&rate| rate > 0).min();
-            slowest.filter(|_| is_processor_starved)
         }
     }
-}
 
-fn throughput(measure: Measure, load: &Load) -> u64 {
-    match measure {
-        Measure::Link => load.inbound.throughput.max(load.sent_bytes_per_second),
-        _ => measure.of(load).throughput,
+    fn declare_slow(&mut self, worker: WorkerId, slowness: Slowness, now: Duration) {
+        let history = self.workers.get_mut(&worker).expect("a worker with a meter has a session");
+        let is_relapse = history.cleared_at.is_some_and(|at| now < at + MAX_SLOW_TIME);
+        let relapses = if is_relapse { history.relapses + 1 } else { 0 };
+        *history = History { relapses, next_probe: now + PROBE_INTERVAL, ..History::default() };
+        let percent_of_peers = (100.0 * slowness.relative_rate()) as u32;
+        tracing::warn!(%worker, resource = %slowness.measure.resource(), percent_of_peers, "is slow");
+        self.verdicts.insert(worker, Verdict { slowness, since: now, good_probes: 0 });
+        self.orders.push((worker, Order::Slow(Some(slowness))));
+    }
+
+    /// Clears the slow workers that have recovered, and has the others probe again.
+    fn review_verdicts(&mut self, now: Duration) {
+        for (worker, Slowness { measure, peer_rate, .. }) in self.iter().collect::<Vec<_>>() {
+            let Verdict { since, good_probes, .. } = self.verdicts[&worker];
+            let history = self.workers.get_mut(&worker).expect("a slow worker has a session");
+            let min_time = MIN_SLOW_TIME * (1 << history.relapses.min(8));
+            if (good_probes >= GOOD_PROBES_TO_RECOVER && now >= since + min_time)
+                || now >= since + MAX_SLOW_TIME
+            {
+                tracing::info!(%worker, "is no longer considered slow");
+                history.cleared_at = Some(now);
+                self.verdicts.remove(&worker);
+                self.orders.push((worker, Order::Slow(None)));
+            } else if self.may_probe(worker, measure, now) {
+                self.probe(worker, measure, peer_rate, now);
+                self.workers.entry(worker).and_modify(|history| history.next_probe = now + PROBE_INTERVAL);
+            }
+        }
+    }
+
+    fn probe(&mut self, worker: WorkerId, measure: Measure, max_rate: u64, now: Duration) {
+        let mut peers = Vec::new();
+        if measure.resource() == Resource::Link {
+            peers.extend(self.healthy_peers(worker, measure, now).into_iter().cycle().take(LINK_PROBE_PEERS));
+        }
+        self.workers.entry(worker).and_modify(|history| history.probing_until = now + PROBE_TIMEOUT);
+        self.orders.push((worker, Order::Probe(Probe { measure, max_rate, peers })));
+    }
+
+    /// Workers that share a resource would divide it between their probes, so they take turns.
+    fn may_probe(&self, worker: WorkerId, measure: Measure, now: Duration) -> bool {
+        now >= self.workers[&worker].next_probe
+            && !self.is_probing(worker, now)
+            && !self.meters.sharers(worker, measure).any(|other| self.is_probing(other, now))
+    }
+
+    fn is_probing(&self, worker: WorkerId, now: Duration) -> bool {
+        let mut on_trial = self.trials.iter().flat_map(|trial| &trial.results);
+        now < self.workers[&worker].probing_until || on_trial.any(|&(other, _)| other == worker)
+    }
+
+    /// The workers that report, have no sign against them, and do not share the resource with this one.
+    fn healthy_peers(&mut self, worker: WorkerId, measure: Measure, now: Duration) -> Vec<WorkerId> {
+        let is_healthy = |&(&peer, history): &(&WorkerId, &History)| {
+            history.sign.is_none()
+                && !self.verdicts.contains_key(&peer)
+                && self.meters.load(peer, now).is_some()
+                && !self.meters.share(worker, peer, measure)
+        };
+        let mut peers: Vec<_> = self.workers.iter().filter(is_healthy).map(|(&peer, _)| peer).collect();
+        self.turn += LINK_PROBE_PEERS + 1;
+        let first = self.turn % peers.len().max(1);
+        peers.rotate_left(first);
+        peers
+    }
+
+    fn max_slow_workers(&self) -> usize {
+        (self.workers.len() / WORKERS_PER_SLOW_WORKER).max(1)
     }
 }

@@ -4,6 +4,7 @@
 //! and recompute its runs if that is faster than fetching them. A leader that is slow itself hands over.
 
 mod detector;
+mod meters;
 #[cfg(test)]
 mod tests;
 
@@ -12,7 +13,7 @@ use tidewater_model::WorkerId;
 pub(super) use self::detector::SlowWorkers;
 use super::Leader;
 use crate::context::Context;
-use crate::message::{HealthReport, Order};
+use crate::message::HealthReport;
 
 impl Leader {
     /// `is_first` says that this is the first report of the worker's session.
@@ -33,13 +34,13 @@ impl Leader {
             slow.record_load(worker, load, cx.awake);
         }
         if let Some(rate) = report.probed_rate {
-            slow.record_probe(worker, rate, cx.awake);
+            slow.record_probe(worker, rate);
         }
     }
 
     pub(super) fn review_slow_workers(&mut self, cx: &mut Context) {
-        for (worker, slowness) in self.links.slow.review(cx.awake) {
-            self.links.order(worker, Order::Slow(slowness));
+        for (worker, order) in self.links.slow.review(cx.awake) {
+            self.links.order(worker, order);
         }
         self.jobs.follow_slow_workers(cx, &self.links);
         if self.links.slow.get(cx.me).is_some() {
