@@ -88,21 +88,24 @@ pub struct Planned {
 pub fn plan(request: Request) -> Result<Planned, Failure> {
     let Request { sql, query, source, open, workers, speeds, is_encrypted, destination, overrides } = request;
     overrides.check()?;
-    let smallest = workers.iter().min_by_key(|worker| memory_of(worker).task);
-    let smallest = smallest.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
+    // A worker with less memory than most runs the tasks that it can, and the scheduler does without it otherwise.
+    let mut by_memory: Vec<_> = workers.iter().collect();
+    by_memory.sort_by_key(|worker| (worker.memory, memory_of(worker).task));
+    let median = by_memory.get(workers.len() / 2);
+    let typical = *median.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
     let reads_far = source.files.iter().any(|file| file.is_far());
     let list = source.files.iter().cloned().collect::<FileList>().packed_size();
     let memory_with =
-        |cap| MemoryPlan::divide(cap, smallest.cores).beside_encryption(is_encrypted).beside_plans(list);
-    let memory = memory_with(smallest.memory);
-    check_memory(&query, source, open, smallest.memory, memory_with)?;
+        |cap| MemoryPlan::divide(cap, typical.cores).beside_encryption(is_encrypted).beside_plans(list);
+    let memory = memory_with(typical.memory);
+    check_memory(&query, source, open, typical.memory, memory_with)?;
     let task_memory =
         task_memory(memory, &query, reads_far).min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
     let cluster = Cluster {
         workers: working.len() as u32,
         slots: working.iter().map(Member::slots).sum(),
-        memory: smallest.memory,
+        memory: typical.memory,
         run_memory: memory.runs,
         speeds: overrides.speeds.or(speeds),
         shares_one_host: !are_apart(workers),
@@ -164,7 +167,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         sample: &sample,
         strategy: &strategy,
         shaped: &shaped,
-        worker: smallest,
+        worker: typical,
         cluster,
         splits,
         estimate,
