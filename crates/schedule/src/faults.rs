@@ -85,8 +85,7 @@ impl Schedule {
                 self.execution.cancel(task, worker, now);
                 let error = format!("it had not ended after {} s", elapsed.as_secs());
                 self.retry(task, worker, FailureCause::TimedOut, &error, now);
-                // If no worker can finish a task of this stage, that says nothing about this one.
-                if self.execution.graph[task.stage].metrics.mean_task_time().is_some() {
+                if self.has_timed_a_task(task.stage) {
                     self.count_worker_failure(worker, now - elapsed, &error, now);
                 }
             }
@@ -113,7 +112,15 @@ impl Schedule {
         let message = error.to_string();
         match error {
             TaskError::Fatal(failure) => self.fail(failure),
-            TaskError::Unfit(failure) => self.handle_unfit_worker(task, worker, failure, now),
+            TaskError::Unfit(failure) => {
+                self.handle_unfit_worker(task, worker, failure, now);
+                // Tasks may be long, so a worker that can run none does not wait for one of them to succeed.
+                if self.has_timed_a_task(task.stage)
+                    || self.execution.workers.has_less_memory_than_most(worker)
+                {
+                    self.count_worker_failure(worker, started, &message, now);
+                }
+            }
             TaskError::Cancelled => self.execution.requeue_if_stopped(task, now),
             TaskError::Oversize { bytes_by_holder, received }
                 if splitting::max_input_bytes(&self.execution, task).is_some() =>
@@ -156,6 +163,11 @@ impl Schedule {
                 }
             }
         }
+    }
+
+    /// Until some worker has finished a task of a stage, failing to finish one says nothing about a worker.
+    fn has_timed_a_task(&self, stage: usize) -> bool {
+        self.execution.graph[stage].metrics.mean_task_time().is_some()
     }
 
     /// Offers the task to other workers. If one of them runs it, those that could not are excluded. The job

@@ -12,6 +12,7 @@ mod run;
 mod seccomp;
 mod slow;
 mod tables;
+mod unfit;
 mod worker;
 
 use std::fs;

@@ -1,0 +1,131 @@
+//! Workers that come back unable to run a job that the others can.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::common::{BINARY, Cluster, Running, Worker, eventually, read_json, tidewater};
+use crate::endless;
+
+const FILES: usize = 40;
+const ROWS_PER_FILE: usize = 100;
+const COUNT: &str = "SELECT count(*) AS trips FROM t";
+
+/// Kills two workers of five, and starts them again with this prefix to the command and these options.
+fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec<(Worker, Running)> {
+    let workers = cluster.workers();
+    let peers = Vec::from_iter(workers.iter().map(|worker| &*worker.address)).join(",");
+    let restart = |worker: &Worker| {
+        let label = status_of(cluster, worker)["label"].as_str().unwrap().to_owned();
+        worker.kill();
+        eventually("its death", || (status_of(cluster, worker)["down_for_s"].is_u64()).then_some(()));
+        let data = worker.data_dir.to_str().unwrap();
+        let node = [
+            BINARY,
+            "node",
+            "--data",
+            data,
+            "--listen",
+            &worker.address,
+            "--peers",
+            &peers,
+            "--label",
+            &label,
+        ];
+        let line = [prefix, &node, &["--cores", "1"], options].concat();
+        let process = Running::start(Command::new(line[0]).args(&line[1..]));
+        eventually("its return", || (status_of(cluster, worker)["state"] == "up").then_some(()));
+        (worker.clone(), process)
+    };
+    workers.iter().filter(|worker| !worker.leader).take(2).map(restart).collect()
+}
+
+/// It asks by address, since a local cluster's folder lists a worker as down if it did not start it.
+fn status_of(cluster: &Cluster, worker: &Worker) -> Value {
+    let status = tidewater(&["cluster", "status", "--json", "--cluster", &cluster.leader().address]).json();
+    status["workers"].as_array().unwrap().iter().find(|it| it["id"] == worker.id).unwrap().clone()
+}
+
+/// Writes a folder of small files, and returns its path.
+fn write_input(cluster: &Cluster, name: &str) -> String {
+    let folder = cluster.path(name);
+    fs::create_dir(&folder).unwrap();
+    let text = format!("city,fare\n{}", format!("{name},1\n").repeat(ROWS_PER_FILE));
+    (0..FILES).for_each(|file| fs::write(format!("{folder}/{file}.csv"), &text).unwrap());
+    folder
+}
+
+/// The job must succeed, and its report and `cluster status` must say why it did without each of `unfit`.
+#[track_caller]
+fn check_done_without(cluster: &Cluster, input: &str, unfit: &[(Worker, Running)], cause: &str) {
+    let (table, path) = (format!("t={input}"), cluster.path("report.json"));
+    let arguments =
+        ["run", COUNT, "--table", &table, "--split-size", "1KiB", "--format", "csv", "--report", &path];
+    assert_eq!(cluster.run(&arguments).succeeded().stdout, format!("trips\n{}\n", FILES * ROWS_PER_FILE));
+    let report = read_json(&path);
+    let excluded = report["excluded_workers"].as_array().unwrap();
+    assert!(excluded.len() == unfit.len() && report["redone"]["lost_workers"][0].is_null(), "{report}");
+    for (worker, _) in unfit {
+        assert!(
+            excluded.iter().any(|it| it["id"] == worker.id && it["reason"].as_str().unwrap().contains(cause))
+        );
+        let status = status_of(cluster, worker);
+        assert_eq!(status["state"], "up");
+        assert!(status["excluded"]["reason"].as_str().unwrap().contains(cause), "{status}");
+        cluster.run(&["cluster", "status"]).ended_with(0, &format!("{} is alive, but job", worker.id));
+    }
+}
+
+#[test]
+fn workers_with_a_narrower_allow_path_are_done_without() {
+    let cluster = Cluster::start(5);
+    let input = write_input(&cluster, "input");
+    let unfit = restart_minority(&cluster, &[], &["--memory", "64MiB", "--allow-path", "/nowhere"]);
+    check_done_without(&cluster, &input, &unfit, "--allow-path");
+}
+
+#[test]
+fn workers_without_the_input_mount_or_with_a_stale_view_of_it_are_done_without() {
+    if !Command::new("unshare").args(["-rm", "true"]).status().is_ok_and(|status| status.success()) {
+        return println!("NOT TESTED on this host: it does not let a test make a mount namespace");
+    }
+    for (is_stale, cause) in [(false, "No such file"), (true, "changed while")] {
+        let cluster = Cluster::start(5);
+        let input = write_input(&cluster, "input");
+        let view = if is_stale {
+            format!("--bind {}", write_input(&cluster, "old"))
+        } else {
+            "-t tmpfs none".into()
+        };
+        let script = format!("mount {view} {input} && exec \"$@\"");
+        let unfit = restart_minority(
+            &cluster,
+            &["unshare", "-rm", "sh", "-c", &script, "sh"],
+            &["--memory", "64MiB"],
+        );
+        check_done_without(&cluster, &input, &unfit, cause);
+    }
+}
+
+#[test]
+fn workers_that_come_back_with_less_memory_end_no_job() {
+    let cluster = Cluster::with_options(&["--workers", "5", "--memory", "1GiB", "--cores", "1"], Vec::new());
+    let input = write_input(&cluster, "input");
+    let sums = Vec::from_iter((0..600).map(|n| format!("sum(CAST(fare AS DOUBLE) + {n})"))).join(", ");
+    let wide = format!("SELECT {sums} FROM t");
+    let running =
+        cluster.run(&["run", &wide.replace("fare", "n"), "--table", &endless(cluster.path("")), "--detach"]);
+    let job = running.succeeded().stdout;
+    let unfit = restart_minority(&cluster, &[], &["--memory", "48MiB"]);
+    let report = || cluster.ask(&["job", "show", job.trim()]);
+    eventually("their exclusion", || {
+        let report = report();
+        assert_eq!(report["state"], "running", "{report}");
+        (report["excluded_workers"].as_array().unwrap().len() >= unfit.len()).then_some(())
+    });
+    assert!(status_of(&cluster, &unfit[0].0)["excluded"]["reason"].as_str().unwrap().contains("memory"));
+    cluster.run(&["job", "cancel", job.trim()]);
+
+    cluster.run(&["run", &wide, "--table", &format!("t={input}"), "--split-size", "1KiB"]).succeeded();
+}
