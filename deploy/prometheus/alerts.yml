@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "{{ $value }} workers are slow, and get no tasks. `cluster status` names them and the slow resource."
 
+      - alert: TidewaterWorkersExcluded
+        expr: tidewater_workers{state="excluded"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} workers are alive, but jobs do without them. `cluster status` names them and says why."
+
       - alert: TidewaterDiskNearlyFull
         expr: tidewater_worker_disk_free_bytes / tidewater_worker_disk_size_bytes < 0.1
         for: 15m
