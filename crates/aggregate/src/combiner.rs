@@ -9,14 +9,17 @@ use std::sync::Arc;
 
 use tidewater_model::TaskError;
 
+use crate::duplicates::Duplicates;
 use crate::table::{Shape, Table};
 use crate::{Batch, Emit, Grouping, StreamId};
 
-/// A table must have room for every record of a step to be new, so steps are short.
+/// A table must have room for every record of a step to be new, so a step may take only this fraction of the memory.
+const STEP_MEMORY_DIVISOR: usize = 8;
+const MIN_STEP_BYTES: usize = 64 << 10;
+/// Narrow records take short steps even so, which keeps the tables of small grouping sets small.
 const STEP_ROWS: usize = 1024;
-/// A batch with more lanes than this is one step, if the memory would hold this many such batches.
+/// Every lane costs something in each step, even while it is zero, so records with more lanes take longer steps.
 const MANY_LANES: usize = 32;
-const MIN_BATCHES_IN_MEMORY: usize = 8;
 /// A full table pays for itself only if it removes this share of its records.
 const WORTHWHILE: f64 = 0.2;
 const WORTH_A_SMALL_TABLE: f64 = 0.1;
@@ -77,23 +80,49 @@ impl Combiner {
         if batch.rows == 0 {
             return Ok(());
         }
-        // Every lane costs something in each step, even while it is zero, and a sum of doubles has dozens.
-        if batch.rows * batch.group_bytes() <= self.memory / MIN_BATCHES_IN_MEMORY
-            && batch.lanes.len() > MANY_LANES
-        {
-            return self.with_table(stream, batch, emit, |table| table.add(batch));
-        }
-        for step in batch.chunks(STEP_ROWS) {
-            self.with_table(stream, &step, emit, |table| table.add(&step))?;
-        }
-        Ok(())
+        self.add_in_steps(stream, batch, emit)
     }
 
-    /// Lends a stream's table, with room for all of the batch.
-    pub(crate) fn with_table(
+    /// Like [`Combiner::add`], but looks up only one record of each class, since all of them have the same key.
+    pub(crate) fn add_with_duplicates(
         &mut self,
         stream: StreamId,
         batch: &Batch,
+        duplicates: &Duplicates,
+        emit: Emit,
+    ) -> Result<(), TaskError> {
+        let classes = duplicates.firsts.len();
+        let needing_room = if self.table(stream.index()).has_growing_states() { batch.rows } else { classes };
+        // Classes cannot be divided into steps, so they may take more memory than one step does.
+        if needing_room > 4 * self.max_step_rows(stream, batch) {
+            return self.add_in_steps(stream, batch, emit);
+        }
+        self.with_table(stream, batch, classes, emit, |table| table.add_with_duplicates(batch, duplicates))
+    }
+
+    fn add_in_steps(&mut self, stream: StreamId, batch: &Batch, emit: Emit) -> Result<(), TaskError> {
+        let usual_rows = if batch.lanes.len() > MANY_LANES { batch.rows } else { STEP_ROWS };
+        let step_rows = self.max_step_rows(stream, batch).min(usual_rows).max(1);
+        if batch.rows <= step_rows {
+            return self.with_table(stream, batch, batch.rows, emit, |table| table.add(batch));
+        }
+        batch
+            .chunks(step_rows)
+            .try_for_each(|step| self.with_table(stream, &step, step.rows, emit, |table| table.add(&step)))
+    }
+
+    /// A table's groups have every lane that any record has had, so they may be far wider than these records.
+    fn max_step_rows(&mut self, stream: StreamId, batch: &Batch) -> usize {
+        let step_bytes = (self.memory / STEP_MEMORY_DIVISOR).max(MIN_STEP_BYTES);
+        step_bytes / self.table(stream.index()).bytes_per_record(batch)
+    }
+
+    /// Lends a stream's table, with room for a batch that makes up to `new_groups` groups.
+    fn with_table(
+        &mut self,
+        stream: StreamId,
+        batch: &Batch,
+        new_groups: usize,
         emit: Emit,
         work: impl FnOnce(&mut Table),
     ) -> Result<(), TaskError> {
@@ -103,7 +132,7 @@ impl Combiner {
         }
         loop {
             let limit = self.memory.saturating_sub(self.held - self.streams[at].bytes);
-            if self.table(at).make_room(batch, limit) {
+            if self.table(at).make_room(batch, new_groups, limit) {
                 break;
             }
             self.relieve(stream, emit)?;

@@ -7,7 +7,7 @@
 use tidewater_model::TaskError;
 
 use crate::duplicates::DuplicateFinder;
-use crate::{Batch, Combiner, Emit, Grouping, Stream};
+use crate::{Batch, Combiner, Emit, Grouping, Lane, Stream};
 
 pub struct DistinctCounter<'a> {
     grouping: &'a Grouping,
@@ -31,15 +31,26 @@ impl<'a> DistinctCounter<'a> {
     ) -> Result<(), TaskError> {
         self.duplicates.set_values(self.grouping.value_lanes(column, rows), rows.rows);
         for set in 0..self.grouping.sets() {
-            let partials = self.grouping.partials_to_count(column, set, rows);
+            let mut partials = self.grouping.partials_to_count(column, set, rows);
             let stream = self.grouping.id(Stream::Partials { set });
-            let duplicates = self.duplicates.find(self.grouping.routing_lanes(stream, &partials));
-            let once = self.grouping.distinct_lanes(column);
-            groups.with_table(stream, &partials, emit, |table| {
-                table.add_counting(&partials, duplicates, once)
-            })?;
+            let key = self.grouping.routing_lanes(stream, &partials);
+            let duplicates = self.duplicates.find(key);
+            let first_state = key.len();
+            for lane in &mut partials.lanes[first_state..][self.grouping.distinct_lanes(column)] {
+                *lane = only_in_first_rows(lane, &duplicates.first_of);
+            }
+            groups.add_with_duplicates(stream, &partials, duplicates, emit)?;
         }
-        self.duplicates.clear();
         Ok(())
+    }
+}
+
+/// A lane of a sum, with zero in every row that repeats an earlier one.
+fn only_in_first_rows(lane: &Lane, first_of: &[u16]) -> Lane {
+    let masks = first_of.iter().enumerate().map(|(row, &first)| -i64::from(first == row as u16));
+    match lane {
+        Lane::Constant(0) => Lane::ZERO,
+        Lane::Constant(word) => masks.map(|mask| word & mask).collect(),
+        _ => masks.zip(&lane.words(first_of.len())).map(|(mask, word)| word & mask).collect(),
     }
 }

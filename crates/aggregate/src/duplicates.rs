@@ -1,172 +1,200 @@
 //! Finding the rows of a batch that have the same key and the same value.
 //!
-//! A hash table would mispredict a branch for most rows that are new to it. So every row first writes its
-//! position to a direct-mapped array, and then compares itself with the row that wrote there last. Equal
-//! rows share a slot, so either all of them match that row, or none does. Only the few that do not go through
-//! a hash table.
+//! An ordinary hash table branches on whether a row is new to it, which the processor cannot predict. Here a slot
+//! holds the lowest row number that has reached it, and an empty slot is higher than any. So a row takes the
+//! minimum of its slot and itself, and compares itself with that row: a new row finds itself, and a duplicate
+//! finds the first of its kind. Only a collision takes a branch, and probes the next slot.
 
-use hashbrown::HashTable;
+use arrow::array::BinaryArray;
+use wide::i16x16;
 
-use crate::{Batch, Lane, hash_lanes, random_seed};
+use crate::{Lane, hash_lanes, random_seed};
 
-/// Positions and slots take 16 bits, to stay in the first-level cache.
-const MAX_ROWS: usize = 1 << 16;
+/// Row numbers and slot numbers take 16 bits, so that the slots stay in the first-level cache.
+const MAX_SLOTS: usize = 1 << 16;
+const MAX_ROWS: usize = MAX_SLOTS / 2;
 const SLOTS_PER_ROW: usize = 4;
+const EMPTY: u16 = u16::MAX;
 
-/// Divides a batch's rows into classes of equal ones, each with one row as its representative.
+/// A batch's rows, divided into classes of equal ones.
 #[derive(Default)]
 pub struct Duplicates {
-    /// For each row, its class's representative.
-    pub representative_of: Vec<u16>,
-    pub representatives: Vec<u32>,
+    /// For each row, the first row of its class.
+    pub first_of: Vec<u16>,
+    /// The first row of each class, in rising order.
+    pub firsts: Vec<u32>,
 }
 
 pub struct DuplicateFinder {
+    /// It is random, as is the multiplier, so that no input can be chosen to collide.
     seed: u64,
-    /// Random and odd, for multiply-shift hashing of a key of one word.
+    /// Odd, for multiply-shift hashing of a key of one word.
     multiplier: u64,
-    values: Vec<Lane>,
-    value_hashes: Vec<u64>,
-    /// It is never cleared, since a slot is read only by a row that has written to it.
-    last_rows: Box<[u16; MAX_ROWS]>,
-    /// The rows whose slot was taken by a different row.
-    displaced: Vec<u32>,
+    /// For each row, a hash of its value that no different value shares.
+    values: Vec<u64>,
     hashes: Vec<u64>,
-    found: Duplicates,
-}
-
-fn varying(lanes: &[Lane]) -> impl Iterator<Item = Lane> {
-    lanes.iter().filter(|lane| !matches!(lane, Lane::Constant(_))).cloned()
-}
-
-fn are_equal(lanes: &[Lane], one: usize, other: usize) -> bool {
-    lanes.iter().all(|lane| match lane {
-        Lane::Words(words) => words[one] == words[other],
-        _ => lane.string(one) == lane.string(other),
-    })
+    table: FirstRows,
 }
 
 impl DuplicateFinder {
     pub fn new() -> Self {
+        let slots = vec![EMPTY; MAX_SLOTS].try_into().expect("the same length");
         Self {
             seed: random_seed(),
             multiplier: random_seed() | 1,
             values: Vec::new(),
-            value_hashes: Vec::new(),
-            last_rows: vec![0; MAX_ROWS].try_into().expect("the same length"),
-            displaced: Vec::new(),
             hashes: Vec::new(),
-            found: Duplicates::default(),
+            table: FirstRows { slots, found: Duplicates::default() },
         }
     }
 
-    /// Starts on a batch, whose values are the same for all its keys.
+    /// Starts on a batch. Its values are the same for every key, so wide ones are compared only here.
     pub fn set_values(&mut self, values: &[Lane], rows: usize) {
         assert!(rows <= MAX_ROWS, "a batch of {rows} rows is too large to count");
-        self.values = varying(values).collect();
-        hash_lanes(&self.values, rows, !self.seed, &mut self.value_hashes);
-    }
-
-    /// Lets go of the batch.
-    pub fn clear(&mut self) {
-        self.values.clear();
+        let Varying { lanes, words, strings } = Varying::of(values);
+        let word = if words.len() == 1 && strings.is_empty() {
+            lanes[0].clone()
+        } else {
+            hash_lanes(&lanes, rows, self.seed, &mut self.hashes);
+            let hashes = &self.hashes[..rows];
+            let are_equal =
+                |one, other| have_same_words(&words, one, other) && have_same_strings(&strings, one, other);
+            self.table.classify(rows, |row| hashes[row], are_equal);
+            self.table.found.first_of.iter().map(|&first| i64::from(first)).collect()
+        };
+        // The hash of a single word is a bijection.
+        hash_lanes(&[word], rows, !self.seed, &mut self.values);
     }
 
     pub fn find(&mut self, key: &[Lane]) -> &Duplicates {
-        let rows = self.value_hashes.len();
-        let mut lanes: Vec<_> = varying(key).collect();
-        if let [Lane::Words(words)] = &lanes[..] {
+        let Varying { lanes, words, strings } = Varying::of(key);
+        let values = &self.values[..];
+        let rows = values.len();
+        if let (&[keys], []) = (&words[..], &strings[..]) {
+            let keys = &keys[..rows];
             let multiplier = self.multiplier;
-            self.write_slots(words.iter().map(|&word| (word as u64).wrapping_mul(multiplier)));
-        } else {
-            let mut hashes = std::mem::take(&mut self.hashes);
-            hash_lanes(&lanes, rows, self.seed, &mut hashes);
-            self.write_slots(hashes.iter().copied());
-            self.hashes = hashes;
+            let hash =
+                move |row: usize| values[row].wrapping_add((keys[row] as u64).wrapping_mul(multiplier));
+            let are_equal =
+                move |one: usize, other: usize| values[one] == values[other] && keys[one] == keys[other];
+            return self.table.classify(rows, hash, are_equal);
         }
-        lanes.extend_from_slice(&self.values);
-        match &lanes[..] {
-            [Lane::Words(a)] => self.match_words([a]),
-            [Lane::Words(a), Lane::Words(b)] => self.match_words([a, b]),
-            [Lane::Words(a), Lane::Words(b), Lane::Words(c)] => self.match_words([a, b, c]),
-            [Lane::Words(a), Lane::Words(b), Lane::Words(c), Lane::Words(d)] => {
-                self.match_words([a, b, c, d])
+        hash_lanes(&lanes, rows, self.seed, &mut self.hashes);
+        self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
+        let hashes = &self.hashes[..rows];
+        // Where the keys are equal, so are their hashes, and then these sums differ just as the values do.
+        let are_equal = |one: usize, other: usize| {
+            hashes[one] == hashes[other]
+                && have_same_words(&words, one, other)
+                && have_same_strings(&strings, one, other)
+        };
+        self.table.classify(rows, |row| hashes[row], are_equal)
+    }
+}
+
+/// The lanes that differ between rows, all together and by kind.
+#[derive(Default)]
+struct Varying<'a> {
+    lanes: Vec<Lane>,
+    words: Vec<&'a [i64]>,
+    strings: Vec<&'a BinaryArray>,
+}
+
+impl<'a> Varying<'a> {
+    fn of(lanes: &'a [Lane]) -> Self {
+        let mut varying = Self::default();
+        for lane in lanes {
+            match lane {
+                Lane::Constant(_) => continue,
+                Lane::Words(words) => varying.words.push(words),
+                Lane::Bytes(strings) => varying.strings.push(strings),
             }
-            lanes => self.match_rows(rows, |one, other| are_equal(lanes, one, other)),
+            varying.lanes.push(lane.clone());
         }
-        self.match_displaced(&Batch { rows, lanes });
+        varying
+    }
+}
+
+#[inline(always)]
+fn have_same_words(lanes: &[&[i64]], one: usize, other: usize) -> bool {
+    lanes.iter().all(|words| words[one] == words[other])
+}
+
+#[inline(always)]
+fn have_same_strings(lanes: &[&BinaryArray], one: usize, other: usize) -> bool {
+    // Most are empty where a dictionary has missed a few, and `==` would call `memcmp` even for those.
+    let are_equal = |a: &[u8], b: &[u8]| a.len() == b.len() && (a.is_empty() || a == b);
+    lanes.iter().all(|strings| are_equal(strings.value(one), strings.value(other)))
+}
+
+/// A hash table of row numbers, probed linearly.
+struct FirstRows {
+    slots: Box<[u16; MAX_SLOTS]>,
+    found: Duplicates,
+}
+
+impl FirstRows {
+    #[inline(always)]
+    fn classify(
+        &mut self,
+        rows: usize,
+        hash: impl Fn(usize) -> u64,
+        are_equal: impl Fn(usize, usize) -> bool,
+    ) -> &Duplicates {
+        let used_slots = (rows * SLOTS_PER_ROW).next_power_of_two().clamp(2, MAX_SLOTS);
+        let shift = u64::BITS - used_slots.ilog2();
+        let slots = &mut *self.slots;
+        slots[..used_slots].fill(EMPTY);
+        self.found.first_of.resize(rows, 0);
+        let first_of = &mut self.found.first_of[..rows];
+        for (row, first_of) in first_of.iter_mut().enumerate() {
+            let mut at = (hash(row) >> shift) as u16;
+            let mut first = claim(&mut slots[usize::from(at)], row);
+            while !are_equal(row, first) {
+                at = at.wrapping_add(1) & (used_slots - 1) as u16;
+                first = claim(&mut slots[usize::from(at)], row);
+            }
+            *first_of = first as u16;
+        }
+        list_firsts(first_of, &mut self.found.firsts);
         &self.found
     }
+}
 
-    /// Leaves each row's slot where its representative will be.
-    #[inline(never)]
-    fn write_slots(&mut self, key_hashes: impl Iterator<Item = u64>) {
-        let rows = self.value_hashes.len();
-        let shift = 64 - (rows * SLOTS_PER_ROW).next_power_of_two().clamp(2, MAX_ROWS).ilog2();
-        let last_rows = &mut *self.last_rows;
-        self.found.representative_of.resize(rows, 0);
-        let hashes = self.value_hashes.iter().zip(key_hashes);
-        for (row, ((value, key), slot)) in hashes.zip(&mut self.found.representative_of).enumerate() {
-            *slot = (value.wrapping_add(key) >> shift) as u16;
-            last_rows[usize::from(*slot)] = row as u16;
+/// Returns the first row to have reached a slot, which may be this one.
+#[inline(always)]
+fn claim(slot: &mut u16, row: usize) -> usize {
+    let first = usize::from(*slot).min(row);
+    *slot = first as u16;
+    first
+}
+
+/// Lists the rows that are their own first. A vector comparison finds them, 16 at a time.
+fn list_firsts(first_of: &[u16], firsts: &mut Vec<u32>) {
+    const BLOCK: usize = 16;
+    firsts.clear();
+    let (blocks, rest) = first_of.as_chunks::<BLOCK>();
+    let mut rows = i16x16::from(std::array::from_fn(|row| row as i16));
+    for (start, blocks) in (0..).step_by(4 * BLOCK).zip(blocks.chunks(4)) {
+        let mut flags = 0u64;
+        for (at, block) in blocks.iter().enumerate() {
+            flags |= u64::from(i16x16::from(block.map(|first| first as i16)).simd_eq(rows).to_bitmask())
+                << (at * BLOCK);
+            rows += i16x16::splat(BLOCK as i16);
         }
+        firsts.extend((0..flags.count_ones()).map(|_| {
+            let row = start + flags.trailing_zeros();
+            flags &= flags - 1;
+            row
+        }));
     }
-
-    #[inline(never)]
-    fn match_words<const LANES: usize>(&mut self, lanes: [&[i64]; LANES]) {
-        // With one length, they need one bounds check.
-        let rows = self.found.representative_of.len();
-        let lanes = lanes.map(|words| &words[..rows]);
-        self.match_rows(rows, |one, other| {
-            lanes.iter().fold(0, |bits, words| bits | words[one] ^ words[other]) == 0
-        });
-    }
-
-    #[inline(always)]
-    fn match_rows(&mut self, rows: usize, are_equal: impl Fn(usize, usize) -> bool) {
-        let Duplicates { representative_of, representatives } = &mut self.found;
-        representatives.resize(rows, 0);
-        self.displaced.resize(rows, 0);
-        let last_rows = &*self.last_rows;
-        let slots = &mut representative_of[..rows];
-        let listed = &mut representatives[..rows];
-        let displaced = &mut self.displaced[..rows];
-        let mut listed_count = 0;
-        let mut displaced_count = 0;
-        for row in 0..rows {
-            let last = last_rows[usize::from(slots[row])];
-            slots[row] = last;
-            // With no branch, as one would go either way at random.
-            listed[listed_count] = row as u32;
-            listed_count += usize::from(usize::from(last) == row);
-            displaced[displaced_count] = row as u32;
-            displaced_count += usize::from(!are_equal(row, last.into()));
-        }
-        representatives.truncate(listed_count);
-        self.displaced.truncate(displaced_count);
-    }
-
-    #[inline(never)]
-    fn match_displaced(&mut self, batch: &Batch) {
-        let displaced = batch.take(&self.displaced);
-        hash_lanes(&displaced.lanes, displaced.rows, self.seed, &mut self.hashes);
-        // The table takes a position from a hash's low bits, which are not its best.
-        let hash = |&at: &u16| self.hashes[usize::from(at)].rotate_left(32);
-        let mut table = HashTable::with_capacity(displaced.rows);
-        for (at, &row) in (0..=u16::MAX).zip(&self.displaced) {
-            let is_equal = |&other: &u16| are_equal(&displaced.lanes, at.into(), other.into());
-            let first = table.entry(hash(&at), is_equal, hash).or_insert_with(|| {
-                self.found.representatives.push(row);
-                at
-            });
-            self.found.representative_of[row as usize] = self.displaced[usize::from(*first.get())] as u16;
-        }
-    }
+    let rest = (first_of.len() - rest.len()..).zip(rest);
+    firsts.extend(rest.filter(|&(row, &first)| usize::from(first) == row).map(|(row, _)| row as u32));
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
+    use std::collections::HashMap;
 
     use proptest::prelude::*;
 
@@ -176,7 +204,9 @@ mod tests {
     fn lane(kind: u8, numbers: impl ExactSizeIterator<Item = u16>) -> Lane {
         match kind {
             0 => Lane::Constant(7),
-            1 => Lane::strings(Vec::from_iter(numbers.map(|n| n.to_string())).iter().map(String::as_bytes)),
+            1 => Lane::strings(
+                Vec::from_iter(numbers.map(|n| "x".repeat(n.into()))).iter().map(String::as_bytes),
+            ),
             2 => numbers.map(|number| i64::from(number) << 48).collect(),
             _ => numbers.map(i64::from).collect(),
         }
@@ -184,10 +214,10 @@ mod tests {
 
     proptest! {
         #[test]
-        fn each_class_of_equal_rows_has_one_representative(
+        fn every_row_finds_the_first_that_is_equal_to_it(
             numbers in prop::collection::vec([0..3u16, 0..2u16, 0..9u16, 0..2u16, 0..200u16], 1..3000),
             kinds in [0..6u8, 0..6u8, 0..6u8, 0..6u8, 0..6u8],
-            key_lanes in 0..4usize,
+            key_lanes in 0..5usize,
         ) {
             let lanes: Vec<_> = (0..5).map(|at| lane(kinds[at], numbers.iter().map(|row| row[at]))).collect();
             let record = |row: usize| Vec::from_iter((0..5).map(|at| (kinds[at] > 0).then_some(numbers[row][at])));
@@ -196,13 +226,13 @@ mod tests {
             // What one key leaves in the slots must not affect the next.
             finder.find(&[]);
             let found = finder.find(&lanes[..key_lanes]);
-            let classes: HashSet<_> = (0..numbers.len()).map(record).collect();
-            let listed: HashSet<_> = found.representatives.iter().copied().collect();
-            prop_assert_eq!(found.representatives.len(), classes.len());
-            for (row, &representative) in found.representative_of.iter().enumerate() {
-                prop_assert!(listed.contains(&representative.into()));
-                prop_assert_eq!(record(row), record(representative.into()));
+            let mut firsts = HashMap::new();
+            for (row, &first) in found.first_of.iter().enumerate() {
+                prop_assert_eq!(*firsts.entry(record(row)).or_insert(row as u32), u32::from(first));
             }
+            let mut firsts = Vec::from_iter(firsts.into_values());
+            firsts.sort_unstable();
+            prop_assert_eq!(&found.firsts, &firsts);
         }
     }
 }

@@ -10,8 +10,17 @@ use arrow::datatypes::Field;
 use tidewater_model::Failure;
 
 use crate::key::{FIRST_ENTRY, KeyCodec, LITERAL, Recoding};
-use crate::state::Op;
+use crate::state::{Op, Opaque};
 use crate::{Dictionary, Lane, ordinal};
+
+pub static LEAST_STRING: Opaque = Opaque { merge: keep_better::<false>, max_bytes: 0 };
+pub static GREATEST_STRING: Opaque = Opaque { merge: keep_better::<true>, max_bytes: 0 };
+
+fn keep_better<const GREATEST: bool>(held: &mut [u8], other: &[u8], replacement: &mut Vec<u8>) {
+    if if GREATEST { *other > *held } else { *other < *held } {
+        replacement.extend_from_slice(other);
+    }
+}
 
 #[derive(Debug)]
 pub struct StringExtremes(KeyCodec);

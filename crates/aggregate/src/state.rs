@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::Field;
 use tidewater_model::{Aggregate, Failure, Function};
 
-use crate::extremes::StringExtremes;
+use crate::extremes::{GREATEST_STRING, LEAST_STRING, StringExtremes};
 use crate::key::{Recoding, fill_nulls, null_flags, valid_where};
 use crate::ordinal::{self, Class};
 use crate::sum::Sum;
@@ -25,17 +25,42 @@ pub enum Op {
     },
     Min,
     Max,
-    /// An empty string stands for no value, so real ones have a byte put before them.
-    MinString,
-    MaxString,
+    /// A lane of strings, in which an empty one stands for no state.
+    Opaque(&'static Opaque),
 }
+
+/// Merges the second state into the first, in place. Or else it writes a state that takes the first one's place to
+/// the vector, which starts empty. Neither state is empty.
+pub type Merge = fn(&mut [u8], &[u8], &mut Vec<u8>);
+
+/// A state that the engine only stores and moves, as a byte string, and how two of them become one.
+#[derive(Debug)]
+pub struct Opaque {
+    /// It must be associative and commutative, since states meet in any order.
+    pub merge: Merge,
+    /// The most that a merged state takes, unless it is no longer than the longer of the two that made it.
+    pub max_bytes: usize,
+}
+
+impl PartialEq for Opaque {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+    }
+}
+
+impl Eq for Opaque {}
 
 impl Op {
     /// For lanes that count rows, which never wrap.
     const COUNT: Self = Self::Add { carry: 0 };
 
     pub fn holds_strings(self) -> bool {
-        matches!(self, Self::MinString | Self::MaxString)
+        matches!(self, Self::Opaque(_))
+    }
+
+    /// How large merging can make an opaque state.
+    pub fn max_bytes(self) -> usize {
+        if let Self::Opaque(opaque) = self { opaque.max_bytes } else { 0 }
     }
 
     /// The value that changes nothing.
@@ -43,7 +68,7 @@ impl Op {
         match self {
             Self::Min => i64::MAX,
             Self::Max => i64::MIN,
-            _ => 0,
+            Self::Add { .. } | Self::Opaque(_) => 0,
         }
     }
 }
@@ -82,8 +107,8 @@ impl Part {
         match self {
             Self::Nulls | Self::DistinctCount => vec![Op::COUNT],
             Self::Sum | Self::DistinctSum => sum.ops(),
-            Self::Min if strings => vec![Op::Min, Op::MinString],
-            Self::Max if strings => vec![Op::Max, Op::MaxString],
+            Self::Min if strings => vec![Op::Min, Op::Opaque(&LEAST_STRING)],
+            Self::Max if strings => vec![Op::Max, Op::Opaque(&GREATEST_STRING)],
             Self::Min => vec![Op::Min],
             Self::Max => vec![Op::Max],
         }

@@ -1,28 +1,34 @@
 //! A hash table of groups.
 //!
-//! Each group is one row of words, holding only the lanes that have ever been other than zero. So a
-//! group of the usual sums and counts fills one cache line. A string lies in a heap, and its word
-//! says where. An index of tagged group numbers, probed linearly, leads to the rows.
+//! Each group is one row of words, holding only the lanes that have ever been other than zero. So a group of the
+//! usual sums, counts and extremes fills one cache line. A string lies in a heap, and its word says where. An index
+//! of tagged group numbers, probed linearly, leads to the rows.
+//!
+//! Adding a batch takes two steps. [`probe`] finds each record's group, and [`update`] combines the states.
 
+mod heap;
+mod layout;
 mod probe;
 mod shortcut;
 mod update;
 
 use std::sync::Arc;
 
-use tidewater_machine::{Pages, prefetch};
-use tidewater_record::copy_string;
+use tidewater_machine::Pages;
 
+use crate::duplicates::Duplicates;
 use crate::state::Op;
 use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, random_seed};
+use heap::Heap;
+use layout::{Place, RowLayout, inversion};
 use shortcut::Shortcut;
 
 /// A slot of the index has 24 bits for a group's number.
-const MOST_GROUPS: usize = 1 << 24;
+const MAX_GROUPS: usize = 1 << 24;
 /// Positions in the rows and in the heap are kept in 32 bits.
-const MOST_BYTES: usize = 1 << 31;
+const MAX_BYTES: usize = 1 << 31;
 const SLOTS_PER_GROUP: usize = 3;
-const SLOT_BYTES: usize = 4;
+const INDEX_BYTES_PER_GROUP: usize = SLOTS_PER_GROUP * size_of::<u32>();
 
 /// What a stream's records hold: `keys` lanes of key, then a lane of state for each of `ops`.
 #[derive(Clone, Debug)]
@@ -35,26 +41,22 @@ impl Shape {
     pub fn keys_only(keys: usize) -> Self {
         Self { keys, ops: Arc::new([]) }
     }
-}
 
-/// Where a lane lies in a row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Place {
-    /// Nowhere: it is zero in every group.
-    Absent,
-    Word(usize),
-    String(usize),
+    /// How a lane is combined, unless it is part of the key.
+    fn op(&self, lane: usize) -> Option<Op> {
+        lane.checked_sub(self.keys).map(|state| self.ops[state])
+    }
 }
 
 pub struct Table {
     shape: Shape,
-    places: Vec<Place>,
-    /// A new group's row. Its length is that of every row.
-    blank: Vec<i64>,
+    layout: RowLayout,
     rows: Pages,
     index: Pages,
     shortcut: Shortcut,
     heap: Heap,
+    /// The most that merging one record's opaque states adds to the heap, beyond the size of those states.
+    growth_bytes: usize,
     groups: usize,
     capacity: usize,
     hashes: Vec<u64>,
@@ -63,55 +65,21 @@ pub struct Table {
     seed: u64,
 }
 
-struct Heap {
-    bytes: Pages,
-    used: usize,
-}
-
-impl Heap {
-    /// An empty string is the word zero.
-    fn push(&mut self, string: &[u8]) -> i64 {
-        if string.is_empty() {
-            return 0;
-        }
-        let start = self.used;
-        self.used += string.len();
-        copy_string(string, &mut self.bytes[start..self.used]);
-        (start as i64) << 32 | string.len() as i64
-    }
-
-    #[inline]
-    fn prefetch(&self, word: i64) {
-        let start = (word >> 32) as usize;
-        prefetch(&self.bytes, start);
-        prefetch(&self.bytes, start + (word as u32 as usize).saturating_sub(1));
-    }
-
-    #[inline]
-    fn get(&self, word: i64) -> &[u8] {
-        &self.bytes[(word >> 32) as usize..][..word as u32 as usize]
-    }
-}
-
 impl Table {
     pub fn new(shape: Shape) -> Self {
-        let mut table = Self {
-            places: vec![Place::Absent; shape.keys + shape.ops.len()],
-            blank: Vec::new(),
+        Self {
+            layout: RowLayout::new(&shape),
             rows: Pages::empty(),
             index: Pages::empty(),
             shortcut: Shortcut::default(),
-            heap: Heap { bytes: Pages::empty(), used: 0 },
+            heap: Heap::new(),
+            growth_bytes: shape.ops.iter().map(|op| op.max_bytes()).sum(),
             groups: 0,
             capacity: 0,
             hashes: Vec::new(),
             seed: random_seed(),
-            shape: shape.clone(),
-        };
-        for (lane, op) in (shape.keys..).zip(shape.ops.iter()).filter(|(_, op)| op.identity() != 0) {
-            table.places[lane] = Place::Word(table.widen(op.identity()));
+            shape,
         }
-        table
     }
 
     pub fn groups(&self) -> usize {
@@ -120,78 +88,106 @@ impl Table {
 
     /// The most input rows that any group stands for, if its groups count their rows.
     pub fn largest_count(&self) -> Option<i64> {
-        let Place::Word(at) = *self.places.get(self.shape.keys)? else { return None };
-        self.rows.words().chunks_exact(self.blank.len()).take(self.groups).map(|row| row[at]).max()
+        let at = self.layout.places().get(self.shape.keys)?.position()?;
+        self.rows.words().chunks_exact(self.layout.width()).take(self.groups).map(|row| row[at]).max()
     }
 
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         self.rows.len()
             + self.index.len()
-            + self.heap.bytes.len()
-            + self.hashes.capacity() * 8
+            + self.heap.capacity()
+            + self.hashes.capacity() * size_of::<u64>()
             + self.shortcut.bytes()
     }
 
-    /// Grows until every row of the batch could be a new group, unless that takes over `limit` bytes.
+    /// The room that each of these records needs, apart from its own strings.
+    pub fn bytes_per_record(&self, batch: &Batch) -> usize {
+        self.group_bytes(self.layout.missing(&batch.lanes).count()) + self.growth_bytes
+    }
+
+    /// Whether a record may need room in the heap even if its group exists.
+    pub fn has_growing_states(&self) -> bool {
+        self.growth_bytes > 0
+    }
+
+    fn group_bytes(&self, new_lanes: usize) -> usize {
+        self.layout.width_with(new_lanes) * size_of::<i64>() + INDEX_BYTES_PER_GROUP
+    }
+
+    /// Combines records into their groups. [`Table::make_room`] comes first.
+    pub fn add(&mut self, batch: &Batch) {
+        let (keys, states) = batch.lanes.split_at(self.shape.keys);
+        let groups = self.find(keys, batch.rows);
+        self.update(&groups, states);
+    }
+
+    /// Like [`Table::add`], but looks up only the first record of each class, since all of them have the same key.
+    pub fn add_with_duplicates(&mut self, batch: &Batch, duplicates: &Duplicates) {
+        let Duplicates { first_of, firsts } = duplicates;
+        let (keys, states) = batch.lanes.split_at(self.shape.keys);
+        let keys: Vec<_> = keys.iter().map(|lane| lane.take(firsts)).collect();
+        let mut groups_of_firsts = vec![0; batch.rows];
+        for (&first, group) in firsts.iter().zip(self.find(&keys, firsts.len())) {
+            groups_of_firsts[first as usize] = group;
+        }
+        let groups: Vec<_> = first_of.iter().map(|&first| groups_of_firsts[usize::from(first)]).collect();
+        self.update(&groups, states);
+    }
+
+    /// Grows until it can take a batch that makes up to `new_groups` groups, unless that takes over `limit` bytes.
     /// An empty table grows whatever the limit, since nothing else would help.
-    pub fn make_room(&mut self, batch: &Batch, limit: usize) -> bool {
-        let is_new = |(place, lane): &(&Place, &Lane)| **place == Place::Absent && !lane.is_zero();
-        let new_lanes = self.places.iter().zip(&batch.lanes).filter(is_new).count();
-        let (groups, heap) = (self.groups + batch.rows, self.heap.used + batch.string_bytes());
-        if new_lanes == 0 && groups <= self.capacity && heap <= self.heap.bytes.len() {
+    pub fn make_room(&mut self, batch: &Batch, new_groups: usize, limit: usize) -> bool {
+        let mut new_lanes: Vec<_> = self.layout.missing(&batch.lanes).collect();
+        let groups = self.groups + new_groups;
+        let heap = self.heap.used() + batch.string_bytes() + batch.rows * self.growth_bytes;
+        if new_lanes.is_empty() && groups <= self.capacity && heap <= self.heap.capacity() {
             return true;
         }
-        let group_bytes = (self.blank.len() + new_lanes) * 8 + SLOTS_PER_GROUP * SLOT_BYTES;
-        let (least_groups, least_heap) = (groups.max(self.capacity), heap.max(self.heap.bytes.len()));
-        let spare = limit.min(MOST_BYTES).saturating_sub(least_groups * group_bytes + least_heap);
+        let group_bytes = self.group_bytes(new_lanes.len());
+        let least_bytes = groups.max(self.capacity) * group_bytes + heap.max(self.heap.capacity());
+        let spare = limit.min(MAX_BYTES).saturating_sub(least_bytes);
         // Its capacity was granted to narrower groups. Filled with these, it would be far over the limit.
-        if self.groups == 0 && self.capacity > 0 && new_lanes > 0 && spare == 0 {
-            (self.rows, self.index, self.capacity) = (Pages::empty(), Pages::empty(), 0);
-            return self.make_room(batch, limit);
+        if self.groups == 0 && self.capacity > 0 && !new_lanes.is_empty() && spare == 0 {
+            self.rows = Pages::empty();
+            self.index = Pages::empty();
+            self.capacity = 0;
+            return self.make_room(batch, new_groups, limit);
         }
         // Growing by a sliver would rebuild the index for almost nothing.
         let is_full = groups > self.capacity && spare < self.capacity * group_bytes / 16;
-        if self.groups > 0 && (spare == 0 || is_full || groups > MOST_GROUPS) {
+        if self.groups > 0 && (spare == 0 || is_full || groups > MAX_GROUPS) {
             return false;
         }
-        let spare_groups = spare / (group_bytes + heap / groups.max(1));
-        if heap > self.heap.bytes.len() {
-            self.heap.bytes.resize(heap + (heap / 2).min(spare_groups * (heap / groups)));
+        let spare_groups = spare / (group_bytes + heap / groups);
+        if heap > self.heap.capacity() {
+            self.heap.grow(heap + (heap / 2).min(spare_groups * (heap / groups)));
         }
-        for (at, lane) in batch.lanes.iter().enumerate() {
-            if self.places[at] == Place::Absent && !lane.is_zero() {
-                let word = self.widen(0);
-                self.places[at] =
-                    if matches!(lane, Lane::Bytes(_)) { Place::String(word) } else { Place::Word(word) };
-            }
+        if !new_lanes.is_empty() {
+            new_lanes.sort_by_key(|&lane| update::looks_sparse(&batch.lanes[lane]));
+            self.widen(new_lanes.into_iter().map(|lane| (lane, matches!(batch.lanes[lane], Lane::Bytes(_)))));
         }
         if groups > self.capacity {
             // Round sizes, so that the next task can use this one's pages.
-            self.grow((groups + spare_groups).min((groups + 1).next_power_of_two()).min(MOST_GROUPS));
+            self.grow((groups + spare_groups).min((groups + 1).next_power_of_two()).min(MAX_GROUPS));
         }
         true
     }
 
-    /// Adds a word to every row, in place, and gives its position.
-    fn widen(&mut self, initial: i64) -> usize {
-        let width = self.blank.len();
-        self.blank.push(initial);
+    /// Gives every row a word for more lanes, each of which comes with whether it holds strings.
+    fn widen(&mut self, lanes: impl Iterator<Item = (usize, bool)>) {
+        let wider = self.layout.with_lanes(&self.shape, lanes);
+        self.rows.resize(self.capacity * wider.width() * size_of::<i64>());
+        self.layout.convert(&wider, self.rows.words_mut(), self.groups);
+        self.layout = wider;
         self.shortcut = Shortcut::default();
-        self.rows.resize(self.capacity * (width + 1) * 8);
-        let words = self.rows.words_mut();
-        for group in (0..self.groups).rev() {
-            words.copy_within(group * width..(group + 1) * width, group * (width + 1));
-            words[group * (width + 1) + width] = initial;
-        }
-        width
     }
 
     fn grow(&mut self, capacity: usize) {
         self.capacity = capacity;
-        self.rows.resize(capacity * self.blank.len() * 8);
+        self.rows.resize(capacity * self.layout.width() * size_of::<i64>());
         self.index = Pages::empty();
-        self.index = Pages::huge(capacity * SLOTS_PER_GROUP * SLOT_BYTES);
+        self.index = Pages::huge(capacity * INDEX_BYTES_PER_GROUP);
         // Even a fresh page is cleared: if read before it is written, it faults twice, and interrupts every core.
         self.index.fill(0);
         self.rebuild_index();
@@ -199,44 +195,46 @@ impl Table {
 
     /// The groups from `first` on, as many as make a batch, with their first `lanes` lanes.
     fn batch(&self, first: usize, lanes: usize) -> Batch {
-        let (words, width) = (self.rows.words(), self.blank.len());
+        let width = self.layout.width();
+        let places = &self.layout.places()[..lanes];
+        let words = &self.rows.words()[first * width..];
         let column =
-            |at: usize, rows: usize| (first..first + rows).map(move |group| words[group * width + at]);
-        let mut rows = (BATCH_BYTES / (8 * width.max(1))).clamp(1, BATCH_ROWS).min(self.groups - first);
-        let string_bytes = |rows| -> usize {
-            let strings = self
-                .places
-                .iter()
-                .filter_map(|place| if let Place::String(at) = place { Some(*at) } else { None });
-            strings.flat_map(|at| column(at, rows)).map(|word| word as u32 as usize).sum()
+            |at: usize, rows: usize| words[..rows * width].chunks_exact(width).map(move |row| row[at]);
+        let string_bytes = |rows: usize| -> usize {
+            let bytes_in = |place: &Place| match *place {
+                Place::String(at) => column(at, rows).map(heap::length_of).sum(),
+                Place::Absent | Place::Word(_) => 0,
+            };
+            places.iter().map(bytes_in).sum()
         };
+        let mut rows = (BATCH_BYTES / (8 * width.max(1))).clamp(1, BATCH_ROWS).min(self.groups - first);
         while rows > 1 && string_bytes(rows) > BATCH_BYTES {
             rows /= 2;
         }
-        let lane = |place: &Place| match *place {
+        let lane = |(lane, place): (usize, &Place)| match *place {
             Place::Absent => Lane::ZERO,
-            Place::Word(at) => column(at, rows).collect(),
+            Place::Word(at) => {
+                let inversion = inversion(self.shape.op(lane));
+                column(at, rows).map(|word| word ^ inversion).collect()
+            }
             Place::String(at) => Lane::strings(column(at, rows).map(|word| self.heap.get(word))),
         };
-        Batch { rows, lanes: self.places[..lanes].iter().map(lane).collect() }
+        Batch { rows, lanes: places.iter().enumerate().map(lane).collect() }
     }
 
     /// Gives up every group, and keeps the memory for the next.
     pub fn drain<E>(&mut self, mut emit: impl FnMut(Batch) -> Result<(), E>) -> Result<(), E> {
         let mut first = 0;
         while first < self.groups {
-            let batch = self.batch(first, self.places.len());
+            let batch = self.batch(first, self.layout.places().len());
             first += batch.rows;
             emit(batch)?;
         }
-        self.clear();
-        Ok(())
-    }
-
-    pub fn clear(&mut self) {
         self.index.fill(0);
         self.shortcut = Shortcut::default();
-        (self.groups, self.heap.used) = (0, 0);
+        self.heap.clear();
+        self.groups = 0;
+        Ok(())
     }
 
     /// Moves an empty table that has reached its size onto huge pages, which is free just then.

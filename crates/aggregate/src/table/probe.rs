@@ -2,10 +2,11 @@
 
 use arrow::buffer::ScalarBuffer;
 use tidewater_machine::prefetch;
-use tidewater_record::are_equal;
 
-use super::{Heap, Place, SLOTS_PER_GROUP, Table};
-use crate::{Batch, Lane, hash_lanes};
+use super::heap::Heap;
+use super::layout::Place;
+use super::{SLOTS_PER_GROUP, Table};
+use crate::{Lane, hash_lanes};
 
 const GROUP_MASK: u32 = (1 << 24) - 1;
 /// A table smaller than this is in the cache already.
@@ -55,7 +56,7 @@ impl Keys for WithStrings<'_> {
     #[inline(always)]
     fn matches(&self, record: usize, row: &[i64], heap: &Heap) -> bool {
         self.0.matches(record, row, heap)
-            && self.1.iter().all(|&(at, lane)| are_equal(heap.get(row[at]), lane.string(record)))
+            && self.1.iter().all(|&(at, lane)| heap.holds(row[at], lane.string(record)))
     }
 
     #[inline(always)]
@@ -74,25 +75,24 @@ impl Keys for WithStrings<'_> {
 impl Table {
     /// Each record's group, made if need be. Groups are numbered from zero as they are made.
     /// [`Table::make_room`] comes first.
-    pub fn find(&mut self, batch: &Batch) -> Vec<u32> {
-        let keys = &batch.lanes[..self.shape.keys];
+    pub(super) fn find(&mut self, keys: &[Lane], rows: usize) -> Vec<u32> {
         let (mut buffers, mut strings): (Vec<(usize, ScalarBuffer<i64>)>, Vec<_>) = (Vec::new(), Vec::new());
-        for (place, lane) in self.places.iter().zip(keys) {
+        for (place, lane) in self.layout.places().iter().zip(keys) {
             match *place {
                 Place::Absent => {}
-                Place::Word(at) => buffers.push((at, lane.words(batch.rows))),
+                Place::Word(at) => buffers.push((at, lane.words(rows))),
                 Place::String(at) => strings.push((at, lane)),
             }
         }
         let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
         if words.is_empty() && strings.is_empty() && self.groups == 1 {
-            return vec![0; batch.rows];
+            return vec![0; rows];
         }
         let places = (strings.is_empty() && self.groups > 0).then(|| self.shortcut.places(&words)).flatten();
         if let Some(found) = places.as_ref().and_then(|places| self.shortcut.find(places)) {
             return found;
         }
-        hash_lanes(keys, batch.rows, self.seed, &mut self.hashes);
+        hash_lanes(keys, rows, self.seed, &mut self.hashes);
         let found = match words[..] {
             _ if !strings.is_empty() => self.probe(WithStrings(Words(&words), &strings)),
             [a] => self.probe(Words([a])),
@@ -105,9 +105,10 @@ impl Table {
 
     #[inline(never)]
     fn probe(&mut self, keys: impl Keys) -> Vec<u32> {
-        let (width, is_large) = (self.blank.len(), self.groups * self.blank.len() * 8 > CACHED_BYTES);
+        let (width, is_large) = (self.layout.width(), self.groups * self.layout.width() * 8 > CACHED_BYTES);
         let index = &mut self.index.half_words_mut()[..self.capacity * SLOTS_PER_GROUP];
         let (rows, hashes, mut groups) = (self.rows.words_mut(), &self.hashes[..], self.groups);
+        let blank = self.layout.blank();
         let mut found = vec![0; hashes.len()];
         if is_large {
             hashes
@@ -135,7 +136,7 @@ impl Table {
                 }
                 if slot == 0 {
                     let row = &mut rows[groups * width..][..width];
-                    row.copy_from_slice(&self.blank);
+                    row.copy_from_slice(blank);
                     keys.store(record, row, &mut self.heap);
                     index[at] = tag(hash) | groups as u32;
                     groups += 1;

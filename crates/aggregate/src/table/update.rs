@@ -1,254 +1,311 @@
-//! Combining records' states into their groups, a few lanes at a time.
-
-use std::cmp::Ordering;
-use std::ops::Range;
+//! Combining records' states into their groups.
+//!
+//! Records come as lanes, and groups are rows. Four lanes of four records are transposed in registers, which gives
+//! each record a vector that lines up with four words of its group. One pass over the records updates a vector of
+//! sums and a vector of maxima, and a wider state takes more passes. A lane that would be alone in its vector, or
+//! that is mostly zero, is cheaper to update by itself.
+//!
+//! A sum that wraps is noted, and its carry is added to the next lane afterwards. So nothing overflows.
 
 use arrow::buffer::ScalarBuffer;
+use wide::i64x4;
 
-use super::{Place, Table};
-use crate::duplicates::Duplicates;
+use super::Table;
+use super::layout::{Place, VECTOR_WORDS, inversion};
+use crate::Lane;
 use crate::state::Op;
-use crate::{Batch, Lane};
 
-/// Records are combined this many at a time, so that their groups stay in the fastest cache from the
-/// first lane to the last.
+/// Records are combined this many at a time, so that their groups stay in the fastest cache from pass to pass.
 const STEP_ROWS: usize = 256;
 
-/// The groups of a batch's records, from the `first` on.
-#[derive(Clone, Copy)]
-struct Records<'a> {
-    first: usize,
-    groups: &'a [u32],
+/// What the words of a vector that no lane fills are combined with.
+static NO_ADDENDS: [i64; STEP_ROWS] = [0; STEP_ROWS];
+static NO_MAXIMA: [i64; STEP_ROWS] = [i64::MIN; STEP_ROWS];
+
+/// A lane of the records' state.
+struct Source {
+    lane: usize,
+    /// Its position in a row.
+    at: usize,
+    inversion: i64,
+    /// A constant lane has only the words of one step.
+    words: ScalarBuffer<i64>,
+    is_constant: bool,
+}
+
+/// The lanes that lie within one vector of a row, which starts at word `at`.
+struct Window<'a> {
+    at: usize,
+    sources: [Option<&'a Source>; VECTOR_WORDS],
+}
+
+/// One loop over the records of a step.
+enum Pass<'a> {
+    Vectors { sums: Window<'a>, maxima: Window<'a> },
+    SumVector(Window<'a>),
+    MaximumVector(Window<'a>),
+    Sum(&'a Source),
+    SparseSum(&'a Source),
+    Maximum(&'a Source),
+}
+
+/// A sum that wrapped, upwards or downwards.
+struct Wrap {
+    group: u32,
+    lane: usize,
+    sign: i64,
 }
 
 impl Table {
-    /// Combines records into their groups. [`Table::make_room`] comes first.
-    pub fn add(&mut self, batch: &Batch) {
-        let groups = self.find(batch);
-        self.update(&groups, &batch.lanes[self.shape.keys..]);
-    }
-
-    /// Like [`Table::add`], but the lanes of state in `once` count only once for each class of duplicates.
-    /// The records of a class have the same key, so only its representative is looked up.
-    pub fn add_counting(&mut self, batch: &Batch, duplicates: &Duplicates, once: Range<usize>) {
-        let Duplicates { representative_of, representatives } = duplicates;
-        let (keys, states) = batch.lanes.split_at(self.shape.keys);
-        let lanes = keys.iter().map(|lane| lane.take(representatives)).collect();
-        let found = self.find(&Batch { rows: representatives.len(), lanes });
-
-        let mut for_each_record = states.to_vec();
-        let mut for_each_class: Vec<_> =
-            self.shape.ops.iter().map(|op| Lane::Constant(op.identity())).collect();
-        for state in once {
-            for_each_class[state] = states[state].take(representatives);
-            for_each_record[state] = Lane::ZERO;
-        }
-        self.update(&found, &for_each_class);
-
-        let mut by_record = vec![0; batch.rows];
-        representatives.iter().zip(found).for_each(|(&record, group)| by_record[record as usize] = group);
-        let groups: Vec<_> = representative_of.iter().map(|&record| by_record[usize::from(record)]).collect();
-        self.update(&groups, &for_each_record);
-    }
-
-    fn update(&mut self, groups: &[u32], states: &[Lane]) {
-        let (mut sums, mut extremes, mut strings) = (Vec::new(), Vec::new(), Vec::new());
-        for (state, (&op, lane)) in self.shape.ops.iter().zip(states).enumerate() {
-            if matches!(lane, Lane::Constant(word) if *word == op.identity()) {
+    /// `groups` has the group of each record.
+    pub(super) fn update(&mut self, groups: &[u32], states: &[Lane]) {
+        let mut sums = Vec::new();
+        let mut sparse_sums = Vec::new();
+        let mut maxima = Vec::new();
+        for ((lane, &op), records) in (self.shape.keys..).zip(self.shape.ops.iter()).zip(states) {
+            if matches!(records, Lane::Constant(word) if *word == op.identity()) {
                 continue;
             }
-            let (Place::Word(at) | Place::String(at)) = self.places[self.shape.keys + state] else {
-                unreachable!("room was made for every lane that is not zero")
-            };
-            let words = || Words { state, op, at, words: lane.words(groups.len()) };
+            let at = self.layout.places()[lane].position().expect("a place for each lane that is not zero");
+            let source = || Source::new(lane, at, op, records, groups.len());
             match op {
-                Op::Add { .. } => sums.push(words()),
-                Op::Min | Op::Max => extremes.push(words()),
-                Op::MinString => strings.push((at, lane, Ordering::Less)),
-                Op::MaxString => strings.push((at, lane, Ordering::Greater)),
+                Op::Add { .. } if looks_sparse(records) => sparse_sums.push(source()),
+                Op::Add { .. } => sums.push(source()),
+                Op::Min | Op::Max => maxima.push(source()),
+                Op::Opaque(opaque) => {
+                    let rows = self.rows.words_mut();
+                    for (record, &group) in groups.iter().enumerate() {
+                        let state = records.string(record);
+                        if !state.is_empty() {
+                            let held = &mut rows[group as usize * self.layout.width() + at];
+                            *held = self.heap.merge(*held, state, opaque.merge);
+                        }
+                    }
+                }
             }
         }
-        // A minimum comes just before the maximum of the same column.
-        let extremes: Vec<_> = extremes.chunk_by(|a, b| (a.op, b.op) == (Op::Min, Op::Max)).collect();
-        let (sparse_sums, sums): (Vec<_>, Vec<_>) = sums.into_iter().partition(Words::looks_sparse);
+        sums.sort_unstable_by_key(|source| source.at);
+        let width = self.layout.width();
+        let mut passes = plan_passes(&sums, &maxima, width);
+        passes.extend(sparse_sums.iter().map(Pass::SparseSum));
+
         let mut wraps = Vec::new();
-        let mut starts = [0; STEP_ROWS];
-        for (step, groups) in groups.chunks(STEP_ROWS).enumerate() {
-            let records = Records { first: step * STEP_ROWS, groups };
-            let mut rows = Rows::new(self.rows.words_mut(), self.blank.len(), records, &mut starts);
-            for lanes in sums.chunks(4) {
-                match lanes {
-                    [a, b, c, d] => rows.add([a, b, c, d], &mut wraps),
-                    [a, b, c] => rows.add([a, b, c], &mut wraps),
-                    [a, b] => rows.add([a, b], &mut wraps),
-                    _ => rows.add([&lanes[0]], &mut wraps),
-                }
-            }
-            sparse_sums.iter().for_each(|lane| rows.add_sparse(lane, &mut wraps));
-            for lanes in &extremes {
-                match lanes {
-                    [a, b] => rows.each([a, b], |lane, _, held, word| {
-                        *held = if lane == 0 { word.min(*held) } else { word.max(*held) }
-                    }),
-                    [a] if a.op == Op::Min => rows.each([a], |_, _, held, word| *held = word.min(*held)),
-                    _ => rows.each([&lanes[0]], |_, _, held, word| *held = word.max(*held)),
-                }
-            }
-            strings.iter().for_each(|&(at, lane, better)| self.keep_strings(at, records, lane, better));
+        for (first, groups) in (0..).step_by(STEP_ROWS).zip(groups.chunks(STEP_ROWS)) {
+            let mut step = Step { rows: self.rows.words_mut(), width, first, groups, wraps: &mut wraps };
+            passes.iter().for_each(|pass| step.run(pass));
         }
-        wraps.into_iter().for_each(|(group, state, amount)| self.carry(group, state, amount));
+        wraps.into_iter().for_each(|wrap| self.carry(wrap));
     }
 
     #[cold]
-    fn carry(&mut self, group: u32, state: usize, amount: i64) {
-        let lane = self.shape.keys + state;
-        if self.places[lane] == Place::Absent {
-            self.places[lane] = Place::Word(self.widen(0));
+    fn carry(&mut self, Wrap { group, lane, sign }: Wrap) {
+        let Some(Op::Add { carry }) = self.shape.op(lane) else { unreachable!("only sums wrap") };
+        let next = lane + 1;
+        if self.layout.places()[next] == Place::Absent {
+            self.widen([(next, false)].into_iter());
         }
-        let (Place::Word(at), Op::Add { carry }) = (self.places[lane], self.shape.ops[state]) else {
-            unreachable!("a sum's last limb cannot wrap")
-        };
-        let held = &mut self.rows.words_mut()[group as usize * self.blank.len() + at];
-        let wrapped;
-        (*held, wrapped) = held.overflowing_add(amount);
+        let at = self.layout.places()[next].position().expect("the lane has just been given a place");
+        let held = &mut self.rows.words_mut()[group as usize * self.layout.width() + at];
+        let (sum, wrapped) = held.overflowing_add(sign * carry);
+        *held = sum;
         if wrapped {
-            self.carry(group, state + 1, amount.signum() * carry);
-        }
-    }
-
-    /// A string that is beaten stays in the heap until the table is drained.
-    fn keep_strings(&mut self, at: usize, records: Records, lane: &Lane, better: Ordering) {
-        let (rows, width) = (self.rows.words_mut(), self.blank.len());
-        for (record, &group) in (records.first..).zip(records.groups) {
-            let (held, string) = (&mut rows[group as usize * width + at], lane.string(record));
-            if !string.is_empty() && (*held == 0 || string.cmp(self.heap.get(*held)) == better) {
-                *held = self.heap.push(string);
-            }
+            self.carry(Wrap { group, lane: next, sign });
         }
     }
 }
 
-/// A lane of state, with its position in a row.
-struct Words {
-    state: usize,
-    op: Op,
-    at: usize,
-    words: ScalarBuffer<i64>,
+/// Whether nearly all of a lane's first words are zero, as in a count of NULLs or an outer limb of a sum.
+pub fn looks_sparse(lane: &Lane) -> bool {
+    let Lane::Words(words) = lane else { return false };
+    words.first_chunk::<64>().is_some_and(|words| words.iter().filter(|&&word| word != 0).count() <= 2)
 }
 
-impl Words {
-    /// Whether most of its first words are zero, as in a conditional sum or a count of NULLs.
-    fn looks_sparse(&self) -> bool {
-        let first = self.words.first_chunk::<64>();
-        first.is_some_and(|words| words.iter().filter(|&&word| word != 0).count() <= words.len() / 4)
-    }
-}
-
-/// The table's rows, and some records to combine into them.
-struct Rows<'a> {
-    words: &'a mut [i64],
-    width: usize,
-    records: Records<'a>,
-    /// Where each record's row starts. All of that row lies within `words`.
-    starts: &'a [u32],
-}
-
-impl<'a> Rows<'a> {
-    /// Finds and checks the rows with vector instructions, so that no loop over lanes needs to.
-    fn new(words: &'a mut [i64], width: usize, records: Records<'a>, starts: &'a mut [u32]) -> Self {
-        let starts = &mut starts[..records.groups.len()];
-        let mut last = 0;
-        for (start, &group) in starts.iter_mut().zip(records.groups) {
-            *start = group * width as u32;
-            last = last.max(*start);
-        }
-        assert!(last as usize + width <= words.len());
-        Self { words, width, records, starts }
-    }
-
-    /// `combine` takes a position among `lanes` and one among the records, then the group's word and the record's.
-    #[inline(never)]
-    fn each<const N: usize>(
-        &mut self,
-        lanes: [&Words; N],
-        mut combine: impl FnMut(usize, usize, &mut i64, i64),
-    ) {
-        let starts = self.starts;
-        let table = self.words.as_mut_ptr();
-        assert!(lanes.iter().all(|lane| lane.at < self.width));
-        let held = lanes.map(|lane| table.wrapping_add(lane.at));
-        let words = lanes.map(|lane| lane.words[self.records.first..][..starts.len()].as_ptr());
-        for (record, &start) in starts.iter().enumerate() {
-            for lane in 0..N {
-                // SAFETY: `Rows::new` checked that the row is within the table, which is borrowed mutably. The
-                // lane is within the row, and its words were cut to the length of `starts`. The compiler would
-                // check these for every word, which doubles the cost of this loop.
-                let (held, word) =
-                    unsafe { (&mut *held[lane].add(start as usize), *words[lane].add(record)) };
-                combine(lane, record, held, word);
-            }
-        }
-    }
-
-    fn add<const N: usize>(&mut self, lanes: [&Words; N], wraps: &mut Vec<(u32, usize, i64)>) {
-        let groups = self.records.groups;
-        self.each(lanes, |lane, record, held, word| {
-            add_word(lanes[lane], || groups[record], held, word, wraps)
+/// Each kind of source comes in the order of its positions.
+fn plan_passes<'a>(sums: &'a [Source], maxima: &'a [Source], width: usize) -> Vec<Pass<'a>> {
+    let (sum_windows, lone_sums) = windows(sums, width);
+    let (mut maximum_windows, lone_maxima) = windows(maxima, width);
+    let mut passes = Vec::new();
+    for sums in sum_windows {
+        // Loading a vector that overlaps one which has just been stored would stall the processor.
+        passes.push(match maximum_windows.pop_if(|maxima| maxima.at >= sums.at + VECTOR_WORDS) {
+            Some(maxima) => Pass::Vectors { sums, maxima },
+            None => Pass::SumVector(sums),
         });
     }
+    passes.extend(maximum_windows.into_iter().map(Pass::MaximumVector));
+    passes.extend(lone_sums.into_iter().map(Pass::Sum));
+    passes.extend(lone_maxima.into_iter().map(Pass::Maximum));
+    passes
+}
 
-    /// As [`Rows::add`], but a vector comparison first finds the words that are not zero.
+/// Divides sources into those that share a vector, and those that are alone.
+fn windows(mut sources: &[Source], width: usize) -> (Vec<Window<'_>>, Vec<&Source>) {
+    let mut windows = Vec::new();
+    let mut alone = Vec::new();
+    while let Some(first) = sources.first() {
+        let count = sources.partition_point(|source| source.at < first.at + VECTOR_WORDS);
+        let near = sources.split_off(..count).expect("within the sources");
+        if count == 1 || width < VECTOR_WORDS {
+            alone.extend(near);
+            continue;
+        }
+        let at = first.at.min(width - VECTOR_WORDS);
+        let sources = std::array::from_fn(|word| near.iter().find(|source| source.at == at + word));
+        windows.push(Window { at, sources });
+    }
+    (windows, alone)
+}
+
+impl Source {
+    fn new(lane: usize, at: usize, op: Op, records: &Lane, rows: usize) -> Self {
+        let is_constant = matches!(records, Lane::Constant(_));
+        let words = records.words(if is_constant { rows.min(STEP_ROWS) } else { rows });
+        Self { lane, at, inversion: inversion(Some(op)), words, is_constant }
+    }
+}
+
+/// The table's rows, and the groups of the records from the `first` on.
+struct Step<'a> {
+    rows: &'a mut [i64],
+    width: usize,
+    first: usize,
+    groups: &'a [u32],
+    wraps: &'a mut Vec<Wrap>,
+}
+
+impl Step<'_> {
+    fn run(&mut self, pass: &Pass) {
+        match pass {
+            Pass::Vectors { sums, maxima } => self.update_vectors::<true, true>(sums, maxima),
+            Pass::SumVector(sums) => self.update_vectors::<true, false>(sums, sums),
+            Pass::MaximumVector(maxima) => self.update_vectors::<false, true>(maxima, maxima),
+            Pass::Sum(source) => self.add(source),
+            Pass::SparseSum(source) => self.add_sparse(source),
+            Pass::Maximum(source) => self.keep_maximum(source),
+        }
+    }
+
+    fn words_of<'s>(&self, source: &'s Source) -> &'s [i64] {
+        &source.words[if source.is_constant { 0 } else { self.first }..][..self.groups.len()]
+    }
+
+    /// A window whose flag is not set is ignored.
     #[inline(never)]
-    fn add_sparse(&mut self, lane: &Words, wraps: &mut Vec<(u32, usize, i64)>) {
-        let Records { first, groups } = self.records;
-        let (chunks, rest) = lane.words[first..][..groups.len()].as_chunks::<64>();
-        let mut add = |group: u32, word: i64| {
-            add_word(lane, || group, &mut self.words[group as usize * self.width + lane.at], word, wraps)
+    fn update_vectors<const SUMS: bool, const MAXIMA: bool>(&mut self, sums: &Window, maxima: &Window) {
+        let groups = self.groups;
+        let addends = sums.sources.map(|it| it.map_or(&NO_ADDENDS[..groups.len()], |it| self.words_of(it)));
+        let candidates =
+            maxima.sources.map(|it| it.map_or(&NO_MAXIMA[..groups.len()], |it| self.words_of(it)));
+        let inversions = i64x4::from(maxima.sources.map(|it| it.map_or(0, |it| it.inversion)));
+        let width = self.width;
+        let last_group = groups.iter().fold(0, |last, &group| last.max(group));
+        assert!((last_group as usize + 1) * width <= self.rows.len());
+        assert!(sums.at.max(maxima.at) + VECTOR_WORDS <= width);
+        let rows = self.rows.as_mut_ptr();
+        let first_sums = rows.wrapping_add(sums.at);
+        let first_maxima = rows.wrapping_add(maxima.at);
+        // SAFETY: as asserted, each group's row is within the table, which is borrowed mutably, and each window is
+        // within a row. Only one of these references is alive at a time. Bounds checks would cost half as much again.
+        let vector_of = |first: *mut i64, group: u32| unsafe {
+            &mut *first.add(group as usize * width).cast::<[i64; VECTOR_WORDS]>()
         };
-        for (words, groups) in chunks.iter().zip(groups.as_chunks::<64>().0) {
-            let mut flags = nonzero_flags(words);
-            while flags != 0 {
-                let record = flags.trailing_zeros() as usize;
-                add(groups[record], words[record]);
-                flags &= flags - 1;
+        let wraps = &mut *self.wraps;
+        let mut update = |group: u32, addend: i64x4, candidate: i64x4| {
+            if SUMS {
+                let held = vector_of(first_sums, group);
+                let before = i64x4::from(*held);
+                let sum = before + addend;
+                *held = sum.to_array();
+                // A sum has wrapped if it fell although the addend is not negative, or the other way round.
+                let wrapped = before.simd_gt(sum) ^ addend;
+                if wrapped.to_bitmask() != 0 {
+                    note_wraps(wraps, group, sums, wrapped, addend);
+                }
+            }
+            if MAXIMA {
+                let held = vector_of(first_maxima, group);
+                *held = i64x4::from(*held).max(candidate ^ inversions).to_array();
+            }
+        };
+        let (blocks, rest) = groups.as_chunks::<VECTOR_WORDS>();
+        let addend_blocks = addends.map(|words| &words.as_chunks().0[..blocks.len()]);
+        let candidate_blocks = candidates.map(|words| &words.as_chunks().0[..blocks.len()]);
+        for (block, groups) in blocks.iter().enumerate() {
+            let addends = transposed(addend_blocks, block);
+            let candidates = transposed(candidate_blocks, block);
+            update(groups[0], addends[0], candidates[0]);
+            update(groups[1], addends[1], candidates[1]);
+            update(groups[2], addends[2], candidates[2]);
+            update(groups[3], addends[3], candidates[3]);
+        }
+        for (record, &group) in (groups.len() - rest.len()..).zip(rest) {
+            let vector = |lanes: [&[i64]; VECTOR_WORDS]| i64x4::from(lanes.map(|words| words[record]));
+            update(group, vector(addends), vector(candidates));
+        }
+    }
+
+    #[inline(never)]
+    fn add(&mut self, source: &Source) {
+        for (&group, &word) in self.groups.iter().zip(self.words_of(source)) {
+            self.add_word(source, group, word);
+        }
+    }
+
+    /// As [`Step::add`], but skips whole blocks of zeros.
+    #[inline(never)]
+    fn add_sparse(&mut self, source: &Source) {
+        const BLOCK_WORDS: usize = 16;
+        for (groups, words) in self.groups.chunks(BLOCK_WORDS).zip(self.words_of(source).chunks(BLOCK_WORDS))
+        {
+            if words.first_chunk::<BLOCK_WORDS>().is_none_or(|words| words.iter().fold(0, |a, b| a | b) != 0)
+            {
+                groups.iter().zip(words).for_each(|(&group, &word)| self.add_word(source, group, word));
             }
         }
-        groups[groups.len() - rest.len()..].iter().zip(rest).for_each(|(&group, &word)| add(group, word));
     }
-}
 
-#[inline(always)]
-fn nonzero_flags(words: &[i64; 64]) -> u64 {
-    static BITS: [u64; 64] = {
-        let mut bits = [1; 64];
-        let mut at = 0;
-        while at < 64 {
-            bits[at] <<= at;
-            at += 1;
+    #[inline(always)]
+    fn add_word(&mut self, source: &Source, group: u32, word: i64) {
+        let held = &mut self.rows[group as usize * self.width + source.at];
+        let (sum, wrapped) = held.overflowing_add(word);
+        *held = sum;
+        if wrapped {
+            note_wrap(self.wraps, group, source, word);
         }
-        bits
-    };
-    !words.iter().zip(&BITS).fold(0, |flags, (&word, bit)| flags | bit & u64::from(word == 0).wrapping_neg())
+    }
+
+    #[inline(never)]
+    fn keep_maximum(&mut self, source: &Source) {
+        for (&group, &word) in self.groups.iter().zip(self.words_of(source)) {
+            let held = &mut self.rows[group as usize * self.width + source.at];
+            *held = (word ^ source.inversion).max(*held);
+        }
+    }
 }
 
-/// Notes each sum that wraps: its group, the next lane of state, and what that is owed.
+/// The vectors of the four records of one block.
 #[inline(always)]
-fn add_word(
-    lane: &Words,
-    group: impl FnOnce() -> u32,
-    held: &mut i64,
-    word: i64,
-    wraps: &mut Vec<(u32, usize, i64)>,
-) {
-    #[cold]
-    #[inline(never)]
-    fn note(wraps: &mut Vec<(u32, usize, i64)>, group: u32, lane: &Words, word: i64) {
-        let Op::Add { carry } = lane.op else { unreachable!("only sums are added") };
-        wraps.push((group, lane.state + 1, word.signum() * carry));
+fn transposed(lanes: [&[[i64; VECTOR_WORDS]]; VECTOR_WORDS], block: usize) -> [i64x4; VECTOR_WORDS] {
+    let [a, b, c, d] = lanes;
+    i64x4::transpose([a[block].into(), b[block].into(), c[block].into(), d[block].into()])
+}
+
+/// `wrapped` is negative where a sum wrapped.
+#[cold]
+#[inline(never)]
+fn note_wraps(wraps: &mut Vec<Wrap>, group: u32, sums: &Window, wrapped: i64x4, addend: i64x4) {
+    for word in (0..VECTOR_WORDS).filter(|&word| wrapped.to_array()[word] < 0) {
+        note_wrap(
+            wraps,
+            group,
+            sums.sources[word].expect("adding zero cannot wrap"),
+            addend.to_array()[word],
+        );
     }
-    let wrapped;
-    (*held, wrapped) = held.overflowing_add(word);
-    if wrapped {
-        note(wraps, group(), lane, word);
-    }
+}
+
+#[cold]
+#[inline(never)]
+fn note_wrap(wraps: &mut Vec<Wrap>, group: u32, source: &Source, addend: i64) {
+    wraps.push(Wrap { group, lane: source.lane, sign: addend.signum() });
 }
