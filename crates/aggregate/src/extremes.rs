@@ -9,12 +9,13 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::Field;
 use tidewater_model::Failure;
 
+use crate::function::Opaque;
 use crate::key::{FIRST_ENTRY, KeyCodec, LITERAL, Recoding};
-use crate::state::{Op, Opaque};
+use crate::state::Op;
 use crate::{Dictionary, Lane, ordinal};
 
-pub static LEAST_STRING: Opaque = Opaque { merge: keep_better::<false>, max_bytes: 0 };
-pub static GREATEST_STRING: Opaque = Opaque { merge: keep_better::<true>, max_bytes: 0 };
+pub static LEAST_STRING: Opaque = Opaque { merge: keep_better::<false>, max_bytes: 0, is_idempotent: true };
+pub static GREATEST_STRING: Opaque = Opaque { merge: keep_better::<true>, max_bytes: 0, is_idempotent: true };
 
 fn keep_better<const GREATEST: bool>(held: &mut [u8], other: &[u8], replacement: &mut Vec<u8>) {
     if if GREATEST { *other > *held } else { *other < *held } {

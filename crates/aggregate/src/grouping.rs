@@ -6,14 +6,14 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field, Int32Type};
-use tidewater_model::{Aggregate, ByteCount, Failure};
+use tidewater_model::{ByteCount, Failure};
 
 use crate::key::{Dictionary, KeyCodec, Recoding};
 use crate::ordinal::{self, Class};
 use crate::state::States;
 use crate::sum::Sum;
 use crate::table::Shape;
-use crate::{BATCH_BYTES, Batch, CommonWords, Lane, StreamId};
+use crate::{Aggregate, BATCH_BYTES, Batch, CommonWords, Lane, StreamId};
 
 /// A kind of record. `column` counts among the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +33,6 @@ pub struct Grouping {
     /// Where each key's lanes start, and after the last, how many there are.
     key_starts: Vec<usize>,
     sets: Vec<Vec<usize>>,
-    arguments: Vec<Field>,
     states: States,
     distinct: Vec<DistinctColumn>,
     shapes: Arc<[Shape]>,
@@ -79,7 +78,7 @@ impl Grouping {
             .iter()
             .flat_map(|column| set_lanes().map(|keys| Shape::keys_only(keys + column.lanes())));
         let shapes = partials.chain(pairs).collect();
-        Self { keys, key_starts, sets: sets.to_vec(), arguments, states, distinct, shapes }
+        Self { keys, key_starts, sets: sets.to_vec(), states, distinct, shapes }
     }
 
     pub fn sets(&self) -> usize {
@@ -260,7 +259,7 @@ impl Grouping {
 pub struct Encoder<'a> {
     grouping: &'a Grouping,
     recodings: Vec<Recoding>,
-    /// For each argument, in case its minimum or maximum is wanted.
+    /// For each argument and derived column, in case its minimum or maximum is wanted.
     argument_recodings: Vec<Recoding>,
     longest_value: usize,
 }
@@ -283,7 +282,7 @@ impl<'a> Encoder<'a> {
         let strings = codecs.clone().map(|codec| &codec.field).filter(is_string).count()
             + grouping.states.ops.iter().filter(|op| op.holds_strings()).count();
         let recodings = codecs.map(|_| Recoding::default()).collect();
-        let argument_recodings = grouping.arguments.iter().map(|_| Recoding::default()).collect();
+        let argument_recodings = grouping.states.fields().map(|_| Recoding::default()).collect();
         Self { grouping, recodings, argument_recodings, longest_value: record_bytes / strings.max(1) }
     }
 
@@ -299,7 +298,8 @@ impl<'a> Encoder<'a> {
         arguments: &[ArrayRef],
     ) -> Result<Encoded<'a>, Failure> {
         let grouping = self.grouping;
-        let fields = grouping.keys.iter().map(|codec| &codec.field).chain(&grouping.arguments);
+        let arguments = &grouping.states.with_derived(arguments)?;
+        let fields = grouping.keys.iter().map(|codec| &codec.field).chain(grouping.states.fields());
         for (field, array) in fields.zip(keys.iter().chain(arguments)) {
             self.check_lengths(field, array)?;
         }

@@ -10,11 +10,13 @@
 //!
 //! [`Grouping`] turns Arrow arrays into records and back. [`Combiner`] adds up records with equal
 //! keys in a fixed amount of memory. [`DistinctCounter`] counts distinct values with no set per group.
+//! The `function` module has the aggregate functions, and says how to add one.
 
 mod combiner;
 mod distinct;
 mod duplicates;
 mod extremes;
+mod function;
 mod grouping;
 mod hottest;
 mod key;
@@ -27,9 +29,10 @@ mod value_text;
 
 pub use combiner::Combiner;
 pub use distinct::DistinctCounter;
+pub use function::{Aggregate, DistinctEffect, Function, Parameter};
 pub use grouping::{Encoded, Encoder, Grouping, Stream};
 pub use key::Dictionary;
-pub use state::state_lanes;
+pub use state::StateSize;
 pub use tidewater_record::{
     BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Emit, Lane, StreamId, hash_lanes, random_seed,
 };

@@ -6,11 +6,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array};
-use arrow::datatypes::Field;
-use tidewater_model::{Aggregate, Failure, Function};
+use arrow::array::{Array, ArrayRef};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::{DataType, Field};
+use tidewater_model::Failure;
 
 use crate::extremes::{GREATEST_STRING, LEAST_STRING, StringExtremes};
+use crate::function::{Aggregate, Argument, Derived, Input, Opaque, State};
 use crate::key::{Recoding, fill_nulls, null_flags, valid_where};
 use crate::ordinal::{self, Class};
 use crate::sum::Sum;
@@ -28,27 +30,6 @@ pub enum Op {
     /// A lane of strings, in which an empty one stands for no state.
     Opaque(&'static Opaque),
 }
-
-/// Merges the second state into the first, in place. Or else it writes a state that takes the first one's place to
-/// the vector, which starts empty. Neither state is empty.
-pub type Merge = fn(&mut [u8], &[u8], &mut Vec<u8>);
-
-/// A state that the engine only stores and moves, as a byte string, and how two of them become one.
-#[derive(Debug)]
-pub struct Opaque {
-    /// It must be associative and commutative, since states meet in any order.
-    pub merge: Merge,
-    /// The most that a merged state takes, unless it is no longer than the longer of the two that made it.
-    pub max_bytes: usize,
-}
-
-impl PartialEq for Opaque {
-    fn eq(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other)
-    }
-}
-
-impl Eq for Opaque {}
 
 impl Op {
     /// For lanes that count rows, which never wrap.
@@ -73,6 +54,7 @@ impl Op {
     }
 }
 
+/// The lanes that hold one state of one column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Part {
     /// NULLs are counted, and not values, so that a column without any costs no lane.
@@ -80,20 +62,25 @@ enum Part {
     Sum,
     Min,
     Max,
+    Opaque(&'static Opaque),
     DistinctCount,
     DistinctSum,
 }
 
 impl Part {
-    /// The parts that an aggregate is finished from: what counts its values, and what holds them.
-    fn needed_by(aggregate: &Aggregate) -> (Self, Option<Self>) {
-        match (aggregate.function, aggregate.distinct) {
-            (Function::Min, _) => (Self::Nulls, Some(Self::Min)),
-            (Function::Max, _) => (Self::Nulls, Some(Self::Max)),
-            (Function::Count, false) => (Self::Nulls, None),
-            (Function::Count, true) => (Self::DistinctCount, None),
-            (Function::Sum | Function::Avg, false) => (Self::Nulls, Some(Self::Sum)),
-            (Function::Sum | Function::Avg, true) => (Self::DistinctCount, Some(Self::DistinctSum)),
+    /// A sum or an extreme of words is NULL if it has no values, so it also needs their count.
+    fn needed_for(state: State, distinct: bool, field: &Field) -> Vec<Self> {
+        let are_strings = ordinal::class(field.data_type()) == Class::Bytes;
+        match state {
+            State::Count(_) if distinct => vec![Self::DistinctCount],
+            State::Count(_) => vec![Self::Nulls],
+            State::Sum(_) if distinct => vec![Self::DistinctCount, Self::DistinctSum],
+            State::Sum(_) => vec![Self::Nulls, Self::Sum],
+            State::Min(_) if are_strings => vec![Self::Min],
+            State::Max(_) if are_strings => vec![Self::Max],
+            State::Min(_) => vec![Self::Nulls, Self::Min],
+            State::Max(_) => vec![Self::Nulls, Self::Max],
+            State::Opaque(_, opaque) => vec![Self::Opaque(opaque)],
         }
     }
 
@@ -102,151 +89,292 @@ impl Part {
     }
 
     fn ops(self, field: &Field) -> Vec<Op> {
-        let strings = ordinal::class(field.data_type()) == Class::Bytes;
-        let sum = Sum::of(field.data_type());
+        let are_strings = ordinal::class(field.data_type()) == Class::Bytes;
         match self {
             Self::Nulls | Self::DistinctCount => vec![Op::COUNT],
-            Self::Sum | Self::DistinctSum => sum.ops(),
-            Self::Min if strings => vec![Op::Min, Op::Opaque(&LEAST_STRING)],
-            Self::Max if strings => vec![Op::Max, Op::Opaque(&GREATEST_STRING)],
+            Self::Sum | Self::DistinctSum => Sum::of(field.data_type()).ops(),
+            Self::Min if are_strings => vec![Op::Min, Op::Opaque(&LEAST_STRING)],
+            Self::Max if are_strings => vec![Op::Max, Op::Opaque(&GREATEST_STRING)],
             Self::Min => vec![Op::Min],
             Self::Max => vec![Op::Max],
+            Self::Opaque(opaque) => vec![Op::Opaque(opaque)],
         }
     }
 }
 
-/// How many lanes a group's state has, those that stay zero among them.
-pub fn state_lanes(arguments: &[Field], aggregates: &[Aggregate]) -> usize {
-    States::new(arguments, &vec![Dictionary::default(); arguments.len()], aggregates).ops.len()
+/// How large a group's state can be.
+pub struct StateSize {
+    /// Those that stay zero are among them.
+    pub lanes: usize,
+    pub opaque_bytes: usize,
+}
+
+impl StateSize {
+    pub fn of(arguments: &[Field], aggregates: &[Aggregate]) -> Self {
+        let ops = States::new(arguments, &[], aggregates).ops;
+        Self { lanes: ops.len(), opaque_bytes: ops.iter().map(|op| op.max_bytes()).sum() }
+    }
 }
 
 #[derive(Debug)]
 pub struct States {
-    arguments: Vec<Field>,
     aggregates: Vec<Aggregate>,
-    /// Each argument's parts with their lanes, in the order of the lanes.
-    parts: Vec<(usize, Part, Range<usize>)>,
-    /// For each argument that is a string whose minimum or maximum is wanted.
-    extremes: Vec<Option<StringExtremes>>,
+    /// The query's arguments, and then what its aggregates derive from them.
+    columns: Vec<Column>,
     pub ops: Arc<[Op]>,
 }
 
-impl States {
-    pub fn new(arguments: &[Field], dictionaries: &[Dictionary], aggregates: &[Aggregate]) -> Self {
-        let mut needed = Vec::new();
-        for aggregate in aggregates {
-            let (count, values) = Part::needed_by(aggregate);
-            let parts = [count].into_iter().chain(values);
-            needed.extend(parts.filter_map(|part| Some((aggregate.argument?, part))));
-        }
-        needed.sort_by_key(|&(argument, part)| (part.is_distinct(), argument, part as u8));
-        needed.dedup();
-        let (mut ops, mut parts) = (vec![Op::COUNT], Vec::new());
-        let mut extremes = Vec::from_iter(arguments.iter().map(|_| None));
-        for (argument, part) in needed {
-            let first = ops.len();
-            ops.extend(part.ops(&arguments[argument]));
-            parts.push((argument, part, first..ops.len()));
-            if ops[first..].iter().any(|op| op.holds_strings()) {
-                let new = || StringExtremes::new(arguments[argument].clone(), &dictionaries[argument]);
-                extremes[argument].get_or_insert_with(new);
-            }
-        }
-        Self {
-            arguments: arguments.to_vec(),
-            aggregates: aggregates.to_vec(),
-            parts,
-            extremes,
-            ops: ops.into(),
-        }
+#[derive(Debug)]
+struct Column {
+    field: Field,
+    /// How it is computed and from which arguments, unless it is an argument itself.
+    derivation: Option<(&'static Derived, Vec<usize>)>,
+    /// Each part with its lanes, in the order in which they were first needed.
+    parts: Vec<(Part, Range<usize>)>,
+    /// For strings whose minimum or maximum is wanted.
+    extremes: Option<StringExtremes>,
+}
+
+impl Column {
+    fn new(field: Field, derivation: Option<(&'static Derived, Vec<usize>)>) -> Self {
+        Self { field, derivation, parts: Vec::new(), extremes: None }
     }
 
-    fn lanes_of(&self, argument: usize, part: Part) -> Option<Range<usize>> {
-        self.parts.iter().find(|entry| (entry.0, entry.1) == (argument, part)).map(|entry| entry.2.clone())
+    fn lanes_of(&self, part: Part) -> Option<Range<usize>> {
+        self.parts.iter().find(|(known, _)| *known == part).map(|(_, lanes)| lanes.clone())
+    }
+
+    /// Appends the measures of input rows, each row a group of its own.
+    fn encode(
+        &self,
+        array: &dyn Array,
+        recoding: &mut Recoding,
+        lanes: &mut Vec<Lane>,
+    ) -> Result<(), Failure> {
+        let field = &self.field;
+        let nulls = ordinal::nulls(array);
+        // These are converted once, so that `min(x)` and `max(x)` share a lane and travel as one.
+        let strings = self.extremes.as_ref().map(|extremes| extremes.encode(array, recoding)).transpose()?;
+        let mut words = None;
+        for (part, _) in &self.parts {
+            match part {
+                Part::Nulls => lanes.push(null_flags(nulls.as_ref())),
+                Part::Sum => Sum::of(field.data_type()).encode(field, array, lanes)?,
+                Part::Min | Part::Max => {
+                    let op = if *part == Part::Min { Op::Min } else { Op::Max };
+                    if let Some((extremes, coded)) = self.extremes.as_ref().zip(strings.as_ref()) {
+                        lanes.extend(extremes.lanes(coded, op));
+                        continue;
+                    }
+                    let shared = words.take().map_or_else(|| ordinal::words(field, array), Ok)?;
+                    words = Some(shared.clone());
+                    lanes.push(fill_nulls(shared, nulls.as_ref(), op.identity()));
+                }
+                Part::Opaque(_) => {
+                    let states = ordinal::strings(array);
+                    lanes.push(match nulls {
+                        None => Lane::Bytes(states),
+                        Some(_) => Lane::strings(states.iter().map(Option::unwrap_or_default)),
+                    });
+                }
+                Part::DistinctCount | Part::DistinctSum => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The position of an aggregate's input among the columns, if it is there.
+fn position_of(columns: &[Column], aggregate: &Aggregate, input: Input) -> Option<usize> {
+    match input {
+        Input::Argument(at) => Some(aggregate.arguments[at]),
+        Input::Derived(derived) => columns.iter().position(|column| {
+            let derivation = column.derivation.as_ref();
+            derivation
+                .is_some_and(|(known, from)| std::ptr::eq(*known, derived) && *from == aggregate.arguments)
+        }),
+    }
+}
+
+impl States {
+    /// An argument beyond the end of `dictionaries` has none.
+    pub fn new(arguments: &[Field], dictionaries: &[Dictionary], aggregates: &[Aggregate]) -> Self {
+        let mut columns = Vec::from_iter(arguments.iter().map(|field| Column::new(field.clone(), None)));
+        let mut needed = Vec::new();
+        for aggregate in aggregates {
+            for state in aggregate.states(arguments) {
+                let (State::Count(input)
+                | State::Sum(input)
+                | State::Min(input)
+                | State::Max(input)
+                | State::Opaque(input, _)) = state;
+                let known = position_of(&columns, aggregate, input);
+                if let (None, Input::Derived(derived)) = (known, input) {
+                    let field = Field::new(&aggregate.name, derived.data_type.clone(), true);
+                    columns.push(Column::new(field, Some((derived, aggregate.arguments.clone()))));
+                }
+                let at = known.unwrap_or(columns.len() - 1);
+                let parts = Part::needed_for(state, aggregate.distinct, &columns[at].field);
+                needed.extend(parts.into_iter().map(|part| (at, part)));
+            }
+        }
+        needed.sort_by_key(|&(at, part)| (part.is_distinct(), at));
+        let mut ops = vec![Op::COUNT];
+        for (at, part) in needed {
+            let column = &mut columns[at];
+            if column.lanes_of(part).is_some() {
+                continue;
+            }
+            let first = ops.len();
+            ops.extend(part.ops(&column.field));
+            column.parts.push((part, first..ops.len()));
+            if matches!(part, Part::Min | Part::Max) && ops[first..].iter().any(|op| op.holds_strings()) {
+                let dictionary = dictionaries.get(at).cloned().unwrap_or_default();
+                column.extremes.get_or_insert_with(|| StringExtremes::new(column.field.clone(), &dictionary));
+            }
+        }
+        Self { aggregates: aggregates.to_vec(), columns, ops: ops.into() }
+    }
+
+    /// Of the arguments, and then of the derived columns.
+    pub fn fields(&self) -> impl Iterator<Item = &Field> {
+        self.columns.iter().map(|column| &column.field)
     }
 
     /// The arguments that are counted once per value, each with its lanes: a count, then any sum.
     pub fn distinct_columns(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
-        self.parts.iter().filter(|(_, part, _)| *part == Part::DistinctCount).map(|(argument, _, count)| {
-            let end = self.lanes_of(*argument, Part::DistinctSum).map_or(count.end, |sum| sum.end);
-            (*argument, count.start..end)
+        self.columns.iter().enumerate().filter_map(|(argument, column)| {
+            let count = column.lanes_of(Part::DistinctCount)?;
+            Some((argument, count.start..column.lanes_of(Part::DistinctSum).map_or(count.end, |sum| sum.end)))
         })
     }
 
     /// At most how many lanes the sums of these input rows take.
     pub fn sum_lanes(&self, arguments: &[ArrayRef]) -> usize {
-        let sums = self.parts.iter().filter(|(_, part, _)| matches!(part, Part::Sum | Part::DistinctSum));
-        sums.map(|&(at, ..)| Sum::of(self.arguments[at].data_type()).lanes_for(&arguments[at])).sum()
+        let lanes_of = |(at, column): (usize, &Column)| {
+            let sums = column.parts.iter().filter(|(part, _)| matches!(part, Part::Sum | Part::DistinctSum));
+            let sum = Sum::of(column.field.data_type());
+            sums.map(|_| arguments.get(at).map_or(sum.lanes(), |array| sum.lanes_for(array))).sum::<usize>()
+        };
+        self.columns.iter().enumerate().map(lanes_of).sum()
     }
 
-    /// Appends the measures of input rows, each row a group of its own. Each argument has a recoding.
+    /// The arguments of some rows, followed by the columns that are derived from them.
+    pub fn with_derived(&self, arguments: &[ArrayRef]) -> Result<Vec<ArrayRef>, Failure> {
+        let argument = |&at: &usize| Argument { field: &self.columns[at].field, array: &arguments[at] };
+        let array = |(at, column): (usize, &Column)| match &column.derivation {
+            None => Ok(arguments[at].clone()),
+            Some((derived, from)) => (derived.compute)(&Vec::from_iter(from.iter().map(argument))),
+        };
+        self.columns.iter().enumerate().map(array).collect()
+    }
+
+    /// Appends the measures of input rows, each row a group of its own. Each column has an array and a recoding.
     pub fn encode(
         &self,
-        arguments: &[ArrayRef],
+        arrays: &[ArrayRef],
         recodings: &mut [Recoding],
         lanes: &mut Vec<Lane>,
     ) -> Result<(), Failure> {
         lanes.push(Lane::Constant(1));
-        let mut words = None;
-        let mut strings = None;
-        for (argument, part, at) in self.parts.iter().filter(|(_, part, _)| !part.is_distinct()) {
-            let (field, array) = (&self.arguments[*argument], &arguments[*argument]);
-            let nulls = ordinal::nulls(array);
-            let op = self.ops[at.start];
-            match (part, &self.extremes[*argument]) {
-                (Part::Nulls, _) => {
-                    lanes.push(null_flags(nulls.as_ref()));
-                    words = None;
-                    strings = None;
-                }
-                (Part::Sum, _) => Sum::of(field.data_type()).encode(field, array, lanes)?,
-                (_, Some(extremes)) => {
-                    let coded = strings
-                        .take()
-                        .map_or_else(|| extremes.encode(array, &mut recodings[*argument]), Ok)?;
-                    lanes.extend(extremes.lanes(&coded, op));
-                    strings = Some(coded);
-                }
-                (_, None) => {
-                    // Converted once, so that `min(x)` and `max(x)` share a lane and travel as one.
-                    let shared = words.take().map_or_else(|| ordinal::words(field, array), Ok)?;
-                    words = Some(shared.clone());
-                    lanes.push(fill_nulls(shared, nulls.as_ref(), op.identity()));
-                }
-            }
+        for ((column, array), recoding) in self.columns.iter().zip(arrays).zip(recodings) {
+            column.encode(array, recoding, lanes)?;
         }
         Ok(())
     }
 
     /// The aggregates' results, from the states of complete groups.
     pub fn finish(&self, lanes: &[Lane], rows: usize) -> Result<Vec<ArrayRef>, Failure> {
-        self.aggregates.iter().map(|aggregate| self.finish_one(aggregate, lanes, rows)).collect()
+        let finish = |aggregate: &Aggregate| {
+            aggregate.function.finish(&Groups { columns: &self.columns, aggregate, lanes, groups: rows })
+        };
+        self.aggregates.iter().map(finish).collect()
+    }
+}
+
+/// The states of some complete groups, as one aggregate reads them. Each method gives one value for each group.
+pub struct Groups<'a> {
+    columns: &'a [Column],
+    aggregate: &'a Aggregate,
+    lanes: &'a [Lane],
+    groups: usize,
+}
+
+impl Groups<'_> {
+    pub fn argument_type(&self, position: usize) -> &DataType {
+        self.column(Input::Argument(position)).field.data_type()
     }
 
-    fn finish_one(&self, aggregate: &Aggregate, lanes: &[Lane], rows: usize) -> Result<ArrayRef, Failure> {
-        let all = lanes[0].words(rows);
-        let Some(argument) = aggregate.argument else { return Ok(Arc::new(Int64Array::new(all, None))) };
-        let lanes_of = |part| &lanes[self.lanes_of(argument, part).expect("a part that was placed")];
-        let (count, values) = Part::needed_by(aggregate);
-        let counts = match (count, &lanes_of(count)[0]) {
-            (Part::Nulls, Lane::Constant(0)) => all,
-            (Part::Nulls, nulls) => {
-                all.iter().zip(&nulls.words(rows)).map(|(all, nulls)| all - nulls).collect()
+    /// The input rows of each group. Every group counts those.
+    pub fn rows(&self) -> ScalarBuffer<i64> {
+        self.lanes[0].words(self.groups)
+    }
+
+    /// From a [`State::Count`] or a [`State::Sum`].
+    pub fn count(&self, input: Input) -> ScalarBuffer<i64> {
+        if self.aggregate.distinct {
+            return self.lanes_of(input, Part::DistinctCount)[0].words(self.groups);
+        }
+        self.values(input)
+    }
+
+    /// From a [`State::Sum`]: a DECIMAL of 38 digits, or for floats the nearest DOUBLE.
+    pub fn sum(&self, input: Input) -> Result<ArrayRef, Failure> {
+        let (sum, limbs) = self.limbs(input);
+        sum.total(&self.aggregate.name, limbs, &self.count(input))
+    }
+
+    /// From a [`State::Sum`]: the DOUBLE that is nearest to the exact sum over the count.
+    pub fn mean(&self, input: Input) -> ArrayRef {
+        let (sum, limbs) = self.limbs(input);
+        sum.mean(limbs, &self.count(input))
+    }
+
+    pub fn min(&self, input: Input) -> ArrayRef {
+        self.extreme(input, Part::Min, Op::Min)
+    }
+
+    pub fn max(&self, input: Input) -> ArrayRef {
+        self.extreme(input, Part::Max, Op::Max)
+    }
+
+    /// A group that has no value has an empty state.
+    pub fn opaque(&self, input: Input, opaque: &'static Opaque) -> impl Iterator<Item = &[u8]> {
+        let lane = &self.lanes_of(input, Part::Opaque(opaque))[0];
+        (0..self.groups).map(|group| lane.string(group))
+    }
+
+    fn column(&self, input: Input) -> &Column {
+        &self.columns[position_of(self.columns, self.aggregate, input).expect("a declared input")]
+    }
+
+    fn lanes_of(&self, input: Input, part: Part) -> &[Lane] {
+        &self.lanes[self.column(input).lanes_of(part).expect("a declared state")]
+    }
+
+    /// The rows in which the input is not NULL.
+    fn values(&self, input: Input) -> ScalarBuffer<i64> {
+        match &self.lanes_of(input, Part::Nulls)[0] {
+            Lane::Constant(0) => self.rows(),
+            nulls => {
+                self.rows().iter().zip(&nulls.words(self.groups)).map(|(rows, nulls)| rows - nulls).collect()
             }
-            (_, distinct) => distinct.words(rows),
-        };
-        let Some(values) = values.map(lanes_of) else { return Ok(Arc::new(Int64Array::new(counts, None))) };
-        let data_type = self.arguments[argument].data_type();
-        Ok(match (aggregate.function, &self.extremes[argument]) {
-            (Function::Sum, _) => Sum::of(data_type).total(&aggregate.name, values, &counts)?,
-            (Function::Avg, _) => Sum::of(data_type).mean(values, &counts),
-            (Function::Min, Some(extremes)) => extremes.finish(values, rows, Op::Min),
-            (_, Some(extremes)) => extremes.finish(values, rows, Op::Max),
-            _ => ordinal::from_words(
-                data_type,
-                &values[0].words(rows),
-                valid_where(rows, |row| counts[row] > 0),
-            ),
-        })
+        }
+    }
+
+    fn limbs(&self, input: Input) -> (Sum, &[Lane]) {
+        let part = if self.aggregate.distinct { Part::DistinctSum } else { Part::Sum };
+        (Sum::of(self.column(input).field.data_type()), self.lanes_of(input, part))
+    }
+
+    fn extreme(&self, input: Input, part: Part, op: Op) -> ArrayRef {
+        let column = self.column(input);
+        let lanes = self.lanes_of(input, part);
+        if let Some(extremes) = &column.extremes {
+            return extremes.finish(lanes, self.groups, op);
+        }
+        let values = self.values(input);
+        let nulls = valid_where(self.groups, |group| values[group] > 0);
+        ordinal::from_words(column.field.data_type(), &lanes[0].words(self.groups), nulls)
     }
 }

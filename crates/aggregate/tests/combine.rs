@@ -6,14 +6,17 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type};
 use proptest::prelude::*;
-use tidewater_aggregate::{Batch, Combiner, Dictionary, DistinctCounter, Encoder, Grouping, Stream};
-use tidewater_model::{Aggregate, Failure, Function};
+use tidewater_aggregate::{
+    Aggregate, Batch, Combiner, Dictionary, DistinctCounter, Encoder, Function, Grouping, Stream,
+};
+use tidewater_model::Failure;
 
 /// `SELECT key, function(argument) GROUP BY key`.
-fn grouping(argument: &DataType, function: Function, distinct: bool) -> Grouping {
+fn grouping(argument: &DataType, function: &str, distinct: bool) -> Grouping {
     let column =
         |name, data_type: &DataType| [(Field::new(name, data_type.clone(), true), Dictionary::default())];
-    let aggregate = Aggregate { function, argument: Some(0), distinct, name: "f(x)".into() };
+    let function = Function::named(function).unwrap();
+    let aggregate = Aggregate { function, arguments: vec![0], distinct, name: "f(x)".into() };
     Grouping::new(column("key", &DataType::Int64), &[vec![0]], column("x", argument), &[aggregate])
 }
 
@@ -21,7 +24,7 @@ fn grouping(argument: &DataType, function: Function, distinct: bool) -> Grouping
 fn answer(
     keys: &[Option<i64>],
     argument: ArrayRef,
-    function: Function,
+    function: &str,
     distinct: bool,
     memory: usize,
 ) -> Result<Vec<(ArrayRef, ArrayRef)>, Failure> {
@@ -57,7 +60,7 @@ fn answer(
     groups.iter().map(finish).collect()
 }
 
-fn float(function: Function, values: &[f64]) -> f64 {
+fn float(function: &str, values: &[f64]) -> f64 {
     let argument = Arc::new(Float64Array::from(values.to_vec()));
     answer(&vec![None; values.len()], argument, function, false, 0).unwrap()[0]
         .1
@@ -91,7 +94,7 @@ proptest! {
             *sum = value.map(|value| sum.unwrap_or(0) + i128::from(value)).or(*sum);
         }
         let (keys, values): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
-        prop_assert_eq!(sums(answer(&keys, Arc::new(Int64Array::from(values)), Function::Sum, distinct, memory).unwrap()), expected);
+        prop_assert_eq!(sums(answer(&keys, Arc::new(Int64Array::from(values)), "sum", distinct, memory).unwrap()), expected);
     }
 
     /// One addition or division in hardware is correctly rounded, and so is a fair judge.
@@ -99,30 +102,29 @@ proptest! {
     fn floats_are_rounded_once(a: f64, b: f64, noise in prop::collection::vec(any::<f64>(), 0..50), count in 1..20usize) {
         let cancelling = noise.iter().copied().chain(noise.iter().map(|value| -value));
         let values: Vec<_> = [a].into_iter().chain(cancelling).chain([b]).collect();
-        prop_assert_eq!(float(Function::Sum, &values), a + b);
+        prop_assert_eq!(float("sum", &values), a + b);
         let mut padded = vec![0.0; count];
         padded[0] = a;
-        prop_assert_eq!(float(Function::Avg, &padded), a / count as f64);
+        prop_assert_eq!(float("avg", &padded), a / count as f64);
     }
 }
 
 #[test]
 fn float_sums_follow_ieee_754_at_the_edges() {
-    assert_eq!(float(Function::Sum, &[f64::MAX, f64::MAX, -f64::MAX]), f64::MAX);
-    assert_eq!(float(Function::Sum, &[f64::MAX, f64::MAX]), f64::INFINITY);
-    assert_eq!(float(Function::Avg, &[f64::MAX, f64::MAX]), f64::MAX);
-    assert_eq!(float(Function::Sum, &[5e-324; 3]), 1.5e-323);
-    assert_eq!(float(Function::Sum, &[1.0, f64::NEG_INFINITY]), f64::NEG_INFINITY);
-    assert!(float(Function::Sum, &[f64::INFINITY, f64::NEG_INFINITY]).is_nan());
-    assert_eq!(float(Function::Sum, &vec![0.1; 1 << 20]), 0.1 * f64::from(1 << 20));
+    assert_eq!(float("sum", &[f64::MAX, f64::MAX, -f64::MAX]), f64::MAX);
+    assert_eq!(float("sum", &[f64::MAX, f64::MAX]), f64::INFINITY);
+    assert_eq!(float("avg", &[f64::MAX, f64::MAX]), f64::MAX);
+    assert_eq!(float("sum", &[5e-324; 3]), 1.5e-323);
+    assert_eq!(float("sum", &[1.0, f64::NEG_INFINITY]), f64::NEG_INFINITY);
+    assert!(float("sum", &[f64::INFINITY, f64::NEG_INFINITY]).is_nan());
+    assert_eq!(float("sum", &vec![0.1; 1 << 20]), 0.1 * f64::from(1 << 20));
 }
 
 #[test]
 fn only_the_final_sum_has_to_fit() {
     let most = 10i128.pow(38) - 1;
     let sum = |values: Vec<i128>| {
-        answer(&vec![None; values.len()], Arc::new(Decimal128Array::from(values)), Function::Sum, false, 0)
-            .map(sums)
+        answer(&vec![None; values.len()], Arc::new(Decimal128Array::from(values)), "sum", false, 0).map(sums)
     };
     assert_eq!(sum(vec![most, most, most, -most, -most]).unwrap()[&None], Some(most));
     assert_eq!(sum(vec![most, 1]).unwrap_err().message, "f(x) overflows: it needs more than 38 digits");

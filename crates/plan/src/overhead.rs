@@ -4,7 +4,7 @@
 //! expression. It is taken from the task's memory before that is divided into [`Shares`](crate::Shares). A query
 //! whose overhead would leave too little is refused before it runs.
 
-use tidewater_aggregate::state_lanes;
+use tidewater_aggregate::StateSize;
 use tidewater_format::WRITER_BYTES_PER_COLUMN;
 use tidewater_model::{ByteCount, Failure};
 use tidewater_sql::Query;
@@ -13,6 +13,8 @@ use tidewater_sql::Query;
 const LANE_BYTES: usize = 600;
 /// And in each grouping set's table and packer.
 const LANE_BYTES_PER_SET: usize = 75;
+/// One group's opaque states must fit a record, which gets a sixteenth of what the overhead leaves of a task.
+const OPAQUE_STATE_COPIES: usize = 16;
 /// The most lanes that a key has, apart from those of a template, which count towards its dictionary.
 const LANES_PER_KEY: usize = 2;
 /// Each grouping set is a stream with a table and a packer, and is another for each DISTINCT column.
@@ -39,7 +41,7 @@ pub(crate) struct Overhead {
 impl Overhead {
     pub fn of(query: &Query) -> Self {
         let sets = query.sets().len();
-        let states = state_lanes(&query.arguments(), query.aggregates());
+        let StateSize { lanes: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());
         let keys = LANES_PER_KEY * query.keys().len();
         let keys_of_sets = LANES_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
         let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();
@@ -50,7 +52,7 @@ impl Overhead {
         let footprint = query.footprint();
         Self {
             lanes: states + keys,
-            aggregates: partials + pairs,
+            aggregates: partials + pairs + opaque_bytes * OPAQUE_STATE_COPIES,
             result: query.result_schema().fields().len() * WRITER_BYTES_PER_COLUMN,
             expressions: footprint.expressions,
             pattern: footprint.pattern,

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use arrow::array::RecordBatch;
 use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
 use tidewater_format::{Open, Source, longest_value};
-use tidewater_model::{Aggregate, ByteCount, Failure, Function, Hottest};
+use tidewater_model::{ByteCount, Failure, Hottest};
 use tidewater_run::packed_bytes;
 use tidewater_sql::{Query, RowEvaluator, Rows};
 
@@ -244,9 +244,11 @@ impl Sample {
 
 /// The longest strings of different columns may be in different rows, but a group can bring them together.
 fn longest_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -> usize {
-    let kept = query.aggregates().iter().filter(|it| it.distinct || it.function != Function::Count);
+    let fields = query.arguments();
+    let holders = query.aggregates().iter().filter(|aggregate| aggregate.holds_values(&fields));
+    let held = Vec::from_iter(holders.flat_map(|aggregate| &aggregate.arguments));
     let of_group = |rows: &Rows| {
-        let arguments = kept.clone().filter_map(|aggregate| Some(&rows.arguments[aggregate.argument?]));
+        let arguments = held.iter().map(|&&at| &rows.arguments[at]);
         rows.keys.iter().chain(arguments).map(|array| longest_value(array)).sum::<usize>()
     };
     let of_input =
@@ -264,11 +266,11 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows], workers: u32) {
             program.key_dictionaries[at].learn_words(field, &arrays, max_words);
         }
     }
-    let is_coded = |it: &&Aggregate| it.distinct || matches!(it.function, Function::Min | Function::Max);
-    let coded = program.query.aggregates().iter().filter(is_coded);
-    for at in coded.filter_map(|aggregate| aggregate.argument).collect::<HashSet<_>>() {
+    let fields = program.query.arguments();
+    let coded = program.query.aggregates().iter().flat_map(|aggregate| aggregate.coded_arguments(&fields));
+    for at in coded.collect::<HashSet<_>>() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
-        program.argument_dictionaries[at] = Dictionary::learn(&program.query.arguments()[at], &arrays);
+        program.argument_dictionaries[at] = Dictionary::learn(&fields[at], &arrays);
     }
     let lane_bytes = key_lane_bytes(program.grouping().streams());
     let mut free = MAX_DICTIONARY_BYTES;

@@ -4,7 +4,7 @@
 //! trust. What an expression gives is checked as it is compiled.
 
 use arrow::datatypes::DataType;
-use tidewater_model::{Aggregate, Failure, Function, require};
+use tidewater_model::{Failure, require};
 
 use crate::Query;
 use crate::plan::{MOST_SETS, types};
@@ -34,21 +34,13 @@ impl Query {
         require(are_sets && self.groupings.iter().all(are_keys), "its grouping sets are not of its keys")?;
 
         let keys = self.keys.iter().map(|key| Some(key.column.data_type.0.clone()));
+        let arguments = self.arguments();
         let made = keys
-            .chain(self.aggregates.iter().map(|aggregate| self.result_of(aggregate)))
+            .chain(self.aggregates.iter().map(|aggregate| aggregate.checked_result_type(&arguments)))
             .chain(self.groupings.iter().map(|_| Some(DataType::Int64)));
         let declared = self.group_columns.iter().map(|column| Some(column.data_type.0.clone()));
         require(made.eq(declared), "its groups' columns are not its keys and aggregates")?;
         require(self.limit.unwrap_or(0).max(self.offset) <= i64::MAX as u64, "its limit is too large")
-    }
-
-    fn result_of(&self, aggregate: &Aggregate) -> Option<DataType> {
-        let argument = match (aggregate.argument, aggregate.function) {
-            (None, Function::Count) => &DataType::Null,
-            (argument, _) => &self.arguments.get(argument?)?.column.data_type.0,
-        };
-        let is_summed = matches!(aggregate.function, Function::Sum | Function::Avg);
-        types::result_of(aggregate.function, argument).ok().filter(|_| !is_summed || argument.is_numeric())
     }
 }
 

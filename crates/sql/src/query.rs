@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
-use tidewater_model::Aggregate;
+use tidewater_aggregate::Aggregate;
 
 use crate::scalar::{Scalar, Type};
 
@@ -97,7 +97,7 @@ impl Query {
         self.arguments.iter().map(|argument| argument.column.field()).collect()
     }
 
-    /// No two are the same. `min` and `max` are never distinct, since it would change nothing.
+    /// No two are the same. One such as `min` is never distinct, since that would change nothing.
     pub fn aggregates(&self) -> &[Aggregate] {
         &self.aggregates
     }

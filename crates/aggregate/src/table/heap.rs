@@ -2,7 +2,7 @@
 
 use tidewater_machine::{Pages, prefetch};
 
-use crate::state::Merge;
+use crate::function::Merge;
 
 pub struct Heap {
     bytes: Pages,
@@ -38,6 +38,13 @@ impl Heap {
 
     pub fn grow(&mut self, capacity: usize) {
         self.bytes.resize(capacity);
+    }
+
+    #[inline]
+    fn reserve(&mut self, bytes: usize) {
+        if self.used + bytes > self.capacity() {
+            self.grow(self.used + bytes.max(self.used / 16));
+        }
     }
 
     pub fn clear(&mut self) {
@@ -77,6 +84,7 @@ impl Heap {
     #[inline]
     pub fn merge(&mut self, word: i64, other: &[u8], merge: Merge) -> i64 {
         if word == 0 {
+            self.reserve(other.len());
             return self.push(other);
         }
         let mut start = start_of(word);
@@ -87,6 +95,7 @@ impl Heap {
             return word;
         }
         if length > length_of(word) {
+            self.reserve(length);
             start = self.used;
             self.used += length;
         }

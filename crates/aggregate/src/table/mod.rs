@@ -138,9 +138,13 @@ impl Table {
     /// Grows until it can take a batch that makes up to `new_groups` groups, unless that takes over `limit` bytes.
     /// An empty table grows whatever the limit, since nothing else would help.
     pub fn make_room(&mut self, batch: &Batch, new_groups: usize, limit: usize) -> bool {
+        // Merging grows the heap as it needs to, so a table may pass its limit by one step.
+        if self.has_growing_states() && self.groups > 0 && self.bytes() > limit.min(MAX_BYTES) {
+            return false;
+        }
         let mut new_lanes: Vec<_> = self.layout.missing(&batch.lanes).collect();
         let groups = self.groups + new_groups;
-        let heap = self.heap.used() + batch.string_bytes() + batch.rows * self.growth_bytes;
+        let heap = self.heap.used() + batch.string_bytes();
         if new_lanes.is_empty() && groups <= self.capacity && heap <= self.heap.capacity() {
             return true;
         }

@@ -8,13 +8,12 @@ use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, Tre
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::AggregateFunction;
 use datafusion_expr::{Expr, cast, when};
-use tidewater_model::{Aggregate, Function};
+use tidewater_aggregate::{Aggregate, DistinctEffect, Function};
 
-use super::context::aggregate_function;
 use super::lower::{Lowerer, text_of};
 use super::scope::{Item, Scope, column, item_named, unique};
 use super::select::Clauses;
-use super::{rules, types};
+use super::types;
 use crate::Query;
 use crate::query::{Column, Expression, SortKey, schema_of};
 use crate::scalar::Type;
@@ -38,7 +37,9 @@ pub fn cut(scope: &Scope, clauses: Clauses) -> Result<Query> {
     let (keys, nominal_keys) = lower_all(&cut.keys)?;
     let (arguments, nominal_arguments) = lower_all(&cut.arguments)?;
     let nominal_aggregates = cut.aggregates.iter().map(|(aggregate, _)| {
-        rules::nominal_aggregate(aggregate.function, &nominal_arguments[aggregate.argument?])
+        aggregate.function.nominal_type(&Vec::from_iter(
+            aggregate.arguments.iter().map(|&at| nominal_arguments[at].clone()),
+        ))
     });
     let nominal_types = nominal_keys.into_iter().map(Some).chain(nominal_aggregates).collect();
     let group_columns = cut.group_columns(&keys, &arguments)?;
@@ -128,7 +129,7 @@ impl<'a> Cut<'a> {
             let key = self.key_position(&expr).filter(|_| expr.any_column_refs() || expr == *whole);
             let lifted = match (key, &expr) {
                 (Some(key), _) => column(&self.keys[key].text),
-                (None, Expr::AggregateFunction(call)) => match aggregate_function(call.func.name()) {
+                (None, Expr::AggregateFunction(call)) => match Function::named(call.func.name()) {
                     Some(function) => column(&self.aggregate(function, call)?),
                     None => column(&self.grouping(call)?),
                 },
@@ -146,39 +147,60 @@ impl<'a> Cut<'a> {
     }
 
     fn aggregate(&mut self, function: Function, call: &AggregateFunction) -> Result<String> {
-        let (name, params) = (call.func.name(), &call.params);
-        let [written] = params.args.as_slice() else { return plan_err!("{name} takes one argument") };
-        let distinct = params.distinct && !matches!(function, Function::Min | Function::Max);
-        let counts_rows = function == Function::Count
-            && !distinct
-            && matches!(written, Expr::Literal(value, _) if !value.is_null());
+        let params = &call.params;
+        let name = function.name();
+        let over_table = |written: &Expr| self.scope.over_table(written.clone(), "another aggregate");
+        let exprs = params.args.iter().map(over_table).collect::<Result<Vec<_>>>()?;
+        let given = exprs.iter().map(|expr| self.scope.type_of(expr)).collect::<Result<Vec<_>>>()?;
+        let counts_rows = function == Function::COUNT
+            && !params.distinct
+            && matches!(&params.args[..], [Expr::Literal(value, _)] if !value.is_null());
+        let operands =
+            if counts_rows { vec!["*".into()] } else { Vec::from_iter(params.args.iter().map(text_of)) };
+        let held = types::arguments_of(function, &format!("{name}({})", operands.join(", ")), &given)?;
+        let distinct = params.distinct
+            && match function.distinct_effect(&held) {
+                DistinctEffect::None => false,
+                DistinctEffect::Deduplicates => true,
+                DistinctEffect::Unsupported => return not_impl_err!("{name} with DISTINCT"),
+            };
         let filter_text = params.filter.as_ref().map(|filter| format!(" FILTER (WHERE {})", text_of(filter)));
         let filter_text = filter_text.unwrap_or_default();
-        let operand = if counts_rows { "*".into() } else { text_of(written) };
-        let text = format!("{name}({}{operand}){filter_text}", if distinct { "DISTINCT " } else { "" });
+        let text = format!(
+            "{name}({}{}){filter_text}",
+            if distinct { "DISTINCT " } else { "" },
+            operands.join(", ")
+        );
 
-        let mut expr = self.scope.over_table(written.clone(), "another aggregate")?;
-        let data_type = self.scope.type_of(&expr)?;
-        types::result_of(function, &data_type)
-            .map_err(|_| plan_datafusion_err!("{text} needs a number, but {operand} is {data_type}"))?;
-        if data_type == DataType::Boolean && matches!(function, Function::Sum | Function::Avg) {
-            expr = cast(expr, DataType::UInt8);
+        let mut aggregate = Aggregate { function, arguments: Vec::new(), distinct, name: text };
+        for (at, mut expr) in exprs.into_iter().enumerate() {
+            if given[at] == DataType::Boolean && held[at] != given[at] {
+                expr = cast(expr, held[at].clone());
+            }
+            if let Some(filter) = &params.filter {
+                expr = when(self.scope.over_table(*filter.clone(), "FILTER")?, expr).end()?;
+            } else if counts_rows {
+                aggregate.function = Function::COUNT_ROWS;
+                continue;
+            }
+            aggregate.arguments.push(self.argument(expr, format!("{}{filter_text}", operands[at])));
         }
-        if let Some(filter) = &params.filter {
-            expr = when(self.scope.over_table(*filter.clone(), "FILTER")?, expr).end()?;
-        }
-        let needs_argument = !counts_rows || params.filter.is_some();
-        let argument = needs_argument.then(|| self.argument(expr, operand + &filter_text));
+        Ok(self.column_for(aggregate))
+    }
 
+    /// The name of the column of an aggregate, which it shares with any that computes the same.
+    fn column_for(&mut self, aggregate: Aggregate) -> String {
         let is_same = |known: &Aggregate| {
-            (known.function, known.argument, known.distinct) == (function, argument, distinct)
+            known.function == aggregate.function
+                && known.arguments == aggregate.arguments
+                && known.distinct == aggregate.distinct
         };
         if let Some((_, name)) = self.aggregates.iter().find(|(known, _)| is_same(known)) {
-            return Ok(name.clone());
+            return name.clone();
         }
-        let name = unique(text.clone(), &mut self.names);
-        self.aggregates.push((Aggregate { function, argument, distinct, name: text }, name.clone()));
-        Ok(name)
+        let name = unique(aggregate.name.clone(), &mut self.names);
+        self.aggregates.push((aggregate, name.clone()));
+        name
     }
 
     fn argument(&mut self, expr: Expr, text: String) -> usize {
@@ -226,10 +248,12 @@ impl<'a> Cut<'a> {
     fn group_columns(&self, keys: &[Expression], arguments: &[Expression]) -> Result<Vec<Column>> {
         let mut columns: Vec<_> = keys.iter().map(|key| key.column.clone()).collect();
         for (aggregate, name) in &self.aggregates {
-            let argument = aggregate.argument.map_or(&DataType::Null, |at| &arguments[at].column.data_type.0);
+            let given = Vec::from_iter(
+                aggregate.arguments.iter().map(|&at| arguments[at].column.data_type.0.clone()),
+            );
             columns.push(Column {
                 name: name.clone(),
-                data_type: Type(types::result_of(aggregate.function, argument)?),
+                data_type: Type(types::result_of(aggregate.function, &given)?),
             });
         }
         let groupings = self.groupings.iter().map(|(_, name)| name.clone());

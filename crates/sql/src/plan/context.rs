@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion_common::config::ConfigOptions;
-use datafusion_common::{DFSchema, Result, TableReference, internal_err, not_impl_err, plan_err};
+use datafusion_common::{DFSchema, Result, TableReference, internal_err, not_impl_err};
 use datafusion_expr::function::AccumulatorArgs;
 use datafusion_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
 use datafusion_expr::simplify::SimplifyContext;
@@ -17,29 +17,17 @@ use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
 use datafusion_functions::unicode::planner::UnicodeFunctionPlanner;
 use datafusion_sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion_sql::sqlparser::ast;
-use tidewater_model::Function;
+use tidewater_aggregate::Function;
 
 use super::types;
 use crate::functions;
 
 /// GROUPING is written like an aggregate, but needs no function of the engine's.
-const AGGREGATES: [(&str, Option<Function>); 6] = [
-    ("count", Some(Function::Count)),
-    ("sum", Some(Function::Sum)),
-    ("min", Some(Function::Min)),
-    ("max", Some(Function::Max)),
-    ("avg", Some(Function::Avg)),
-    ("grouping", None),
-];
+const GROUPING: &str = "grouping";
 
 /// Names from other dialects for functions that are here.
-const SYNONYMS: [(&str, &str); 5] = [
-    ("mean", "avg"),
-    ("grouping_id", "grouping"),
-    ("sign", "signum"),
-    ("ceiling", "ceil"),
-    ("regexp_matches", "regexp_like"),
-];
+const SYNONYMS: [(&str, &str); 4] =
+    [("grouping_id", "grouping"), ("sign", "signum"), ("ceiling", "ceil"), ("regexp_matches", "regexp_like")];
 
 /// The unary operators, as functions. Only their names matter, since `dialect` lowers them.
 const UNARY_OPERATORS: [&str; 3] = ["not", "negative", "positive"];
@@ -51,8 +39,9 @@ fn own_name(name: &str) -> &str {
     SYNONYMS.iter().find(|(synonym, _)| *synonym == name).map_or(name, |(_, own)| own)
 }
 
-pub fn aggregate_function(name: &str) -> Option<Function> {
-    AGGREGATES.iter().find(|(known, _)| *known == name)?.1
+/// Rows are counted only as `count(*)`, which has an argument that a FILTER can be folded into.
+fn is_callable(function: &Function) -> bool {
+    *function != Function::COUNT_ROWS
 }
 
 pub struct Context {
@@ -114,7 +103,8 @@ impl ContextProvider for Context {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        let (name, function) = *AGGREGATES.iter().find(|(known, _)| *known == own_name(name))?;
+        let function = Function::named(name).filter(is_callable);
+        let name = function.map(Function::name).or((own_name(name) == GROUPING).then_some(GROUPING))?;
         let signature = Signature::variadic_any(Volatility::Immutable);
         Some(Arc::new(Declared { name, function, signature }.into()))
     }
@@ -140,7 +130,7 @@ impl ContextProvider for Context {
     }
 
     fn udaf_names(&self) -> Vec<String> {
-        AGGREGATES.map(|(name, _)| name.into()).into()
+        Function::all().filter(is_callable).map(Function::name).chain([GROUPING]).map(String::from).collect()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {
@@ -170,11 +160,7 @@ impl AggregateUDFImpl for Declared {
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        match (self.function, arguments) {
-            (None, _) => Ok(DataType::Int64),
-            (Some(function), [argument]) => types::result_of(function, argument),
-            _ => plan_err!("{} takes one argument", self.name),
-        }
+        self.function.map_or(Ok(DataType::Int64), |function| types::result_of(function, arguments))
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {

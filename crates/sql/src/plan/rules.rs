@@ -6,13 +6,10 @@ use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, TimeUnit};
 use datafusion_expr::Operator;
 use datafusion_expr::type_coercion::binary::comparison_coercion;
-use tidewater_model::Function;
 
 const MAX_PRECISION: i32 = DECIMAL128_MAX_PRECISION as i32;
 /// A result that is too wide gives up decimal places, but keeps this many.
 const MIN_REDUCED_SCALE: i32 = 6;
-/// The digits that Spark adds to a decimal for its sum.
-const SUM_DIGITS: i32 = 10;
 
 /// The type in which Spark reads a column of this type.
 pub fn nominal_type(held: &DataType) -> DataType {
@@ -23,18 +20,6 @@ pub fn nominal_type(held: &DataType) -> DataType {
         UInt64 => Decimal128(20, 0),
         Null | Decimal256(..) => held.clone(),
         _ => super::types::logical(held).unwrap_or_else(|| held.clone()),
-    }
-}
-
-/// The nominal type of an aggregate, where that is not the type that it is held in.
-pub fn nominal_aggregate(function: Function, argument: &DataType) -> Option<DataType> {
-    match (function, argument) {
-        (Function::Min | Function::Max, _) => Some(argument.clone()),
-        (Function::Sum, Decimal128(precision, scale)) => {
-            Some(Decimal128((i32::from(*precision) + SUM_DIGITS).min(MAX_PRECISION) as u8, *scale))
-        }
-        (Function::Sum, _) if argument.is_integer() => Some(Int64),
-        _ => None,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use datafusion_common::{Result, plan_err};
-use tidewater_model::Function;
+use tidewater_aggregate::{Function, Parameter};
 
 /// The type in which a key, an argument or a result is held, if there is one.
 pub fn logical(data_type: &DataType) -> Option<DataType> {
@@ -34,18 +34,27 @@ pub fn logical(data_type: &DataType) -> Option<DataType> {
     })
 }
 
-/// See [`Function`].
-pub fn result_of(function: Function, argument: &DataType) -> Result<DataType> {
-    let argument = logical(argument).unwrap_or_else(|| argument.clone());
-    let is_whole = argument.is_integer() || argument == DataType::Boolean;
-    Ok(match (function, &argument) {
-        (Function::Count, _) => DataType::Int64,
-        (Function::Min | Function::Max, _) => argument,
-        (Function::Sum, _) if is_whole => DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
-        (Function::Sum, DataType::Decimal128(_, scale)) => {
-            DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale)
-        }
-        _ if is_whole || argument.is_numeric() => DataType::Float64,
-        _ => return plan_err!("sum and avg take numbers, not {argument}"),
-    })
+/// The types in which a function gets these arguments. `call` names it in a message.
+pub fn arguments_of(function: Function, call: &str, arguments: &[DataType]) -> Result<Vec<DataType>> {
+    let parameters = function.parameters();
+    if arguments.len() != parameters.len() {
+        return match parameters.len() {
+            1 => plan_err!("{} takes one argument", function.name()),
+            count => plan_err!("{} takes {count} arguments", function.name()),
+        };
+    }
+    let held = |(parameter, argument): (&Parameter, &DataType)| match (
+        parameter,
+        logical(argument).unwrap_or_else(|| argument.clone()),
+    ) {
+        (Parameter::Any, held) => Ok(held),
+        (Parameter::Number, DataType::Boolean) => Ok(DataType::UInt8),
+        (Parameter::Number, held) if held.is_numeric() => Ok(held),
+        (Parameter::Number, _) => plan_err!("{call} needs a number, but its argument is {argument}"),
+    };
+    parameters.iter().zip(arguments).map(held).collect()
+}
+
+pub fn result_of(function: Function, arguments: &[DataType]) -> Result<DataType> {
+    Ok(function.result_type(&arguments_of(function, function.name(), arguments)?))
 }

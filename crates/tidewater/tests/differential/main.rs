@@ -30,6 +30,11 @@ fn division_and_our_other_own_scalars_agree_with_duckdb() {
     check_chosen_seeds("run.py", "60", &["DialectGenerator"]);
 }
 
+#[test]
+fn aggregates_with_two_arguments_or_a_sketch_agree_with_duckdb() {
+    check_chosen_seeds("run.py", "60", &["FunctionGenerator"]);
+}
+
 /// One worker with the smallest cap runs these in turn.
 #[test]
 fn the_code_of_many_expressions_stays_within_the_cap() {

@@ -199,3 +199,22 @@ class DialectGenerator(Generator):
         if types.is_string(kind):
             forms += [(sql, kind) for sql in [f"substr({c}, -3)", f"substr({c}, -2, 1)", f"regexp_replace({c}, '\\w', '_', 'g')"]]
         return Term(*self.random.choice(forms)) if forms and self.chance(0.6) else super().term(columns)
+
+
+class FunctionGenerator(Generator):
+    """Also uses the aggregates that have several arguments or an opaque state."""
+
+    def aggregate(self):
+        if self.chance(0.4):
+            return super().aggregate()
+        value, order = self.term().sql, self.term().sql
+        condition = self.condition(1) if self.chance(0.2) else None
+        only = f" FILTER (WHERE {condition})" if condition else ""
+        if self.chance(0.3):
+            # A sketch is exact while it is small.
+            return Output(f"least(approx_count_distinct({value}){only}, 100)", f"least(count(DISTINCT {value}){only}, 100)")
+        function, direction = self.random.choice([("arg_min", "ASC"), ("arg_max", "DESC")])
+        # DuckDB's own function breaks ties by chance.
+        kept = f"({value}) IS NOT NULL AND ({order}) IS NOT NULL AND {condition or 'true'}"
+        first = f"(list({value} ORDER BY {order} {direction}, {value} {direction}) FILTER (WHERE {kept}))[1]"
+        return Output(f"{function}({value}, {order}){only}", first)
