@@ -163,8 +163,13 @@ impl Grouping {
         self.key_starts[self.keys.len()]
     }
 
+    /// Which lanes of [`Stream::Rows`] hold the value.
+    pub fn value_range(&self, column: usize) -> Range<usize> {
+        self.key_lanes()..self.key_lanes() + self.distinct[column].codec.lanes()
+    }
+
     pub(crate) fn value_lanes<'a>(&self, column: usize, rows: &'a Batch) -> &'a [Lane] {
-        &rows.lanes[self.key_lanes()..][..self.distinct[column].codec.lanes()]
+        &rows.lanes[self.value_range(column)]
     }
 
     pub(crate) fn distinct_lanes(&self, column: usize) -> Range<usize> {

@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_aggregate::{CommonWords, Grouping, StreamId};
+use tidewater_aggregate::Grouping;
 use tidewater_model::{
     ByteCount, Fragment, JobPlan, MemoryPlan, Partitioning, Ranges, Splits, Task, TaskError,
 };
-use tidewater_plan::{Program, Purpose, Shares};
-use tidewater_run::{Buckets, Codebook, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
+use tidewater_plan::{Program, Shares};
+use tidewater_record::Codebook;
+use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
 
 use crate::services::{InputStats, WorkerServices};
 
@@ -21,8 +22,8 @@ pub struct Job {
     pub plan: Arc<JobPlan>,
     pub program: Arc<Program>,
     pub grouping: Arc<Grouping>,
-    /// For each exchange.
-    pub codes: Vec<Codes>,
+    /// Only the first exchange has the streams that have presets, so this serves for all.
+    codebook: Codebook,
     pub splits: Splits,
     /// No sound block is longer, whichever worker made it.
     pub longest_block: usize,
@@ -37,10 +38,8 @@ impl Job {
         program.task_memory = program.task_memory.min(room);
         let program = Arc::new(program);
         let grouping = Arc::new(program.grouping());
-        let codes = (0..plan.exchanges.len())
-            .map(|exchange| Codes { program: program.clone(), grouping: grouping.clone(), exchange })
-            .collect();
-        Self { grouping, codes, splits: Splits::of(&plan.input), plan, program, longest_block }
+        let codebook = program.codebook(&grouping);
+        Self { grouping, codebook, splits: Splits::of(&plan.input), plan, program, longest_block }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
@@ -65,33 +64,25 @@ impl Job {
 
     /// Into how many sub-buckets each bucket of a level is sorted.
     pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
-        let is_reduce = level == self.plan.exchanges[exchange].merges.len();
-        if is_reduce { self.program.exchanges[exchange].sub_buckets } else { 1 }
+        match level {
+            0 if exchange == 0 => self.program.map_sub_buckets,
+            _ if level == self.plan.exchanges[exchange].merges.len() => {
+                self.program.exchanges[exchange].sub_buckets
+            }
+            _ => 1,
+        }
     }
 
-    /// Whether the runs that reach one level of an exchange are compressed. Those that a reduce-side merge
-    /// makes never cross the network.
-    pub fn compresses(&self, exchange: usize, level: usize) -> bool {
+    /// For reading any run, and for writing one that stays on this worker.
+    pub fn codebook(&self) -> Codebook {
+        Codebook { uses_classes: false, ..self.codebook.clone() }
+    }
+
+    /// For writing the runs that reach one level of an exchange. Those that a reduce-side merge makes never
+    /// cross the network.
+    pub fn output_codebook(&self, exchange: usize, level: usize) -> Codebook {
         let stays_local = level > 0 && self.plan.exchanges[exchange].merges_on_reducers;
-        let is_sort = self.program.exchanges[exchange].purpose == Purpose::Order;
-        self.program.compresses && !stays_local && !is_sort
-    }
-}
-
-/// What the plan says about compressing one exchange's runs.
-pub struct Codes {
-    program: Arc<Program>,
-    grouping: Arc<Grouping>,
-    exchange: usize,
-}
-
-impl Codebook for Codes {
-    fn seed(&self, stream: StreamId) -> u64 {
-        self.program.seed(self.exchange, 0, stream)
-    }
-
-    fn common(&self, stream: StreamId, lane: usize) -> Option<&CommonWords> {
-        self.grouping.common(stream, lane)
+        if stays_local { self.codebook() } else { self.codebook.clone() }
     }
 }
 
@@ -156,13 +147,13 @@ impl<'a> Attempt<'a> {
     }
 
     /// Starts the run that the attempt seals.
-    pub fn start_output_run(&self, buckets: Buckets) -> Result<RunWriter<'a, OutputSink<'a>>, TaskError> {
+    pub fn start_output_run(&self, buckets: Buckets) -> Result<RunWriter<OutputSink<'a>>, TaskError> {
         let (path, sink) = self.services.create_run(buckets)?;
         Ok(RunWriter::new(path, self.seal(), sink))
     }
 
     /// Starts a run that the attempt will read back itself.
-    pub fn start_temporary_run(&self, buckets: Buckets) -> RunWriter<'a, RunBuilder> {
+    pub fn start_temporary_run(&self, buckets: Buckets) -> RunWriter<RunBuilder> {
         let number = self.temporary_runs.replace(self.temporary_runs.get() + 1);
         let path = self.scratch.join(format!("{}-{}-{number}.run", self.task.job, self.task.attempt));
         RunWriter::local(path, self.seal(), buckets, self.temporary_memory.clone())

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Emit};
 use tidewater_model::TaskError;
-use tidewater_run::{Block, BlockReader, Corrupt, Seal, Unpacker};
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Corrupt, Decoder, Emit};
+use tidewater_run::{BlockReader, Seal};
 
 use crate::attempt::Attempt;
 use crate::services::ShuffleInput;
@@ -12,7 +12,6 @@ use crate::services::ShuffleInput;
 /// Reads a task's part of one exchange, one span of buckets at a time.
 pub struct ExchangeReader<'a> {
     attempt: &'a Attempt<'a>,
-    exchange: usize,
     sub_buckets: u32,
     transfers: Box<dyn ShuffleInput + 'a>,
     blocks: BlockReader,
@@ -30,22 +29,17 @@ impl<'a> ExchangeReader<'a> {
         let (_, sub_buckets) = attempt.input_buckets(exchange, level);
         Ok(Self {
             attempt,
-            exchange,
             sub_buckets,
             transfers,
-            blocks: BlockReader::new(attempt.job.longest_block),
+            blocks: BlockReader::new(attempt.job.longest_block, attempt.job.codebook()),
         })
     }
 
     /// Emits the records of the next span.
     pub fn read_span(&mut self, span: &Range<u32>, emit: Emit) -> Result<(), TaskError> {
-        let codes = &self.attempt.job.codes[self.exchange];
-        let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
-        self.read_blocks(span, |block| match block.is_compressed() {
-            true => emit(block.stream, block.expand(codes)?),
-            false => unpacker.feed(block, emit),
-        })?;
-        unpacker.flush(emit)
+        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+        self.read_blocks(span, |block| decoder.feed(block, emit))?;
+        decoder.flush(emit)
     }
 
     /// Visits the blocks of the next span. Each is first checked against its run's checksum seed.
@@ -59,7 +53,7 @@ impl<'a> ExchangeReader<'a> {
             self.attempt.report_progress();
             let holder = transfer.holder;
             for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
-                let lost = |corrupt: Corrupt| TaskError::RunLost { holder, run, detail: corrupt.to_string() };
+                let lost = |corrupt: Corrupt| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
                 let seal = Seal::of(self.attempt.task.job, run);
                 while let Some(block) = self.blocks.next(&mut bytes, seal, &sub_buckets).map_err(lost)? {
                     visit(block)?;

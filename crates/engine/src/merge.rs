@@ -3,7 +3,6 @@
 //! This is the inner node of a tree, the first hop of a grid, and the only hop of a reduce-side merge. It combines what it can in its
 //! memory and passes the rest on, so it is never held up by a range that is too large.
 
-use tidewater_aggregate::{Batch, StreamId};
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_plan::Shares;
 
@@ -18,9 +17,7 @@ pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<TaskStats
     let mut reader = ExchangeReader::new(attempt, exchange, level, &spans, shares.input)?;
 
     let mut outlet = Outlet::new(attempt, exchange, level + 1, Some(attempt.task.ranges), shares)?;
-    reader.read_span(&spans[0], &mut |id: StreamId, batch: Batch| {
-        outlet.add(job.grouping.stream(id), &batch)
-    })?;
+    outlet.add_span(&mut reader, &spans[0])?;
     outlet.finish()?;
     Ok(TaskStats::default())
 }

@@ -1,11 +1,15 @@
 //! The way from records to a run.
 
+use std::ops::Range;
+
 use tidewater_aggregate::{Batch, Combiner, Lane, Stream, StreamId, hash_lanes};
 use tidewater_model::{Partitioning, Ranges, TaskError};
 use tidewater_plan::Shares;
-use tidewater_run::{Block, Buckets, Partitioner, Run, RunBuilder, RunWriter, SpillSink};
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Decoder, Partitioner};
+use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
 
 use crate::attempt::{Attempt, OutputSink};
+use crate::input::ExchangeReader;
 
 /// Selects the hash that spreads the values of a split range. No reduce task sorts this many times.
 const SPREAD_DEPTH: u32 = 255;
@@ -13,10 +17,12 @@ const SPREAD_DEPTH: u32 = 255;
 /// Hashes records, sorts them into buckets, and spills when its buffer is full.
 pub struct Spool<'a, S> {
     attempt: &'a Attempt<'a>,
-    pub buffer: Partitioner,
-    writer: RunWriter<'a, S>,
+    pub partitioner: Partitioner,
+    writer: RunWriter<S>,
     exchange: usize,
     depth: u32,
+    /// The run's buckets, if the partitioner's are finer.
+    whole_buckets: Option<Buckets>,
     hashes: Vec<u64>,
 }
 
@@ -33,12 +39,11 @@ impl<'a> Spool<'a, OutputSink<'a>> {
         let job = attempt.job;
         let buckets = job.buckets(exchange, level, ranges);
         let sub_buckets = job.sub_buckets(exchange, level);
-        let buffer = Partitioner::new(buckets.subdivided(sub_buckets), memory);
-        let mut writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
-        if job.compresses(exchange, level) {
-            writer = writer.compressing(&job.codes[exchange]);
-        }
-        Ok(Self { attempt, buffer, writer, exchange, depth: 0, hashes: Vec::new() })
+        let codebook = job.output_codebook(exchange, level);
+        let partitioner = Partitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
+        let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
+        let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
+        Ok(Self { attempt, partitioner, writer, exchange, depth: 0, whole_buckets, hashes: Vec::new() })
     }
 
     /// For the run of a fragment that repartitions a range of `exchange`.
@@ -50,13 +55,10 @@ impl<'a> Spool<'a, OutputSink<'a>> {
     ) -> Result<Self, TaskError> {
         let job = attempt.job;
         let buckets = job.split_buckets(exchange, attempt.task.ranges, partitioning);
-        let buffer = Partitioner::new(buckets.clone(), memory);
-        let mut writer = attempt.start_output_run(buckets)?;
-        if job.compresses(exchange, 0) && !partitioning.spreads_values {
-            writer = writer.compressing(&job.codes[exchange]);
-        }
+        let partitioner = Partitioner::new(buckets.clone(), memory, job.output_codebook(exchange, 0));
+        let writer = attempt.start_output_run(buckets)?;
         let depth = if partitioning.spreads_values { SPREAD_DEPTH } else { 0 };
-        Ok(Self { attempt, buffer, writer, exchange, depth, hashes: Vec::new() })
+        Ok(Self { attempt, partitioner, writer, exchange, depth, whole_buckets: None, hashes: Vec::new() })
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {
@@ -76,10 +78,11 @@ impl<'a> Spool<'a, RunBuilder> {
         let writer = attempt.start_temporary_run(buckets.clone());
         Self {
             attempt,
-            buffer: Partitioner::new(buckets, memory),
+            partitioner: Partitioner::new(buckets, memory, attempt.job.codebook()),
             writer,
             exchange,
             depth,
+            whole_buckets: None,
             hashes: Vec::new(),
         }
     }
@@ -96,32 +99,39 @@ impl<'a> Spool<'a, RunBuilder> {
             return Ok(None);
         }
         self.spill_rest()?;
-        let next = self.attempt.start_temporary_run(self.buffer.buckets().clone());
+        let next = self.attempt.start_temporary_run(self.partitioner.buffer.buckets().clone());
         Ok(Some(std::mem::replace(&mut self.writer, next).finish()))
     }
 
-    /// Adds a block that is already sorted into this spool's buckets, without unpacking it. It is refused
+    /// Adds a block that is already sorted into this spool's buckets, as it is. It is refused
     /// only if it is larger than the whole buffer.
     pub fn push_block(&mut self, block: &Block) -> Result<bool, TaskError> {
-        if self.buffer.restore(block) {
+        if self.partitioner.buffer.restore(block) {
             return Ok(true);
         }
-        self.writer.spill(&mut self.buffer)?;
-        Ok(self.buffer.restore(block))
+        self.writer.spill(&mut self.partitioner)?;
+        Ok(self.partitioner.buffer.restore(block))
     }
 
     /// Empties it, for other records in other buckets.
     pub fn restart(&mut self, buckets: Buckets) {
-        self.buffer.reset(buckets.clone());
+        self.partitioner.reset(buckets.clone());
         self.writer = self.attempt.start_temporary_run(buckets);
     }
 }
 
 impl<S: SpillSink> Spool<'_, S> {
     pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
-        self.push_by(self.attempt.job.grouping.routing_lanes(stream, batch), stream, batch)
+        let Some(preset) = self.partitioner.codebook().preset(stream) else {
+            return self.push_by(self.attempt.job.grouping.routing_lanes(stream, batch), stream, batch);
+        };
+        assert_eq!(self.depth, 0, "a stream with a preset has only the exchange's own hash");
+        self.attempt.report_progress();
+        preset.hash(batch, &mut self.hashes);
+        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
     }
 
+    /// For a stream without a preset.
     pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
         self.attempt.report_progress();
         let seed = self.attempt.job.program.seed(self.exchange, self.depth, stream);
@@ -129,7 +139,18 @@ impl<S: SpillSink> Spool<'_, S> {
         if self.depth == 0 && !routing.is_empty() {
             self.attempt.job.grouping.confine(stream, &mut self.hashes);
         }
-        self.writer.add(&mut self.buffer, stream, batch, &self.hashes)
+        // Sub-buckets do nothing for other records than rows, but cut them into many small blocks.
+        if let Some(buckets) = &self.whole_buckets
+            && !matches!(self.attempt.job.grouping.stream(stream), Stream::Rows { .. })
+        {
+            self.hashes.iter_mut().for_each(|hash| *hash = buckets.hash_in(buckets.of_hash(*hash)));
+        }
+        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
+    }
+
+    /// Adds a block's rows without decoding them, if they are in a preset's layout, and says whether they were.
+    pub fn forward(&mut self, block: Block) -> Result<bool, TaskError> {
+        self.writer.forward(&mut self.partitioner, block)
     }
 
     /// For records that do not go by a hash. `buckets` has one for each.
@@ -140,13 +161,13 @@ impl<S: SpillSink> Spool<'_, S> {
         batch: &Batch,
     ) -> Result<(), TaskError> {
         self.hashes.clear();
-        self.hashes.extend(buckets.map(|bucket| self.buffer.buckets().hash_in(bucket)));
-        self.writer.add(&mut self.buffer, stream, batch, &self.hashes)
+        self.hashes.extend(buckets.map(|bucket| self.partitioner.buffer.buckets().hash_in(bucket)));
+        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
     }
 
     /// Ends the run with what is left in the buffer.
     fn spill_rest(&mut self) -> Result<(), TaskError> {
-        self.writer.spill(&mut self.buffer)?;
+        self.writer.spill(&mut self.partitioner)?;
         self.attempt.count_spill(self.writer.file_bytes());
         Ok(())
     }
@@ -181,6 +202,17 @@ impl<'a> Outlet<'a> {
             Stream::Rows { .. } => self.spool.push(id, batch),
             _ => self.combiner.add(id, batch, &mut |id, batch| self.spool.push(id, &batch)),
         }
+    }
+
+    /// Adds all the records of the reader's next span. Rows that cannot be combined are not decoded.
+    pub fn add_span(&mut self, reader: &mut ExchangeReader, span: &Range<u32>) -> Result<(), TaskError> {
+        let grouping = &self.spool.attempt.job.grouping;
+        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+        reader.read_blocks(span, |block| match self.spool.forward(block)? {
+            true => Ok(()),
+            false => decoder.feed(block, &mut |id, batch| self.add(grouping.stream(id), &batch)),
+        })?;
+        decoder.flush(&mut |id, batch| self.add(grouping.stream(id), &batch))
     }
 
     /// Adds the measures that some rows carry, if they carry any, to every grouping set.

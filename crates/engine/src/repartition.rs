@@ -26,16 +26,20 @@ pub fn run(attempt: &Attempt, exchange: usize, partitioning: Partitioning) -> Re
         combiner: Combiner::new(grouping, shares.combiner, program.hot_share),
         spool: Spool::repartitioned(attempt, exchange, partitioning, shares.buffer)?,
     };
-    reader.read_span(&spans[0], &mut |id: StreamId, records: Batch| match grouping.stream(id) {
-        Stream::Rows { column } if partitioning.spreads_values => {
-            attempt.report_progress();
-            outlet.add_measures(column, &records)?;
-            (0..grouping.sets()).try_for_each(|set| {
-                outlet.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
-            })
-        }
-        stream => outlet.add(stream, &records),
-    })?;
+    if partitioning.spreads_values {
+        reader.read_span(&spans[0], &mut |id: StreamId, records: Batch| match grouping.stream(id) {
+            Stream::Rows { column } => {
+                attempt.report_progress();
+                outlet.add_measures(column, &records)?;
+                (0..grouping.sets()).try_for_each(|set| {
+                    outlet.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
+                })
+            }
+            stream => outlet.add(stream, &records),
+        })?;
+    } else {
+        outlet.add_span(&mut reader, &spans[0])?;
+    }
     outlet.finish()?;
     Ok(TaskStats::default())
 }

@@ -7,9 +7,10 @@ use std::sync::LazyLock;
 
 use tidewater_model::{AttemptId, JobId, TaskError};
 use tidewater_record::{
-    BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Lane, StreamId, hash_lanes, word_hasher,
+    BATCH_BYTES, BATCH_ROWS, Batch, Block, Codebook, CommonWords, Decoder, Lane, Partitioner, Preset,
+    PresetFields, StreamId, hash_lanes,
 };
-use tidewater_run::{BlockReader, Buckets, Codebook, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker};
+use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// With these, checksums have a seed of zero.
@@ -17,27 +18,43 @@ pub const JOB: JobId = JobId(0);
 pub const ATTEMPT: AttemptId = AttemptId { term: 0, serial: 0 };
 pub const BUCKETS: u32 = 4;
 const CHECKSUM_BYTES: usize = 8;
-const COMPRESSED_ROWS: usize = 130;
+const SEED: u64 = 1;
+/// These streams have presets. The rows of the first hold their hashes, and those of the second do not.
+const PRESET_STREAMS: [StreamId; 2] = [StreamId(2), StreamId(3)];
 
 /// The second lane has a dictionary.
-struct Codes(CommonWords);
+static CODEBOOK: LazyLock<Codebook> = LazyLock::new(|| {
+    let dictionary = |lane| CommonWords::new(&[0, -1]).filter(|_| lane == 1);
+    let preset = |stream| {
+        let sample = [0, 1 << 20, 1 << 21].map(|first| preset_batch(stream, first, 100));
+        let fields = PresetFields::learn(&sample, 0..1, true, dictionary).expect("no strings");
+        (stream, Preset::new(&fields, 0..1, SEED, dictionary).expect("valid fields").into())
+    };
+    Codebook { presets: PRESET_STREAMS.map(preset).into(), uses_classes: true }
+});
 
-static CODES: LazyLock<Codes> = LazyLock::new(|| Codes(CommonWords::new(&[0, -1]).expect("some words")));
-
-impl Codebook for Codes {
-    fn seed(&self, _: StreamId) -> u64 {
-        1
-    }
-
-    fn common(&self, _: StreamId, lane: usize) -> Option<&CommonWords> {
-        (lane == 1).then_some(&self.0)
-    }
+/// Records with a field of each kind.
+fn preset_batch(stream: StreamId, first: i64, rows: usize) -> Batch {
+    let lane = |word: &dyn Fn(i64) -> i64| (first..first + rows as i64).map(word).collect::<Lane>();
+    let id_bits = if stream == PRESET_STREAMS[0] { 40 } else { 20 };
+    let plain = lane(&|row| row % 3);
+    let lanes = vec![
+        lane(&|row| xxh3_64(&row.to_le_bytes()) as i64 >> (64 - id_bits)),
+        lane(&|row| if row % 5 == 0 { (row % 99 - 60) << 29 | 1 } else { 0 }),
+        plain.clone(),
+        lane(&|row| row * 1000),
+        plain,
+        Lane::Constant(5),
+        lane(&|row| 1 << (row % 20)),
+        lane(&|row| -row),
+    ];
+    Batch { rows, lanes }
 }
 
 /// A run of a few batches, each of which needs another layout.
 pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     let buckets = Buckets::all(BUCKETS);
-    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10);
+    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
     let mut writer = RunWriter::local(path.into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(memory));
     let strings = Lane::strings((0..rows as usize).map(|row| &b"Larkspur"[..row % 9]));
     for (stream, step, last) in
@@ -53,26 +70,17 @@ pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     writer.finish()
 }
 
-/// A run of one compressed block, with a column of each kind. With `is_hashed`, its first lane routed it.
-fn write_compressed(is_hashed: bool) -> Run {
-    let (buckets, hash) = (Buckets { span: 0..1, of: BUCKETS }, word_hasher(1));
-    let is_kept = |word: &i64| !is_hashed || buckets.of_hash(hash(*word)) == 0;
-    let words: Lane =
-        (0..).map(|row| row * (i64::MAX / 9999)).filter(is_kept).take(COMPRESSED_ROWS).collect();
-    let lane = |word: fn(i64) -> i64| (0..COMPRESSED_ROWS as i64).map(word).collect::<Lane>();
-    let (coded, plain) =
-        (lane(|row| if row % 5 == 0 { (row - 60) << 9 | 1 } else { 0 }), lane(|row| row % 3));
-    let skewed = lane(|row| 1 << (row % 20));
-    let lanes =
-        vec![words, coded, plain.clone(), lane(|row| row % 7 * 1000), plain, Lane::Constant(5), skewed];
-    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10);
-    let writer = RunWriter::local("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
-    let (mut writer, batch) = (writer.compressing(&*CODES), Batch { rows: COMPRESSED_ROWS, lanes });
-    writer.add(&mut buffer, StreamId(0), &batch, &[0; COMPRESSED_ROWS]).expect("in memory");
+/// A run of blocks in a preset's layout.
+fn write_preset(stream: StreamId) -> Run {
+    let buckets = Buckets::all(BUCKETS);
+    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
+    let mut writer = RunWriter::local("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
+    let batch = preset_batch(stream, 1 << 20, 60);
+    let mut hashes = Vec::new();
+    CODEBOOK.preset(stream).expect("a preset").hash(&batch, &mut hashes);
+    writer.add(&mut buffer, stream, &batch, &hashes).expect("in memory");
     writer.spill(&mut buffer).expect("in memory");
-    let run = writer.finish();
-    assert!(run.bytes() < run.packed_bytes, "this must be compressed");
-    run
+    writer.finish()
 }
 
 fn put_checksum_right(bytes: &mut [u8]) {
@@ -90,8 +98,10 @@ fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
     {
         put_checksum_right(block);
     }
-    let (mut reader, mut rows) = (BlockReader::new(1 << 20), 0);
-    let mut unpacker = Unpacker::new([3, BATCH_ROWS][input.len() % 2], BATCH_BYTES);
+    let mut reader = BlockReader::new(1 << 20, CODEBOOK.clone());
+    let mut merged = Partitioner::new(Buckets::all(3 * BUCKETS), 16 << 10, CODEBOOK.clone());
+    let mut decoder = Decoder::new([3, BATCH_ROWS][input.len() % 2], BATCH_BYTES);
+    let mut rows = 0;
     let mut count = |_, batch: Batch| {
         // This visits every value, so a lane of the wrong length shows.
         hash_lanes(&batch.lanes, batch.rows, 1, &mut Vec::new());
@@ -100,14 +110,15 @@ fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
     };
     for mut piece in bytes.chunks(1 + input.len() / 3) {
         while let Some(block) = reader.next(&mut piece, Seal::of(JOB, ATTEMPT), &(0..BUCKETS))? {
-            match block.is_compressed() {
-                true => count(block.stream, block.expand(&*CODES)?)?,
-                false => unpacker.feed(block, &mut count)?,
-            }
+            merged.forward(block, &mut |_| Ok(()))?;
+            decoder.feed(block, &mut count)?;
         }
     }
     reader.end()?;
-    unpacker.flush(&mut count).map(|()| rows)
+    decoder.flush(&mut count)?;
+    let mut decode = |block: Block| decoder.feed(block, &mut |_, _| Ok(()));
+    (0..3 * BUCKETS).flat_map(|bucket| merged.buffer.blocks(bucket)).try_for_each(&mut decode)?;
+    Ok(rows)
 }
 
 pub fn unpack(input: &[u8]) {
@@ -125,8 +136,8 @@ pub fn blocks() -> Vec<Vec<u8>> {
         assert_eq!(count_rows(&blocks), Ok(run.rows as usize), "this must follow the format");
         blocks
     };
-    let packed = [1, 6, 40].map(|rows| write(Path::new(""), 1 << 20, rows));
-    packed.into_iter().chain([false, true].map(write_compressed)).map(blocks_of).collect()
+    let fitted = [1, 6, 40, 70].map(|rows| write(Path::new(""), 1 << 20, rows));
+    fitted.into_iter().chain(PRESET_STREAMS.map(write_preset)).map(blocks_of).collect()
 }
 
 /// Reads a run whose stored index starts with these bytes.
@@ -138,7 +149,7 @@ pub fn look_up(input: &[u8]) {
     put_checksum_right(&mut index);
     file.as_file().write_all_at(&index, run.bytes()).expect("room on the disk");
     if let Ok(spans) = run.spans(100) {
-        spans.iter().for_each(|span| drop(run.read(span, |_| Ok(()))));
+        spans.iter().for_each(|span| drop(run.read(span, &CODEBOOK, |_| Ok(()))));
     }
     let slices = Run::slices(&[&run], &(1..BUCKETS)).unwrap_or_default();
     assert!(slices.iter().all(|(_, slice)| slice.bytes() <= run.bytes()));

@@ -74,6 +74,12 @@ impl Program {
             let fits = u64::from(parts.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;
             require(buckets > 0 && fits, "an exchange has no buckets, or too many for a worker")?;
         }
-        Ok(())
+        let first = &plan.exchanges[0];
+        let reduce_buckets = first.ranges * self.exchanges[0].buckets_per_range;
+        let map_buckets = u64::from(first.merges.first().map_or(reduce_buckets, |level| level.parts));
+        let max_sub_buckets =
+            (task_memory.0 / TASK_BYTES_PER_BUCKET).min(u32::MAX.into()) / map_buckets.max(1);
+        let fits = (1..=max_sub_buckets.max(1)).contains(&self.map_sub_buckets.into());
+        require(fits, "the map has no sub-buckets, or too many for a worker")
     }
 }

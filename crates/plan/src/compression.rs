@@ -1,72 +1,88 @@
-//! Measuring how much compression shrinks the first exchange, by writing the sample as a map task would.
+//! Choosing how the rows of a DISTINCT column are encoded, and measuring what records take.
 
-use std::path::PathBuf;
+use tidewater_aggregate::{Encoded, Grouping, Stream};
+use tidewater_record::{Batch, Codebook, Preset, PresetFields, StreamId, encoded_bytes};
 
-use tidewater_aggregate::{CommonWords, Encoded, Grouping, Stream, StreamId, hash_lanes};
-use tidewater_model::{AttemptId, JobId, TaskError};
-use tidewater_run::{Buckets, Codebook, Partitioner, RunWriter, Seal, SpillSink, SpillSummary};
+use crate::{Program, Shares};
 
-use crate::Program;
+/// Each doubling of a map's buckets saves a bit of every row's hash. Beyond this many, the ends of the buckets
+/// no longer stay in the processor's cache.
+const MAX_MAP_BUCKETS: u32 = 2048;
+/// Each block costs a header, and a little time wherever it is read.
+const MIN_BLOCK_ROWS: f64 = 400.0;
 
-const BUFFER_BYTES: usize = 1 << 20;
-/// With the buffer, this makes blocks of about the size that a small worker's have.
-const BUCKETS: u32 = 24;
+/// How one DISTINCT column's rows would travel, with or without the measures.
+#[derive(Clone)]
+pub struct RowEncoding {
+    pub preset: Option<PresetFields>,
+    pub row_bytes: f64,
+}
 
-/// The size of one DISTINCT column's compressed rows, over their packed size.
-pub fn compression_ratio(program: &Program, grouping: &Grouping, column: usize, sample: &[Encoded]) -> f64 {
-    let codebook = FirstExchange { program, grouping };
-    let stream = grouping.id(Stream::Rows { column });
-    let mut buffer = Partitioner::new(Buckets::all(BUCKETS), BUFFER_BYTES);
-    let seal = Seal::of(JobId(0), AttemptId { term: 0, serial: 0 });
-    let mut writer = RunWriter::new(PathBuf::new(), seal, ByteCounter::default()).compressing(&codebook);
-    let mut hashes = Vec::new();
-    for rows in sample.iter().map(|rows| rows.rows(column, true)) {
-        hash_lanes(grouping.routing_lanes(stream, &rows), rows.rows, codebook.seed(stream), &mut hashes);
-        if writer.add(&mut buffer, stream, &rows, &hashes).is_err() || writer.has_spilled() {
-            break;
+impl RowEncoding {
+    pub fn learn(
+        program: &Program,
+        grouping: &Grouping,
+        column: usize,
+        sample: &[Encoded],
+        with_measures: bool,
+    ) -> Self {
+        let stream = grouping.id(Stream::Rows { column });
+        // A row whose value is NULL never travels in this stream.
+        let without_nulls = |encoded: &Encoded| {
+            let rows = encoded.rows(column, with_measures);
+            let valid = encoded.nulls(column).map(|nulls| Vec::from_iter(nulls.inner().set_indices_u32()));
+            valid.map_or_else(|| rows.clone(), |valid| rows.take(&valid))
+        };
+        let batches: Vec<_> = sample.iter().map(without_nulls).collect();
+        let common = |lane| grouping.common(stream, lane).cloned();
+        let preset = PresetFields::learn(&batches, grouping.value_range(column), program.compresses, common);
+        let presets = preset.iter().filter_map(|fields| program.preset(grouping, column, fields));
+        let codebook =
+            Codebook { presets: presets.map(|it| (stream, it.into())).collect(), uses_classes: false };
+        let hashed = batches.iter().map(|batch| {
+            let mut hashes = Vec::new();
+            match codebook.preset(stream) {
+                Some(preset) => preset.hash(batch, &mut hashes),
+                None => hashes.resize(batch.rows, 0),
+            }
+            (batch, hashes)
+        });
+        let bytes = encoded_bytes(stream, hashed, &codebook, MAX_MAP_BUCKETS);
+        let rows: usize = batches.iter().map(|batch| batch.rows).sum();
+        Self { preset, row_bytes: bytes as f64 / rows.max(1) as f64 }
+    }
+}
+
+/// About what these records take with fields of fixed width.
+pub fn packed_bytes(batch: &Batch) -> usize {
+    encoded_bytes(StreamId(0), [(batch, vec![0; batch.rows])].into_iter(), &Codebook::default(), 1)
+}
+
+impl Program {
+    /// Returns `None` if the fields make no sense, as those of a forged plan may not.
+    fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
+        let stream = grouping.id(Stream::Rows { column });
+        let common = |lane| grouping.common(stream, lane).cloned();
+        Preset::new(fields, grouping.value_range(column), self.seed(0, 0, stream), common)
+    }
+
+    pub fn codebook(&self, grouping: &Grouping) -> Codebook {
+        let presets = (0..grouping.distinct_columns()).zip(&self.presets).filter_map(|(column, fields)| {
+            let preset = self.preset(grouping, column, fields.as_ref()?)?;
+            Some((grouping.id(Stream::Rows { column }), preset.into()))
+        });
+        Codebook { presets: presets.collect(), uses_classes: self.compresses }
+    }
+
+    /// Has the map sort its rows more finely than into the first level's `buckets`, if that makes them shorter.
+    pub(crate) fn subdivide_map_buckets(&mut self, buckets: u32, rows_per_split: f64, row_bytes: f64) {
+        let codebook = self.codebook(&self.grouping());
+        if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
+            let spill_rows = rows_per_split.min(Shares::map(self).buffer as f64 / row_bytes);
+            let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
+            // Only passing a power of two saves a bit.
+            let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;
+            self.map_sub_buckets = count.div_ceil(buckets);
         }
-    }
-    if !writer.has_spilled() && writer.spill(&mut buffer).is_err() {
-        return 1.0;
-    }
-    let ByteCounter { stored, packed } = writer.into_sink();
-    if packed == 0 { 1.0 } else { (stored as f64 / packed as f64).min(1.0) }
-}
-
-struct FirstExchange<'a> {
-    program: &'a Program,
-    grouping: &'a Grouping,
-}
-
-impl Codebook for FirstExchange<'_> {
-    fn seed(&self, stream: StreamId) -> u64 {
-        self.program.seed(0, 0, stream)
-    }
-
-    fn common(&self, stream: StreamId, lane: usize) -> Option<&CommonWords> {
-        self.grouping.common(stream, lane)
-    }
-}
-
-/// Takes every spill, so that no file is written, and keeps only its size.
-#[derive(Default)]
-struct ByteCounter {
-    stored: u64,
-    packed: u64,
-}
-
-impl SpillSink for ByteCounter {
-    fn reserve_memory(&mut self, _: usize) -> Result<bool, TaskError> {
-        Ok(true)
-    }
-
-    fn append(&mut self, _: &[u8], _: &[u32]) -> Result<(), TaskError> {
-        Ok(())
-    }
-
-    fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
-        self.stored += spill.bucket_ends.last().map_or(0, |&end| u64::from(end));
-        self.packed += spill.packed_bytes;
-        Ok(())
     }
 }

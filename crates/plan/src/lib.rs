@@ -137,6 +137,13 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let shaped = shape::exchanges(&strategy.flows, cluster, map, overrides);
     let estimate = shape::estimate(&shaped, cluster, result);
     program.exchanges = shaped.iter().map(|shaped| shaped.program).collect();
+    let first = &shaped[0];
+    let reduce_buckets = first.exchange.ranges * first.program.buckets_per_range;
+    program.subdivide_map_buckets(
+        first.exchange.merges.first().map_or(reduce_buckets, |level| level.parts),
+        sample.rows / f64::from(splits.max(1)),
+        first.flow.parts.iter().filter(|part| part.spread.is_none()).map(|part| part.record_bytes).sum(),
+    );
     if let Some(order) = shaped.last().filter(|last| last.flow.purpose == Purpose::Order) {
         program.dividers = sample.sort_keys.dividers(order.exchange.ranges);
     }

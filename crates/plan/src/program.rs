@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Dictionary, Grouping, StreamId};
 use tidewater_model::ByteCount;
+use tidewater_record::PresetFields;
 use tidewater_scans::Night;
 use tidewater_sql::Query;
 
@@ -45,8 +46,12 @@ pub struct Program {
     pub exchanges: Vec<ExchangeProgram>,
     /// The least sort key of each range of an ordered result, but the first.
     pub dividers: Vec<Vec<u8>>,
-    /// Whether runs are compressed, other than those of a sort.
+    /// Whether rows are given width classes and ranks, which save bytes and cost time.
     pub compresses: bool,
+    /// The layout of each DISTINCT column's rows, if one suits nearly all of the sample.
+    pub(crate) presets: Vec<Option<PresetFields>>,
+    /// The map sorts each of its buckets into this many.
+    pub map_sub_buckets: u32,
     /// What a task divides into its [`Shares`](crate::Shares). It is lowered to leave room for long rows, and by a
     /// worker that has less, or that retries a task which ran out of memory.
     pub task_memory: ByteCount,
@@ -123,6 +128,8 @@ impl Program {
             exchanges: Vec::new(),
             dividers: Vec::new(),
             compresses,
+            presets: Vec::new(),
+            map_sub_buckets: 1,
             task_memory,
             full_task_memory: task_memory,
             hot_share: 1.0 / (16.0 * f64::from(workers)),

@@ -6,12 +6,11 @@ use arrow::array::RecordBatch;
 use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
 use tidewater_format::{Open, Source, longest_value};
 use tidewater_model::{ByteCount, Failure, Hottest};
-use tidewater_run::packed_bytes;
 use tidewater_sql::{Query, RowEvaluator, Rows};
 
 use crate::Program;
 use crate::cardinality::{Cardinality, Spectrum};
-use crate::compression::compression_ratio;
+use crate::compression::{RowEncoding, packed_bytes};
 use crate::dividers::SortKeys;
 use crate::overhead::key_lane_bytes;
 
@@ -64,15 +63,13 @@ pub struct Sample {
 pub struct DistinctColumn {
     /// As rows without measures.
     pub values: Spread,
-    /// What carrying the measures adds to a row.
-    pub measure_bytes: f64,
+    pub bare: RowEncoding,
+    pub with_measures: RowEncoding,
     /// For each grouping set.
     pub pairs: Vec<Spread>,
     /// The hashes of the values that are too common to route by, and their share of the rows.
     pub hot: Vec<u64>,
     pub hot_share: f64,
-    /// The size of its rows in a run, over their packed size.
-    pub compression_ratio: f64,
 }
 
 /// How varied the keys of one stream are, and how large its records.
@@ -285,15 +282,14 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows], workers: u32) {
 impl DistinctColumn {
     fn survey(grouping: &Grouping, column: usize, sample: &[Encoded], program: &Program) -> Self {
         let seed = program.hot_seed();
-        let rows = |with_measures| sample.iter().map(move |rows| rows.rows(column, with_measures));
-        let (hashes, values) = survey(grouping, seed, Stream::Rows { column }, rows(false));
-        let with_measures: usize = rows(true).map(|batch| packed_bytes(&batch)).sum();
+        let rows = || sample.iter().map(move |rows| rows.rows(column, false));
+        let (hashes, values) = survey(grouping, seed, Stream::Rows { column }, rows());
         let pairs = |set| {
             survey(
                 grouping,
                 seed,
                 Stream::Pairs { column, set },
-                rows(false).map(|rows| grouping.pairs_of(column, set, &rows)),
+                rows().map(|rows| grouping.pairs_of(column, set, &rows)),
             )
             .1
         };
@@ -301,14 +297,11 @@ impl DistinctColumn {
         let hot = || hashes.chunk_by(u64::eq).filter(|sightings| sightings.len() >= least);
         Self {
             values,
-            measure_bytes: with_measures as f64 / values.records.max(1.0) - values.packed_bytes,
+            bare: RowEncoding::learn(program, grouping, column, sample, false),
+            with_measures: RowEncoding::learn(program, grouping, column, sample, true),
             pairs: (0..grouping.sets()).map(pairs).collect(),
             hot: hot().map(|sightings| sightings[0]).collect(),
             hot_share: hot().map(<[u64]>::len).sum::<usize>() as f64 / values.records.max(1.0),
-            compression_ratio: match program.compresses {
-                true => compression_ratio(program, grouping, column, sample),
-                false => 1.0,
-            },
         }
     }
 

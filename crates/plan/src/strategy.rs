@@ -134,26 +134,30 @@ impl Strategy {
             let pairs: Vec<_> = column.pairs.iter().map(|pairs| combined(pairs, 1.0)).collect();
             let mut rows = Part {
                 records: sample.rows,
-                record_bytes: column.values.packed_bytes + 0.5,
+                record_bytes: column.bare.row_bytes + 0.5,
                 spread: None,
-                compression_ratio: column.compression_ratio,
+                compression_ratio: 1.0,
             };
             let (as_rows, as_pairs) = (rows.bytes(1.0, 0.0), after_map(&pairs));
             if as_pairs * PAIRS_MUST_SAVE < as_rows || column.hot_share > 0.5 {
                 reasons.push(by_pair_reason(name, column, as_pairs, as_rows));
                 program.routes.push(Route::ByPair);
+                program.presets.push(None);
                 first.extend(pairs);
                 continue;
             }
             reasons.push(by_value_reason(name, column, as_pairs, as_rows));
             program.routes.push(Route::ByValue { hot: column.hot.clone() });
-            let (carried, at_map) = (sample.rows * column.measure_bytes, after_map(&partials));
+            let measure_bytes = column.with_measures.row_bytes - column.bare.row_bytes;
+            let (carried, at_map) = (sample.rows * measure_bytes, after_map(&partials));
             if program.carrier.is_none() && carried <= at_map * PAIRS_MUST_SAVE {
                 let (carried, at_map) = (size(carried), size(at_map));
                 reasons.push(format!("The other aggregates' inputs travel with {name}: {carried}, where combining them at the map would leave {at_map} to send twice."));
                 program.carrier = Some(at);
-                rows.record_bytes += column.measure_bytes;
+                rows.record_bytes += measure_bytes;
             }
+            let encoding = if program.carrier == Some(at) { &column.with_measures } else { &column.bare };
+            program.presets.push(encoding.preset.clone());
             first.push(rows);
         }
         if program.carrier.is_none() {

@@ -1,29 +1,26 @@
-//! The commonest words of a key, so that a compressed run can name each by its rank.
+//! The commonest words of a key, so that an encoded row can name each by its rank.
 
-use std::hint::select_unpredictable;
+use std::sync::Arc;
 
 use hashbrown::HashMap;
 
 /// A dictionary must save this many bits a row, to pay for being sent and looked up.
 const MIN_SAVING_BITS: usize = 5;
-const SLOTS_PER_WORD: usize = 4;
+const MIN_SLOTS_PER_WORD: usize = 3;
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// A direct-mapped table, so a lookup has no branch. Of two words with one slot, the rarer is not found.
-#[derive(Debug)]
+///
+/// A word's hash is a bijection. Its top bits choose the slot, which holds the rest of the hash and then the rank
+/// (quotienting). So one load both finds a rank and shows whether it is this word's.
+#[derive(Clone, Debug)]
 pub struct CommonWords {
-    by_rank: Box<[i64]>,
-    ranks: Box<[u16]>,
-    shift: u32,
-}
-
-#[inline(always)]
-fn slot(word: i64, shift: u32) -> usize {
-    ((word as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize
+    /// Padded to a power of two.
+    by_rank: Arc<[u64]>,
+    slots: Arc<[u64]>,
 }
 
 impl CommonWords {
-    pub const NO_RANK: u16 = u16::MAX;
-
     /// The words of a sample that are worth a rank, the commonest first.
     pub fn learn(sample: &[i64], max_words: usize) -> Vec<i64> {
         let (Some(min), Some(max)) = (sample.iter().min(), sample.iter().max()) else { return Vec::new() };
@@ -44,30 +41,47 @@ impl CommonWords {
 
     /// From its words, the commonest first.
     pub fn new(words: &[i64]) -> Option<Self> {
-        let count = u16::try_from(words.len()).ok().filter(|&count| count > 0)?;
-        let slots = (SLOTS_PER_WORD * words.len()).next_power_of_two();
-        let mut common =
-            Self { by_rank: words.into(), ranks: vec![0; slots].into(), shift: 64 - slots.ilog2() };
-        for rank in (0..count).rev() {
-            common.ranks[slot(words[usize::from(rank)], common.shift)] = rank;
+        u16::try_from(words.len()).ok().filter(|&count| count > 0)?;
+        let count = (MIN_SLOTS_PER_WORD * words.len()).next_power_of_two();
+        let mut slots = vec![count as u64 - 1; count];
+        let mut by_rank: Vec<_> = words.iter().map(|&word| word as u64).collect();
+        for (rank, word) in by_rank.iter().enumerate().rev() {
+            let hash = word.wrapping_mul(MULTIPLIER);
+            slots[(hash >> (64 - count.ilog2())) as usize] = hash << count.ilog2() | rank as u64;
         }
-        Some(common)
+        by_rank.resize(words.len().next_power_of_two(), 0);
+        Some(Self { by_rank: by_rank.into(), slots: slots.into() })
     }
 
-    /// Replaces `found` with the rank of each word.
-    #[inline]
-    pub fn find_ranks(&self, words: impl Iterator<Item = i64>, found: &mut Vec<u16>) {
-        let by_rank = &self.by_rank[..];
-        let ranks = &self.ranks[..];
-        let shift = self.shift;
+    /// Every rank fits in this many bits.
+    pub(crate) fn rank_bits(&self) -> u8 {
+        self.by_rank.len().ilog2() as u8
+    }
+
+    /// Replaces `found` with the rank of each word, or with a number that is too wide to be one.
+    #[inline(never)]
+    pub(crate) fn find_ranks(&self, words: &[u64], found: &mut Vec<u64>) {
+        let last = self.slots.len() - 1;
+        let slots = &self.slots[..=last];
+        let slot_bits = slots.len().ilog2();
         found.clear();
-        found.extend(words.map(move |word| {
-            let rank = ranks[slot(word, shift)];
-            select_unpredictable(by_rank[usize::from(rank)] == word, rank, Self::NO_RANK)
+        found.extend(words.iter().map(move |word| {
+            let rotated = word.wrapping_mul(MULTIPLIER).rotate_left(slot_bits);
+            slots[rotated as usize & last] ^ rotated & !(last as u64)
         }));
     }
 
-    pub fn by_rank(&self) -> &[i64] {
-        &self.by_rank
+    /// Adds to each of `sums` the word of a rank. One that is out of range, in a forged block, stands for another.
+    #[inline(never)]
+    pub(crate) fn add_words(&self, ranks: &[u64], sums: &mut [u64]) {
+        let last = self.by_rank.len() - 1;
+        let by_rank = &self.by_rank[..=last];
+        sums.iter_mut()
+            .zip(ranks)
+            .for_each(|(sum, &rank)| *sum = sum.wrapping_add(by_rank[rank as usize & last]));
+    }
+
+    pub(crate) fn commonest(&self) -> u64 {
+        self.by_rank[0]
     }
 }

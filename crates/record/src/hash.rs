@@ -1,8 +1,7 @@
 //! The hash that routes records and places them in tables.
 //!
 //! It is the same on every machine, and depends on a record's values but not on how its lanes happen
-//! to be held. Each lane adds a term, and a zero or an empty string adds nothing. The hash of a single
-//! word can be undone, so a compressed run may store it in the word's place.
+//! to be held. Each lane adds a term, and a zero or an empty string adds nothing.
 //!
 //! Whoever supplies the input must not be able to choose keys that collide (hash flooding). So every
 //! seed comes from [`random_seed`], and no two keys collide under all seeds:
@@ -28,15 +27,13 @@ fn mix(word: u64, by: u64) -> u64 {
     (word ^ word >> 32).wrapping_mul(by)
 }
 
-#[inline(always)]
-fn unmix(mixed: u64, inverse: u64) -> u64 {
-    let folded = mixed.wrapping_mul(inverse);
-    folded ^ folded >> 32
-}
-
 /// The inverse of an odd number modulo 2^64, by Newton's method.
-pub fn inverse(odd: u64) -> u64 {
-    (0..5).fold(odd, |guess, _| guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess))))
+pub const fn inverse(odd: u64) -> u64 {
+    let mut guess = odd;
+    while odd.wrapping_mul(guess) != 1 {
+        guess = guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess)));
+    }
+    guess
 }
 
 /// A seed that cannot be predicted from outside the process.
@@ -110,17 +107,35 @@ pub fn hash_lanes(lanes: &[Lane], rows: usize, seed: u64, hashes: &mut Vec<u64>)
     }
 }
 
-/// What [`hash_lanes`] gives for a single lane of words.
-pub fn word_hasher(seed: u64) -> impl Fn(i64) -> u64 {
-    let (start, by) = (multiplier(seed, 0), lane_multiplier(seed, 0));
-    move |word| mix(start.wrapping_add(mix(word as u64, by)), FINISH)
+/// A keyed bijection on the numbers of some width. As a hash, it can be stored in its number's place.
+#[derive(Clone, Copy, Debug)]
+pub struct Permutation {
+    mask: u64,
+    /// At least half the width, so that folding twice changes nothing.
+    fold: u32,
+    start: u64,
+    by: u64,
+    by_inverse: u64,
 }
 
-/// The single lane that has these hashes.
-#[inline(always)]
-pub fn unhash(hashes: impl Iterator<Item = u64>, seed: u64) -> Lane {
-    let (start, by, finish) = (multiplier(seed, 0), inverse(lane_multiplier(seed, 0)), inverse(FINISH));
-    hashes.map(|hash| unmix(unmix(hash, finish).wrapping_sub(start), by) as i64).collect()
+impl Permutation {
+    pub fn new(seed: u64, width: u8) -> Self {
+        let by = lane_multiplier(seed, 0);
+        let mask = u64::MAX >> (64 - width);
+        Self { mask, fold: width.div_ceil(2).into(), start: multiplier(seed, 0), by, by_inverse: inverse(by) }
+    }
+
+    #[inline(always)]
+    pub fn apply(self, number: u64) -> u64 {
+        let mixed = number.wrapping_mul(self.by).wrapping_add(self.start) & self.mask;
+        (mixed ^ mixed >> self.fold).wrapping_mul(FINISH) & self.mask
+    }
+
+    #[inline(always)]
+    pub fn undo(self, image: u64) -> u64 {
+        let folded = image.wrapping_mul(const { inverse(FINISH) }) & self.mask;
+        (folded ^ folded >> self.fold).wrapping_sub(self.start).wrapping_mul(self.by_inverse) & self.mask
+    }
 }
 
 fn add_terms(lane: &Lane, seed: u64, position: usize, hashes: &mut [u64]) {
@@ -176,7 +191,10 @@ mod tests {
     #[test]
     fn keys_chosen_against_one_seed_spread_under_a_seed_that_differs_in_any_bit() {
         const ROWS: usize = 6400;
-        let chosen = [unhash(0..ROWS as u64, 7)];
+        let unmix = |mixed: u64, by| mix(mixed.wrapping_mul(inverse(by)), 1);
+        let unhash =
+            |hash| unmix(unmix(hash, FINISH).wrapping_sub(multiplier(7, 0)), lane_multiplier(7, 0)) as i64;
+        let chosen = [(0..ROWS as u64).map(unhash).collect()];
         assert!(hashes(&chosen, ROWS).into_iter().eq(0..ROWS as u64));
         for bit in 0..64 {
             let mut hashes = Vec::new();
@@ -184,6 +202,21 @@ mod tests {
             let mut counts = [0u32; 64];
             hashes.iter().for_each(|hash| counts[(hash >> 58) as usize] += 1);
             assert!(counts.iter().all(|count| (50..150).contains(count)), "bit {bit}: {counts:?}");
+        }
+    }
+
+    #[test]
+    fn a_permutation_can_be_undone_and_spreads_patterned_numbers_evenly() {
+        for (seed, (width, shift)) in
+            (0..).zip([(32, 0), (32, 16), (41, 10), (41, 25), (64, 0), (64, 32), (64, 48)])
+        {
+            let permutation = Permutation::new(seed, width);
+            let mut counts = [0u32; 64];
+            for number in (0..64_000).map(|n| n << shift) {
+                assert_eq!(permutation.undo(permutation.apply(number)), number);
+                counts[(permutation.apply(number) >> (width - 6)) as usize] += 1;
+            }
+            assert!(counts.iter().all(|count| (850..1150).contains(count)), "{width}, {shift}: {counts:?}");
         }
     }
 

@@ -1,7 +1,7 @@
 //! Records, a column at a time.
 
 use arrow::array::{Array, BinaryArray};
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{Buffer, ScalarBuffer};
 use tidewater_model::TaskError;
 
 /// A batch is cut at about this many rows, so that its lanes stay in the processor's cache...
@@ -38,6 +38,10 @@ pub enum Lane {
 impl Lane {
     pub const ZERO: Self = Self::Constant(0);
 
+    pub(crate) fn from_bits(words: Vec<u64>) -> Self {
+        Self::Words(Buffer::from_vec(words).into())
+    }
+
     pub fn is_zero(&self) -> bool {
         matches!(self, Self::Constant(0))
     }
@@ -53,6 +57,10 @@ impl Lane {
             Self::Words(words) => words.clone(),
             Self::Bytes(_) => unreachable!("a lane holds words or strings, never both"),
         }
+    }
+
+    pub(crate) fn as_strings(&self) -> Option<&BinaryArray> {
+        if let Self::Bytes(strings) = self { Some(strings) } else { None }
     }
 
     /// One row of a lane of strings.

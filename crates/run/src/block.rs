@@ -1,22 +1,20 @@
-//! The block: some packed rows of one stream, with their layout and a checksum.
+//! The framing of a block: a header before its layout and its rows, and a checksum after them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::rc::Rc;
 
-use tidewater_model::{AttemptId, JobId, TaskError};
-use tidewater_record::StreamId;
+use tidewater_model::{AttemptId, JobId};
+use tidewater_record::{Block, Codebook, Corrupt, Layout, StreamId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::layout::Layout;
 
 /// The block's whole length, its bucket and its stream, in four bytes each.
 pub const HEADER_BYTES: usize = 12;
-/// Also lets the last row be read with whole-word loads.
 pub const CHECKSUM_BYTES: usize = 8;
 
-/// A reader keeps this many parsed layouts, or fewer if they have this many lanes together.
+/// A reader keeps this many parsed layouts, or fewer if they take this much memory together.
 const MAX_KEPT_LAYOUTS: usize = 8;
-const MAX_KEPT_LANES: usize = 1024;
+const MAX_KEPT_LAYOUT_BYTES: usize = 64 << 10;
 
 /// Seeds a run's checksums, so that a sound block of some other run is refused too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,77 +38,19 @@ impl Seal {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct Corrupt(pub &'static str);
-
-impl From<Corrupt> for TaskError {
-    fn from(corrupt: Corrupt) -> Self {
-        Self::Local(format!("spilled data is corrupt: {corrupt}"))
-    }
-}
-
-/// Packed rows that have been checked, or that never left this process's memory.
-#[derive(Clone, Copy)]
-pub struct Block<'a> {
-    pub stream: StreamId,
-    pub(crate) bucket: u32,
-    pub(crate) layout: &'a Layout,
-    /// The rows, and then [`CHECKSUM_BYTES`] of anything.
-    pub(crate) padded: &'a [u8],
-}
-
-impl Block<'_> {
-    /// Every record has a lane, so a layout of none is free to mean this.
-    pub fn is_compressed(&self) -> bool {
-        self.layout.fields.is_empty()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.rows().is_empty()
-    }
-
-    /// Its size, were no row shorter than `row_bytes`. Strings count as further rows.
-    pub fn size_at_least(&self, row_bytes: usize) -> usize {
-        self.rows().len() / self.layout.row_bytes * self.layout.row_bytes.max(row_bytes)
-    }
-
-    /// How many rows it has, if they have no strings.
-    pub(crate) fn fixed_rows(&self) -> usize {
-        self.rows().len() / self.layout.row_bytes
-    }
-
-    /// The `width` bits from bit `at` of each of the first `rows` rows, which must have no strings.
-    #[inline(always)]
-    pub(crate) fn fields(&self, at: usize, width: usize, rows: usize) -> impl Iterator<Item = u64> {
-        let row_bytes = self.layout.row_bytes;
-        let mask = u64::MAX >> (64 - width);
-        let first = self.padded[at / 8..][..rows.saturating_sub(1) * row_bytes + 8].as_ptr();
-        (0..rows).map(move |row| {
-            // SAFETY: the slice above spans the last row's eight bytes, and the iterator borrows the block.
-            // Checking every row's bounds instead doubles the cost of unpacking.
-            let word = unsafe { first.add(row * row_bytes).cast::<u64>().read_unaligned() };
-            u64::from_le(word) >> (at % 8) & mask
-        })
-    }
-
-    pub(crate) fn rows(&self) -> &[u8] {
-        &self.padded[..self.padded.len() - CHECKSUM_BYTES]
-    }
-}
-
 /// Finds and checks the blocks in bytes that arrive in pieces of any size.
 pub struct BlockReader {
     /// The start of a block that the last piece did not finish.
     carried: Vec<u8>,
-    /// The blocks of a spill share a few layouts, so the latest are kept with their written forms.
-    layouts: VecDeque<(Vec<u8>, Layout)>,
+    /// The blocks of a spill share a few layouts, so the latest are kept.
+    layouts: VecDeque<(StreamId, Rc<Layout>)>,
+    codebook: Codebook,
     longest_block: usize,
 }
 
 impl BlockReader {
-    pub fn new(longest_block: usize) -> Self {
-        Self { carried: Vec::new(), layouts: VecDeque::new(), longest_block }
+    pub fn new(longest_block: usize, codebook: Codebook) -> Self {
+        Self { carried: Vec::new(), layouts: VecDeque::new(), codebook, longest_block }
     }
 
     /// Takes the next whole block from `piece`. Every block must be of one of `buckets`.
@@ -139,9 +79,10 @@ impl BlockReader {
         if !buckets.contains(&number(block, 1)) {
             return Err(Corrupt("a block is of the wrong range"));
         }
-        let (written, layout) = find_layout(&mut self.layouts, &body[HEADER_BYTES..])?;
-        let padded = &block[HEADER_BYTES + written.len()..];
-        Ok(Some(Block { stream: StreamId(number(block, 2)), bucket: number(block, 1), layout, padded }))
+        let stream = StreamId(number(block, 2));
+        let layout = find_layout(&mut self.layouts, &self.codebook, stream, &body[HEADER_BYTES..])?;
+        let rows = &body[HEADER_BYTES + layout.written().len()..];
+        Ok(Some(Block { stream, bucket: number(block, 1), layout, rows }))
     }
 
     /// Moves bytes from `piece` to the carried block, and says whether that is now whole.
@@ -175,22 +116,26 @@ impl BlockReader {
     }
 }
 
-/// The layout at the start of `bytes`, with its written form. It is parsed unless it is among those `kept`.
+/// The layout at the start of `bytes`. It is parsed unless it is among those `kept`.
 fn find_layout<'a>(
-    kept: &'a mut VecDeque<(Vec<u8>, Layout)>,
+    kept: &'a mut VecDeque<(StreamId, Rc<Layout>)>,
+    codebook: &Codebook,
+    stream: StreamId,
     bytes: &[u8],
-) -> Result<&'a (Vec<u8>, Layout), Corrupt> {
-    if let Some(at) = kept.iter().position(|(written, _)| bytes.starts_with(written)) {
-        return Ok(&kept[at]);
+) -> Result<&'a Rc<Layout>, Corrupt> {
+    if let Some(at) =
+        kept.iter().position(|(id, layout)| *id == stream && bytes.starts_with(layout.written()))
+    {
+        return Ok(&kept[at].1);
     }
-    let (layout, rows) = Layout::from_bytes(bytes).ok_or(Corrupt("a block's layout makes no sense"))?;
-    kept.push_front((bytes[..bytes.len() - rows.len()].to_vec(), layout));
+    kept.push_front((stream, Layout::parse(bytes, codebook.preset(stream))?.into()));
     kept.truncate(MAX_KEPT_LAYOUTS);
-    while kept.len() > 1 && kept.iter().map(|(_, layout)| layout.fields.len()).sum::<usize>() > MAX_KEPT_LANES
+    while kept.len() > 1
+        && kept.iter().map(|(_, layout)| layout.memory()).sum::<usize>() > MAX_KEPT_LAYOUT_BYTES
     {
         kept.pop_back();
     }
-    Ok(&kept[0])
+    Ok(&kept[0].1)
 }
 
 fn number(header: &[u8], position: usize) -> u32 {

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewater_machine::ALIGN;
 use tidewater_model::{Failure, JobId, StageId, TaskError};
+use tidewater_record::Buckets;
 
 use crate::block::Seal;
 use crate::memory::RunMemory;
-use crate::partition::Buckets;
 use crate::run::{FileSpill, Run};
 use crate::slice::RunFile;
 
@@ -52,7 +52,7 @@ pub struct SpillSummary {
     /// Where each bucket's blocks end. The same index is stored after the last block.
     pub bucket_ends: Vec<u32>,
     pub rows: u64,
-    /// What its rows take when they are packed and not compressed.
+    /// About what its rows will take in a reader's buffer.
     pub packed_bytes: u64,
 }
 

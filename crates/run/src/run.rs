@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use tidewater_machine::{DirectFile, Pages};
 use tidewater_model::TaskError;
+use tidewater_record::{Block, Buckets, Codebook};
 
-use crate::block::{Block, BlockReader, CHECKSUM_BYTES, Seal};
+use crate::block::{BlockReader, CHECKSUM_BYTES, Seal};
 use crate::memory::{IndexReservation, RunGroup};
-use crate::partition::Buckets;
 use crate::slice::{Location, RunFile, RunSlice};
 
 /// Immutable. Its file is removed when the last reader lets go.
@@ -20,7 +20,7 @@ pub struct Run {
     pub seal: Seal,
     pub buckets: Buckets,
     pub rows: u64,
-    /// What its rows take when they are packed and not compressed.
+    /// About what its rows will take in a reader's buffer.
     pub packed_bytes: u64,
     pub(crate) bytes: u64,
     pub(crate) file: Arc<RunFile>,
@@ -171,9 +171,10 @@ impl Run {
     pub fn read(
         &self,
         buckets: &Range<u32>,
+        codebook: &Codebook,
         mut visit: impl FnMut(Block) -> Result<(), TaskError>,
     ) -> Result<(), TaskError> {
-        let mut reader = BlockReader::new(self.bytes as usize);
+        let mut reader = BlockReader::new(self.bytes as usize, codebook.clone());
         self.read_bytes(buckets, |mut piece| {
             while let Some(block) = reader.next(&mut piece, self.seal, buckets)? {
                 visit(block)?;

@@ -2,29 +2,25 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::rc::Rc;
 
 use tidewater_machine::{ALIGN, DirectFile, HUGE_PAGE, Pages, align_down, align_up};
-use tidewater_model::{ByteCount, Failure, TaskError};
-use tidewater_record::{BATCH_ROWS, Batch, StreamId};
+use tidewater_model::TaskError;
+use tidewater_record::{BATCH_ROWS, Batch, Block, BucketBuffer, Buckets, Partitioner, StreamId};
 
-use crate::block::{Block, CHECKSUM_BYTES, HEADER_BYTES, Seal};
+use crate::block::{CHECKSUM_BYTES, HEADER_BYTES, Seal};
 use crate::builder::{RunBuilder, SpillSink, SpillSummary};
-use crate::compress::{Codebook, Compressor};
 use crate::memory::RunMemory;
-use crate::partition::{Buckets, Partitioner};
 use crate::run::Run;
 
 /// A block is closed at this size, so that it stays in the processor's cache and a reader needs little room.
 const BLOCK_BYTES: usize = 64 << 10;
-const BLOCK_ROWS: usize = 4096;
 /// With the block that passes it, a write stays within one huge page.
 const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
 
 /// Turns a [`Partitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
-pub struct RunWriter<'a, S> {
+pub struct RunWriter<S> {
     seal: Seal,
-    /// With none, blocks are not compressed.
-    codebook: Option<&'a dyn Codebook>,
     output: Output<S>,
     /// How many of the buffer's buckets make one bucket of the run.
     sub_buckets: u32,
@@ -53,19 +49,14 @@ struct Staging<'s, S> {
     is_in_memory: bool,
 }
 
-impl<'a, S: SpillSink> RunWriter<'a, S> {
+impl<S: SpillSink> RunWriter<S> {
     pub fn new(path: PathBuf, seal: Seal, sink: S) -> Self {
         Self {
             seal,
-            codebook: None,
             output: Output { sink, path, file: None, file_bytes: 0 },
             sub_buckets: 1,
             has_spilled: false,
         }
-    }
-
-    pub fn compressing(self, codebook: &'a dyn Codebook) -> Self {
-        Self { codebook: Some(codebook), ..self }
     }
 
     /// For a buffer whose buckets are this many times finer than the run's. Each block then names its
@@ -86,41 +77,37 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
     /// Adds records to the buffer, each in the bucket of its hash, and spills whenever it fills.
     pub fn add(
         &mut self,
-        buffer: &mut Partitioner,
+        partitioner: &mut Partitioner,
         stream: StreamId,
         batch: &Batch,
         hashes: &[u64],
     ) -> Result<(), TaskError> {
-        let mut done = 0;
-        while done < batch.rows {
-            let step = batch.slice(done, (batch.rows - done).min(BATCH_ROWS));
-            let taken = buffer.push(stream, &step, &hashes[done..]);
-            done += taken;
-            if taken < step.rows {
-                if buffer.rows() == 0 {
-                    let room = ByteCount(buffer.capacity() as u64);
-                    let cause = format!(
-                        "a row of over {room} is too large for the memory cap: give the workers more memory"
-                    );
-                    return Err(Failure::data(cause).into());
-                }
-                self.spill(buffer)?;
-            }
-        }
-        Ok(())
+        let mut steps = batch.chunks(BATCH_ROWS).zip(hashes.chunks(BATCH_ROWS));
+        steps.try_for_each(|(step, hashes)| {
+            partitioner.push(stream, &step, hashes, &mut |full| self.write(full))
+        })
+    }
+
+    /// As [`Partitioner::forward`], spilling whenever the buffer fills.
+    pub fn forward(&mut self, partitioner: &mut Partitioner, block: Block) -> Result<bool, TaskError> {
+        partitioner.forward(block, &mut |full| self.write(full))
     }
 
     /// Moves everything in the buffer to the run.
-    pub fn spill(&mut self, buffer: &mut Partitioner) -> Result<(), TaskError> {
-        if buffer.rows() == 0 {
-            return Ok(());
-        }
-        let layouts = buffer.written_layouts();
-        let buckets = buffer.buckets().span.clone();
-        let overhead = |layout: u32| HEADER_BYTES + layouts[layout as usize].len() + CHECKSUM_BYTES;
-        let sizes = buffer.extent_sizes().map(|(layout, bytes)| overhead(layout) + bytes);
+    pub fn spill(&mut self, partitioner: &mut Partitioner) -> Result<(), TaskError> {
+        self.write(&partitioner.buffer)?;
+        partitioner.buffer.clear();
+        Ok(())
+    }
+
+    fn write(&mut self, buffer: &BucketBuffer) -> Result<(), TaskError> {
+        let sizes = buffer.block_sizes().map(|bytes| HEADER_BYTES + bytes + CHECKSUM_BYTES);
         let (all_extents, largest_extent) =
             sizes.fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
+        if all_extents == 0 {
+            return Ok(());
+        }
+        let buckets = buffer.buckets().span.clone();
         let index_bytes = size_of::<u32>() * (buckets.len() / self.sub_buckets as usize) + CHECKSUM_BYTES;
         let max_bytes = all_extents + index_bytes;
 
@@ -141,10 +128,8 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
             is_in_memory,
         };
 
-        let mut compressor = self.codebook.map(Compressor::new);
-        let mut packed_bytes = 0;
         for bucket in buckets {
-            packed_bytes += staging.add_bucket(buffer.extents(bucket), &layouts, compressor.as_mut())?;
+            staging.add_bucket(buffer.blocks(bucket))?;
             if (bucket + 1).is_multiple_of(self.sub_buckets) {
                 staging.bucket_ends.push(staging.position() as u32);
             }
@@ -154,10 +139,9 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
             file_offset,
             bucket_ends,
             rows: buffer.rows(),
-            packed_bytes,
+            packed_bytes: buffer.mixed_bytes(),
         })?;
         self.has_spilled = true;
-        buffer.clear();
         Ok(())
     }
 
@@ -166,7 +150,7 @@ impl<'a, S: SpillSink> RunWriter<'a, S> {
     }
 }
 
-impl RunWriter<'_, RunBuilder> {
+impl RunWriter<RunBuilder> {
     /// A writer for a run that is read in the same process.
     pub fn local(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
         Self::new(path.clone(), seal, RunBuilder::new(path, seal, buckets, memory))
@@ -199,62 +183,24 @@ impl<S: SpillSink> Staging<'_, S> {
         self.filled += bytes.len();
     }
 
-    /// Joins one bucket's extents into blocks, and gives the size of their rows.
-    fn add_bucket<'a>(
-        &mut self,
-        extents: impl Iterator<Item = (u32, Block<'a>)>,
-        layouts: &[Vec<u8>],
-        mut compressor: Option<&mut Compressor>,
-    ) -> Result<u64, TaskError> {
+    /// Joins one bucket's extents into blocks.
+    fn add_bucket<'a>(&mut self, extents: impl Iterator<Item = Block<'a>>) -> Result<(), TaskError> {
         let mut extents = extents.peekable();
-        let mut packed = 0;
-        let mut parts = Vec::new();
-        let mut part_layouts = Vec::new();
-        while let Some(&(_, first)) = extents.peek() {
-            let full = BLOCK_BYTES.min(BLOCK_ROWS * first.layout.row_bytes);
-            let mut bytes = 0;
-            parts.clear();
-            part_layouts.clear();
-            // Only rows without strings can be compressed, so the two kinds are kept apart.
-            let belongs = |next: &Block| {
-                next.stream == first.stream && next.layout.has_strings() == first.layout.has_strings()
-            };
-            while let Some((layout, part)) = extents.next_if(|(_, next)| bytes < full && belongs(next)) {
-                bytes += part.rows().len();
-                parts.push(part);
-                part_layouts.push(layout as usize);
-            }
-            packed += bytes as u64;
-            if let Some([header, body]) =
-                compressor.as_mut().and_then(|compressor| compressor.compress(&parts))
-                && header.len() + body.len() < layouts[part_layouts[0]].len() + bytes
+        while let Some(first) = extents.next() {
+            let start = self.filled;
+            self.filled += HEADER_BYTES;
+            self.add(first.layout.written());
+            self.add(first.rows);
+            let belongs = |next: &Block| next.stream == first.stream && Rc::ptr_eq(next.layout, first.layout);
+            while let Some(next) = extents.next_if(|next| self.filled - start < BLOCK_BYTES && belongs(next))
             {
-                self.add_block(first, header, [body])?;
-                continue;
+                self.add(next.rows);
             }
-            let mut parts = parts.iter();
-            for same in part_layouts.chunk_by(usize::eq) {
-                self.add_block(first, &layouts[same[0]], parts.by_ref().take(same.len()).map(Block::rows))?;
+            self.filled += CHECKSUM_BYTES;
+            self.seal.close(&mut self.bytes[start..self.filled], first.bucket, first.stream);
+            if self.filled >= WRITE_BYTES {
+                self.write(align_down(self.filled as u64) as usize)?;
             }
-        }
-        Ok(packed)
-    }
-
-    /// Adds a block with the bucket and stream of `like`.
-    fn add_block<'a>(
-        &mut self,
-        like: Block,
-        layout: &[u8],
-        rows: impl IntoIterator<Item = &'a [u8]>,
-    ) -> Result<(), TaskError> {
-        let start = self.filled;
-        self.filled += HEADER_BYTES;
-        self.add(layout);
-        rows.into_iter().for_each(|rows| self.add(rows));
-        self.filled += CHECKSUM_BYTES;
-        self.seal.close(&mut self.bytes[start..self.filled], like.bucket, like.stream);
-        if self.filled >= WRITE_BYTES {
-            self.write(align_down(self.filled as u64) as usize)?;
         }
         Ok(())
     }

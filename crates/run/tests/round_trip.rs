@@ -2,32 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::LazyLock;
 
 use proptest::prelude::*;
 use tidewater_model::{AttemptId, JobId, TaskError};
-use tidewater_record::{BATCH_BYTES, Batch, CommonWords, Lane, StreamId, hash_lanes};
-use tidewater_run::{
-    Block, BlockReader, Buckets, Codebook, Partitioner, Run, RunMemory, RunWriter, Seal, Unpacker,
-};
+use tidewater_record::{Batch, Codebook, Decoder, Lane, Partitioner, StreamId, hash_lanes};
+use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
 
 const ATTEMPT: AttemptId = AttemptId { term: 1, serial: 2 };
-
-/// The second lane has a dictionary.
-struct Codes(CommonWords);
-
-static CODES: LazyLock<Codes> = LazyLock::new(|| Codes(CommonWords::new(&COMMON).unwrap()));
-const COMMON: [i64; 5] = [0, -1, i64::MIN, i64::MAX, 0x1234_5678_9abc];
-
-impl Codebook for Codes {
-    fn seed(&self, stream: StreamId) -> u64 {
-        stream.0.into()
-    }
-
-    fn common(&self, _: StreamId, lane: usize) -> Option<&CommonWords> {
-        (lane == 1).then_some(&self.0)
-    }
-}
 
 /// Three lanes of words and one of strings, in a form that can be compared.
 type Record = (u32, [i64; 3], Vec<u8>);
@@ -39,28 +20,10 @@ fn records(stream: StreamId, batch: &Batch) -> Vec<Record> {
     (0..batch.rows).map(record).collect()
 }
 
-/// Lanes of every width and step, which change from batch to batch so that layouts must too.
+/// Lanes whose width changes from batch to batch, so that layouts must too.
 fn words(rows: usize) -> impl Strategy<Value = Lane> {
-    let steps = prop::sample::select(vec![1i64, 1, 3, 1000, 1 << 40, i64::MIN]);
-    let spread = (any::<i64>(), 0..64u32, steps, 0..64u32, prop::collection::vec(any::<u64>(), rows));
-    let lane = |(base, shift, step, narrowing, draws): (i64, u32, i64, u32, Vec<u64>)| {
-        draws
-            .iter()
-            .map(|draw| (base >> shift).wrapping_add(((draw >> narrowing) as i64).wrapping_mul(step)))
-            .collect()
-    };
-    let mixed = prop::collection::vec(prop_oneof![any::<i64>(), prop::sample::select(&COMMON[..])], rows);
-    let skewed = (any::<i64>(), 0..64u32, prop::collection::vec((any::<u64>(), 0..64u32), rows));
-    let skewed = skewed.prop_map(|(base, narrowing, draws)| {
-        draws.iter().map(|(draw, own)| base.wrapping_add((draw >> narrowing >> own) as i64)).collect()
-    });
-    prop_oneof![
-        skewed,
-        mixed.prop_map(Lane::from_iter),
-        Just(Lane::ZERO),
-        any::<i64>().prop_map(Lane::Constant),
-        spread.prop_map(lane)
-    ]
+    let lane = |(shift, words): (u32, Vec<i64>)| words.iter().map(|word| word >> shift).collect();
+    prop_oneof![Just(Lane::ZERO), (0..64u32, prop::collection::vec(any::<i64>(), rows)).prop_map(lane)]
 }
 
 fn batch() -> impl Strategy<Value = (u32, Batch)> {
@@ -85,20 +48,21 @@ fn write(
     memory: usize,
     compresses: bool,
 ) -> (Run, BTreeMap<u32, Vec<Record>>) {
-    let mut buffer = Partitioner::new(buckets.clone(), 32 << 10);
+    let mut buffer = Partitioner::new(
+        buckets.clone(),
+        32 << 10,
+        Codebook { uses_classes: compresses, ..Codebook::default() },
+    );
     let mut writer = RunWriter::local(
         folder.join("run"),
         Seal::of(JobId(1), ATTEMPT),
         buckets.clone(),
         RunMemory::new(memory),
     );
-    if compresses {
-        writer = writer.compressing(&*CODES);
-    }
     let (mut expected, mut hashes) = (BTreeMap::<u32, Vec<Record>>::new(), Vec::new());
     for (stream, batch) in batches {
         let routing = if *stream == 0 { &batch.lanes[..1] } else { &batch.lanes };
-        hash_lanes(routing, batch.rows, CODES.seed(StreamId(*stream)), &mut hashes);
+        hash_lanes(routing, batch.rows, (*stream).into(), &mut hashes);
         writer.add(&mut buffer, StreamId(*stream), batch, &hashes).unwrap();
         for (record, &hash) in records(StreamId(*stream), batch).into_iter().zip(&hashes) {
             expected.entry(buckets.of_hash(hash)).or_default().push(record);
@@ -109,17 +73,13 @@ fn write(
 }
 
 fn read(run: &Run, bucket: u32, most_rows: usize) -> Result<Vec<Record>, TaskError> {
-    let (mut found, mut unpacker) = (Vec::new(), Unpacker::new(most_rows, 4 << 10));
+    let (mut found, mut decoder) = (Vec::new(), Decoder::new(most_rows, 4 << 10));
     let mut keep = |stream, batch: Batch| {
         found.extend(records(stream, &batch));
         Ok(())
     };
-    let visit = |block: Block| match block.is_compressed() {
-        true => keep(block.stream, block.expand(&*CODES)?),
-        false => unpacker.feed(block, &mut keep),
-    };
-    run.read(&(bucket..bucket + 1), visit)?;
-    unpacker.flush(&mut keep)?;
+    run.read(&(bucket..bucket + 1), &Codebook::default(), |block| decoder.feed(block, &mut keep))?;
+    decoder.flush(&mut keep)?;
     found.sort();
     Ok(found)
 }
@@ -153,72 +113,6 @@ proptest! {
 }
 
 #[test]
-fn compression_drops_the_bits_of_order_and_bucket_and_of_common_words() {
-    let (mut ids, buckets) = (Vec::new(), Buckets { span: 700..701, of: 1024 });
-    hash_lanes(&[(0..1 << 20).collect()], 1 << 20, 99, &mut ids);
-    let (ids, mut hashes): (Lane, _) = (ids.into_iter().map(|id| id as i64).collect(), Vec::new());
-    hash_lanes(std::slice::from_ref(&ids), 1 << 20, 0, &mut hashes);
-    let rows: Vec<_> = (0..1 << 20).filter(|&row| buckets.of_hash(hashes[row as usize]) == 700).collect();
-    let common = (0..1 << 20).map(|row| COMMON[row % 2 * 2]).collect();
-    let batch = Batch { rows: 1 << 20, lanes: vec![ids, common, Lane::ZERO, Lane::ZERO] }.take(&rows);
-
-    let folder = tempfile::tempdir().unwrap();
-    let (run, mut expected) = write(folder.path(), &[(0, batch)], &buckets, 0, true);
-    let mut expected = expected.remove(&700).unwrap();
-    expected.sort();
-    assert_eq!(read(&run, 700, 1).unwrap(), expected);
-    assert_eq!(run.packed_bytes, 16 * run.rows);
-    assert!(run.bytes() < 7 * run.rows, "{} bytes for {} rows", run.bytes(), run.rows);
-}
-
-/// The bytes that a row takes in a compressed run of one bucket, after checking that the rows come back.
-fn compressed_row_bytes(batches: &[(u32, Batch)]) -> f64 {
-    let folder = tempfile::tempdir().unwrap();
-    let (run, mut expected) = write(folder.path(), batches, &Buckets::all(1), 0, true);
-    let mut expected = expected.remove(&0).unwrap();
-    expected.sort();
-    assert_eq!(read(&run, 0, 1).unwrap(), expected);
-    run.bytes() as f64 / run.rows as f64
-}
-
-#[test]
-fn a_few_large_numbers_do_not_widen_the_small_ones() {
-    let skewed =
-        |period: i64| (0..1000).map(|row| if row % period == 0 { row << 30 } else { row % 4 }).collect();
-    let lanes = vec![skewed(50), skewed(51), skewed(52), Lane::ZERO];
-    let bytes = compressed_row_bytes(&[(0, Batch { rows: 1000, lanes })]);
-    assert!(bytes < 2.0, "{bytes}");
-}
-
-#[test]
-fn rows_with_different_layouts_share_a_compressed_block() {
-    // The batches are too short to compress alone, and keep outgrowing their layouts.
-    let batch = |number: i64| {
-        let times = (0..20).map(|row| 1_700_000_000_000 + (number * 20 + row) * 1000).collect();
-        (0, Batch { rows: 20, lanes: vec![times, Lane::Constant(number / 25), Lane::ZERO, Lane::ZERO] })
-    };
-    let bytes = compressed_row_bytes(&Vec::from_iter((0..50).map(batch)));
-    assert!(bytes < 0.6, "{bytes}");
-}
-
-#[test]
-fn wide_records_that_pack_small_do_not_come_back_in_huge_batches() {
-    let lanes = [(0..4000).collect()].into_iter().chain((1..1000).map(Lane::Constant)).collect();
-    let (folder, batch) = (tempfile::tempdir().unwrap(), Batch { rows: 4000, lanes });
-    let mut buffer = Partitioner::new(Buckets::all(1), 1 << 20);
-    let (path, seal) = (folder.path().join("run"), Seal::of(JobId(1), ATTEMPT));
-    let mut writer = RunWriter::local(path, seal, Buckets::all(1), RunMemory::new(0)).compressing(&*CODES);
-    writer.add(&mut buffer, StreamId(0), &batch, &[0; 4000]).unwrap();
-    writer.spill(&mut buffer).unwrap();
-    let visit = |block: Block| {
-        let rows = if block.is_compressed() { block.expand(&*CODES)?.rows } else { 0 };
-        assert!(rows * batch.group_bytes() <= 4 * BATCH_BYTES, "{rows} rows at once");
-        Ok(())
-    };
-    writer.finish().read(&(0..1), visit).unwrap();
-}
-
-#[test]
 fn any_flipped_bit_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let (run, _) = write(folder.path(), &sample(), &Buckets::all(2), 0, true);
@@ -239,7 +133,7 @@ fn blocks_may_arrive_in_pieces_of_any_size_but_only_from_their_own_run_and_range
     let (run, _) = write(folder.path(), &sample(), &Buckets::all(4), 0, false);
     let buffer = std::fs::read(folder.path().join("run")).unwrap();
     let count = |size: usize, seal, buckets| {
-        let (mut reader, mut blocks) = (BlockReader::new(1 << 20), 0);
+        let (mut reader, mut blocks) = (BlockReader::new(1 << 20, Codebook::default()), 0);
         for mut piece in buffer[..run.bytes() as usize].chunks(size) {
             while reader.next(&mut piece, seal, &buckets)?.is_some() {
                 blocks += 1;

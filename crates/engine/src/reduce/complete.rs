@@ -6,15 +6,16 @@
 use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, Combiner, Emit, StreamId};
 use tidewater_model::{Failure, TaskError};
 use tidewater_plan::Shares;
-use tidewater_run::{Buckets, RunBuilder, Unpacker};
+use tidewater_record::Decoder;
+use tidewater_run::{Buckets, RunBuilder};
 
 use super::Reduce;
 use crate::outlet::Spool;
 
 /// Each pass divides the keys, or at first the streams, by at least eight.
 const MOST_PASSES: u32 = 16;
-/// Depth 1 is where a DISTINCT reducer sorts its rows.
-const FIRST_DEPTH: u32 = 2;
+/// Depth 0 is the exchange's own hash.
+const FIRST_DEPTH: u32 = 1;
 const BLOCK_BYTES: usize = 16 << 10;
 /// What a stream's table takes, however few groups it has.
 const LEAST_TABLE_BYTES: usize = 16 << 10;
@@ -93,10 +94,10 @@ impl<'a> Completer<'a> {
         let fitting = run.bytes() as f64 * share * shares.table as f64 / table_bytes as f64;
         for span in run.spans(fitting as u64)? {
             attempt.report_progress();
-            let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
+            let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
             let mut add = |stream, batch: Batch| self.add(stream, &batch);
-            run.read(&span, |block| unpacker.feed(block, &mut add))?;
-            unpacker.flush(&mut add)?;
+            run.read(&span, &attempt.job.codebook(), |block| decoder.feed(block, &mut add))?;
+            decoder.flush(&mut add)?;
             self.finish(complete)?;
         }
         self.overflow.pass -= 1;

@@ -12,7 +12,8 @@ use std::ops::Range;
 
 use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, DistinctCounter, Grouping, Stream, StreamId};
 use tidewater_model::{Failure, TaskError};
-use tidewater_run::{Block, Buckets, Partitioner, Run, RunBuilder, Unpacker};
+use tidewater_record::{Block, BucketBuffer, Decoder};
+use tidewater_run::{Buckets, Run, RunBuilder};
 
 use super::Reduce;
 use super::complete::Completer;
@@ -31,39 +32,27 @@ const MAX_PRESORTED_BYTES: u64 = 3 * SHEAF_BYTES;
 const LEAST_BYTES_PER_SHEAF: usize = 4 << 10;
 
 pub fn run(reduce: Reduce) -> Result<(), TaskError> {
-    let Reduce { attempt, exchange, shares, input } = reduce;
+    let Reduce { attempt, exchange, shares, .. } = reduce;
     let grouping = &attempt.job.grouping;
     let spans = reduce.spans(if shares.rows > 0 { max_span_bytes(shares.rows) } else { shares.table / 8 });
     let mut reader = reduce.read(&spans)?;
-    let mut rows = Spool::temporary(attempt, exchange, 1, Buckets::all(1), shares.rows);
+    let mut rows = Spool::temporary(attempt, exchange, 0, Buckets::all(1), shares.rows);
     let mut counter = Counter {
         reduce,
         grouping,
         values: DistinctCounter::new(grouping),
         pairs: Completer::new(reduce),
-        unpacker: Unpacker::new(LARGEST_SHEAF_ROWS, LARGEST_SHEAF_BYTES),
+        decoder: Decoder::new(LARGEST_SHEAF_ROWS, LARGEST_SHEAF_BYTES),
         outlet: Outlet::new(attempt, exchange + 1, 0, None, shares)?,
     };
     for span in &spans {
-        let sheaves = match presorted_sheaves(span, reduce) {
-            Some(sheaves) => {
-                rows.restart(sheaves.clone());
-                counter.gather_span(&mut reader, span, &mut rows)?;
-                sheaves
-            }
-            None => {
-                let sheaves = sheaves_for(input.bytes_in(span), reduce);
-                rows.restart(sheaves.clone());
-                reader.read_span(span, &mut |id, batch| match grouping.stream(id) {
-                    Stream::Rows { .. } => rows.push(id, &batch),
-                    _ => counter.add_unsorted(id, &batch),
-                })?;
-                sheaves
-            }
-        };
+        let presorted = presorted_sheaves(span, reduce);
+        let sheaves = presorted.clone().unwrap_or_else(|| sheaves_for(span, reduce));
+        rows.restart(sheaves.clone());
+        counter.read_span(&mut reader, span, &mut rows, presorted.is_some())?;
         match rows.take_spilled()? {
-            None => counter.count_sheaves(&rows.buffer, sheaves.span)?,
-            Some(run) => counter.count_spilled(&run, &mut rows.buffer)?,
+            None => counter.count_sheaves(&rows.partitioner.buffer, sheaves.span)?,
+            Some(run) => counter.count_spilled(&run, &mut rows.partitioner.buffer)?,
         }
         counter.count_pairs()?;
     }
@@ -79,9 +68,14 @@ fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
     (input.estimated_rows as f64 * bytes as f64 / input.bytes_in(&input.buckets).max(1) as f64) as u64
 }
 
-fn sheaves_for(bytes: u64, Reduce { input, shares, .. }: Reduce) -> Buckets {
+/// Cuts each of a span's buckets into sheaves, by further bits of the same hash.
+fn sheaves_for(span: &Range<u32>, Reduce { attempt, exchange, input, shares }: Reduce) -> Buckets {
+    let (buckets, _) = attempt.input_buckets(exchange, attempt.job.plan.exchanges[exchange].merges.len());
+    let bytes = input.bytes_in(span);
     let wanted = (estimated_rows(bytes, input) / SHEAF_ROWS).max(bytes / SHEAF_BYTES);
-    Buckets::all(wanted.min((shares.rows / LEAST_BYTES_PER_SHEAF) as u64).max(1) as u32)
+    let count = wanted.min((shares.rows / LEAST_BYTES_PER_SHEAF) as u64) as u32;
+    let per_bucket = count.div_ceil(span.len() as u32).clamp(1, u32::MAX / buckets.of);
+    Buckets { span: span.clone(), ..buckets }.subdivided(per_bucket)
 }
 
 /// A span's sub-buckets, unless it has more rows than the planner expected and they are too large to count.
@@ -104,41 +98,42 @@ struct Counter<'a> {
     grouping: &'a Grouping,
     values: DistinctCounter<'a>,
     pairs: Completer<'a>,
-    unpacker: Unpacker,
+    decoder: Decoder,
     outlet: Outlet<'a>,
 }
 
 impl Counter<'_> {
-    /// Takes pairs and partials. Rows come here only if one block of them is larger than their whole buffer.
-    fn add_unsorted(&mut self, id: StreamId, records: &Batch) -> Result<(), TaskError> {
-        match self.grouping.stream(id) {
-            Stream::Rows { .. } => {
-                Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
-                    .into())
-            }
-            Stream::Pairs { .. } => self.pairs.add(id, records),
-            partials @ Stream::Partials { .. } => self.outlet.add(partials, records),
-        }
-    }
-
-    /// Moves the blocks of rows to their sheaves without unpacking them.
-    fn gather_span(
+    /// Sorts a span's rows into sheaves, and takes its pairs and partials. Blocks that `are_sheaves` already are
+    /// moved whole.
+    fn read_span(
         &mut self,
         reader: &mut ExchangeReader,
         span: &Range<u32>,
         rows: &mut Spool<RunBuilder>,
+        are_sheaves: bool,
     ) -> Result<(), TaskError> {
         let grouping = self.grouping;
-        let mut unpacker = Unpacker::new(BATCH_ROWS, BATCH_BYTES);
-        let mut add = |id, records: Batch| self.add_unsorted(id, &records);
+        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+        let mut add = |rows: &mut Spool<RunBuilder>, id, records: Batch| match grouping.stream(id) {
+            Stream::Rows { .. } if are_sheaves => {
+                Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
+                    .into())
+            }
+            Stream::Rows { .. } => rows.push(id, &records),
+            Stream::Pairs { .. } => self.pairs.add(id, &records),
+            partials @ Stream::Partials { .. } => self.outlet.add(partials, &records),
+        };
         reader.read_blocks(span, |block| {
-            let is_rows = matches!(grouping.stream(block.stream), Stream::Rows { .. });
-            if is_rows && rows.push_block(&block)? { Ok(()) } else { unpacker.feed(block, &mut add) }
+            let is_moved = match grouping.stream(block.stream) {
+                Stream::Rows { .. } if are_sheaves => rows.push_block(&block)?,
+                _ => rows.forward(block)?,
+            };
+            if is_moved { Ok(()) } else { decoder.feed(block, &mut |id, records| add(rows, id, records)) }
         })?;
-        unpacker.flush(&mut add)
+        decoder.flush(&mut |id, records| add(rows, id, records))
     }
 
-    fn count_sheaves(&mut self, buffer: &Partitioner, sheaves: Range<u32>) -> Result<(), TaskError> {
+    fn count_sheaves(&mut self, buffer: &BucketBuffer, sheaves: Range<u32>) -> Result<(), TaskError> {
         // Sheaves are nearly empty where most records were pairs, and each costs a visit to every set's table.
         let size = |block: Block| block.size_at_least((SHEAF_BYTES / SHEAF_ROWS) as usize) as u64;
         let sizes: Vec<u64> = sheaves.clone().map(|sheaf| buffer.blocks(sheaf).map(size).sum()).collect();
@@ -150,11 +145,11 @@ impl Counter<'_> {
             while let Some(id) = blocks.peek().map(|block| block.stream) {
                 let mut is_whole = true;
                 while let Some(mut block) = blocks.next_if(|block| block.stream == id) {
-                    self.unpacker.gather(&mut block)?;
+                    self.decoder.gather(&mut block)?;
                     while !block.is_empty() {
                         is_whole = false;
                         self.count_gathered(id, false)?;
-                        self.unpacker.gather(&mut block)?;
+                        self.decoder.gather(&mut block)?;
                     }
                 }
                 self.count_gathered(id, is_whole)?;
@@ -164,7 +159,7 @@ impl Counter<'_> {
     }
 
     fn count_gathered(&mut self, id: StreamId, is_whole: bool) -> Result<(), TaskError> {
-        let Some(rows) = self.unpacker.take() else { return Ok(()) };
+        let Some(rows) = self.decoder.take() else { return Ok(()) };
         if !is_whole {
             return self.make_pairs(id, &rows);
         }
@@ -173,11 +168,12 @@ impl Counter<'_> {
     }
 
     /// Brings the sheaves back from the disk, as many at a time as fit the buffer.
-    fn count_spilled(&mut self, run: &Run, buffer: &mut Partitioner) -> Result<(), TaskError> {
+    fn count_spilled(&mut self, run: &Run, buffer: &mut BucketBuffer) -> Result<(), TaskError> {
+        let codebook = self.reduce.attempt.job.codebook();
         for sheaves in run.spans(buffer.capacity() as u64)? {
             let mut fits = true;
             buffer.clear();
-            run.read(&sheaves, |block| {
+            run.read(&sheaves, &codebook, |block| {
                 fits = fits && buffer.restore(&block);
                 Ok(())
             })?;
@@ -185,10 +181,10 @@ impl Counter<'_> {
                 self.count_sheaves(buffer, sheaves)?;
                 continue;
             }
-            let mut unpacker = Unpacker::new(SHEAF_ROWS as usize, BATCH_BYTES);
+            let mut decoder = Decoder::new(SHEAF_ROWS as usize, BATCH_BYTES);
             let mut make_pairs = |id, rows: Batch| self.make_pairs(id, &rows);
-            run.read(&sheaves, |block| unpacker.feed(block, &mut make_pairs))?;
-            unpacker.flush(&mut make_pairs)?;
+            run.read(&sheaves, &codebook, |block| decoder.feed(block, &mut make_pairs))?;
+            decoder.flush(&mut make_pairs)?;
         }
         Ok(())
     }

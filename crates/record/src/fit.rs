@@ -1,0 +1,234 @@
+//! Fitting fields to the words that a writer sees. A poor fit costs only bytes.
+
+use crate::layout::{
+    CLASS_BITS, ClassWidths, Field, Frame, LAST_CLASS, MAX_CLASSED_FIELDS, Window, mask, width_of,
+};
+use crate::{Batch, Lane};
+
+/// Classes must save this many bits a row, to pay for their time.
+pub const MIN_CLASSES_SAVING_BITS: usize = 2;
+/// Fewer rows than this say too little about their widths.
+const MIN_ROWS_FOR_CLASSES: usize = 64;
+/// Few rows are in the last class, so spare bits cost little there.
+const LAST_CLASS_SLACK_BITS: u8 = 3;
+/// Up to this fraction of a chunk's numbers, at each end, may be outliers that move no window.
+const OUTLIERS_DIVISOR: usize = 32;
+
+/// The range of some words.
+#[derive(Clone, Copy, Debug)]
+pub struct Range {
+    pub min: i64,
+    pub max: i64,
+    /// Divides every difference. Timestamps in microseconds are often whole milliseconds or seconds.
+    pub step: u64,
+}
+
+fn gcd(mut a: u64, mut b: u64) -> u64 {
+    while b != 0 {
+        (a, b) = (b, a % b);
+    }
+    a
+}
+
+impl Range {
+    pub fn of(words: &[i64]) -> Self {
+        let (min, max) =
+            words.iter().fold((i64::MAX, i64::MIN), |(min, max), &word| (word.min(min), word.max(max)));
+        let mut step = 0;
+        for word in words {
+            step = gcd(word.abs_diff(min), step);
+            if step == 1 {
+                break;
+            }
+        }
+        Self { min, max, step }
+    }
+
+    fn join(self, other: Self) -> Self {
+        let step = gcd(gcd(self.step, other.step), self.min.abs_diff(other.min));
+        Self { min: self.min.min(other.min), max: self.max.max(other.max), step }
+    }
+
+    /// A frame with `slack` bits to grow into, unless the words are all the same.
+    pub fn frame(self, slack: u8, is_rising: bool) -> Option<Frame> {
+        let steps = self.max.abs_diff(self.min).checked_div(self.step).filter(|&steps| steps > 0)?;
+        let width = width_of(steps) + slack;
+        if u32::from(width) + self.step.trailing_zeros() >= 64 {
+            return Some(Frame { base: 0, step: 1, width: 64 });
+        }
+        let spare = mask(width.into()) - steps;
+        let below = match self.min as u64 / self.step {
+            to_zero if self.min >= 0 && to_zero <= spare => to_zero,
+            _ if is_rising => spare / 8,
+            _ => spare / 2,
+        };
+        Some(Frame {
+            base: self.min.wrapping_sub(below.wrapping_mul(self.step) as i64),
+            step: self.step,
+            width,
+        })
+    }
+}
+
+/// The fields of a stream's records, which are widened whenever a batch does not fit them.
+#[derive(Default)]
+pub struct Fitter {
+    pub fields: Vec<Field>,
+    /// What each lane's earlier fields were fitted to. So each refit is wider than the last, and there are few.
+    seen: Vec<Option<Range>>,
+}
+
+impl Fitter {
+    pub fn start(&mut self, batch: &Batch, uses_classes: bool) {
+        self.fields = vec![Field::ZERO; batch.lanes.len()];
+        self.seen = vec![None; batch.lanes.len()];
+        self.refit(batch, 0..batch.lanes.len(), uses_classes);
+    }
+
+    /// Makes the fields of `lanes` hold all of the batch.
+    pub fn refit(&mut self, batch: &Batch, lanes: impl Iterator<Item = usize>, uses_classes: bool) {
+        for lane in lanes {
+            let spare_classes = MAX_CLASSED_FIELDS + usize::from(self.fields[lane].class_widths().is_some())
+                > self.fields.iter().filter(|field| field.class_widths().is_some()).count();
+            self.fields[lane] = self.fit(batch, lane, uses_classes && spare_classes);
+        }
+        // The strings outweigh what classes would save, and rows without classes are quicker to find.
+        if self.fields.iter().any(|field| matches!(field, Field::Length(_))) {
+            for field in &mut self.fields {
+                if let Field::Classed(frame, _) = *field {
+                    *field = Field::Fixed(frame);
+                }
+            }
+        }
+    }
+
+    /// Chooses the classes again, for a stream whose widths may have changed.
+    pub fn review(&mut self, batch: &Batch) {
+        let has_frame = |&lane: &usize| matches!(self.fields[lane], Field::Fixed(_) | Field::Classed(..));
+        let lanes: Vec<_> = (0..self.fields.len()).filter(has_frame).collect();
+        if batch.rows >= MIN_ROWS_FOR_CLASSES {
+            self.refit(batch, lanes.into_iter(), true);
+        }
+    }
+
+    fn fit(&mut self, batch: &Batch, lane: usize, uses_classes: bool) -> Field {
+        let words = match &batch.lanes[lane] {
+            Lane::Constant(word) => std::slice::from_ref(word),
+            Lane::Words(words) => words,
+            Lane::Bytes(strings) => {
+                return Field::Length(width_of(strings.offsets().lengths().fold(1, usize::max) as u64));
+            }
+        };
+        let own = Range::of(words);
+        let before = self.seen[lane];
+        let range = *self.seen[lane].insert(before.map_or(own, |before| before.join(own)));
+        if let (None, Some(twin)) = (before, batch.twin_of(lane)) {
+            return Field::Twin(twin);
+        }
+        let has_grown = before.is_some_and(|before| own.min < before.min || own.max > before.max);
+        let is_rising = before.is_some_and(|before| own.min >= before.min);
+        let Some(frame) = range.frame(has_grown.into(), is_rising) else { return Field::Constant(range.min) };
+        if uses_classes
+            && words.len() >= MIN_ROWS_FOR_CLASSES
+            && let Some(wide) = range.frame(LAST_CLASS_SLACK_BITS, true)
+        {
+            let (widths, bits) = choose_classes(wide.numbers_of(words).into_iter(), words.len(), wide.width);
+            if bits + MIN_CLASSES_SAVING_BITS * words.len() <= usize::from(frame.width) * words.len() {
+                return Field::Classed(wide, widths);
+            }
+        }
+        Field::Fixed(frame)
+    }
+}
+
+/// The widths that code `rows` rows in the fewest bits, and those bits. The rows that `numbers` leaves
+/// out, and those that fit no other class, take `last_width`.
+///
+/// This is dynamic programming: each round finds the best way to end one more class at each width.
+pub fn choose_classes(
+    numbers: impl Iterator<Item = u64>,
+    rows: usize,
+    last_width: u8,
+) -> (ClassWidths, usize) {
+    #[derive(Clone, Copy)]
+    struct Choice {
+        widths: ClassWidths,
+        /// The rows that its classes hold, and their bits.
+        rows: usize,
+        bits: usize,
+    }
+    let mut counts = [0; 65];
+    numbers.for_each(|number| counts[usize::from(width_of(number))] += 1);
+    let mut choices = Vec::new();
+    let mut covered = 0;
+    for (width, count) in (0..=last_width).zip(counts).filter(|&(width, count)| width == 0 || count > 0) {
+        covered += count;
+        choices.push(Choice {
+            widths: [width; LAST_CLASS],
+            rows: covered,
+            bits: covered * usize::from(width),
+        });
+    }
+    for class in 1..LAST_CLASS {
+        for last in (0..choices.len()).rev() {
+            let Choice { widths: [.., width], rows, .. } = choices[last];
+            let extend = |before: &Choice| {
+                let mut widths = before.widths;
+                widths[class..].fill(width);
+                Choice { widths, rows, bits: before.bits + (rows - before.rows) * usize::from(width) }
+            };
+            let best = choices[..=last].iter().map(extend).min_by_key(|choice| choice.bits);
+            choices[last] = best.expect("at least one");
+        }
+    }
+    let total =
+        |choice: &Choice| choice.bits + (rows - choice.rows) * usize::from(last_width) + rows * CLASS_BITS;
+    let best = choices.iter().min_by_key(|choice| total(choice)).expect("at least one");
+    (best.widths, total(best))
+}
+
+/// The least and the greatest of the numbers that fit in `width` bits, without any outliers.
+pub fn bulk_of(mut numbers: Vec<u64>, width: u8) -> Option<(u64, u64)> {
+    numbers.retain(|&number| number <= mask(width.into()));
+    let last = numbers.len().checked_sub(1)?;
+    let low = *numbers.select_nth_unstable(last / OUTLIERS_DIVISOR).1;
+    let high = *numbers.select_nth_unstable(last - last / OUTLIERS_DIVISOR).1;
+    let reach = high - low + 1;
+    let near =
+        numbers.iter().copied().filter(|number| (low.saturating_sub(reach)..=high + reach).contains(number));
+    Some((near.clone().min()?, near.max()?))
+}
+
+impl Window {
+    pub(crate) fn covers(self, (low, high): (u64, u64)) -> bool {
+        self.start <= low && high <= self.last()
+    }
+
+    /// A window that covers `low..=high`. Each move starts a new block in every bucket, so a window that `is_early`
+    /// to move grows, and covers what it did before too. One of no width has not been used yet.
+    pub(crate) fn moved(self, (low, high): (u64, u64), max_width: u8, is_early: bool) -> Self {
+        let is_falling = low < self.start;
+        let (low, high) = match is_early && self.width > 0 {
+            true => (low.min(self.start), high.max(self.last())),
+            false => (low, high),
+        };
+        let range = high - low;
+        let width = width_of(range.saturating_add(range / 4 + 1)).max(self.width).min(max_width);
+        let spare = mask(width.into()) - range;
+        let below = if is_falling { spare - spare / 16 } else { spare / 16 };
+        Self { start: low.saturating_sub(below).min(mask(max_width.into()) - mask(width.into())), width }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn classes_end_at_the_commonest_widths() {
+        let counts = [(0, 1), (2, 30), (5, 1), (7, 30), (12, 30), (40, 8)];
+        let numbers = counts.into_iter().flat_map(|(width, count)| vec![(1 << width) - 1; count]);
+        let bits = 31 * 2 + 31 * 7 + 30 * 12 + 8 * 40 + 100 * CLASS_BITS;
+        assert_eq!(choose_classes(numbers, 100, 40), ([2, 7, 12], bits));
+    }
+}

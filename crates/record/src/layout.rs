@@ -1,0 +1,398 @@
+//! How a record's lanes are laid out in an encoded row.
+//!
+//! ```text
+//! row  = head, body, padding to a whole byte, strings
+//! head = classes, windows, the upper half of the hash    one word, rewritten when the row changes buffers
+//! body = fields of fixed width, fields whose width depends on their class
+//! ```
+//!
+//! A lane of words is stored by frame of reference, as `(word - base) / step`. A constant lane, and one that
+//! repeats another, take no bits. A skewed lane has four widths, and two bits at the start of the row choose one,
+//! as in Stream VByte but by the bit. So a row's first two bytes give its length.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Buckets, Corrupt, Preset, inverse};
+
+/// A block that claims more lanes than this is corrupt.
+const MAX_LANES: usize = 1 << 16;
+pub const CLASSES: usize = 4;
+pub const CLASS_BITS: usize = 2;
+/// The last class has its frame's whole width.
+pub const LAST_CLASS: usize = CLASSES - 1;
+/// Their classes fill two bytes.
+pub const MAX_CLASSED_FIELDS: usize = 8;
+const MAX_LENGTH_BITS: u8 = 31;
+/// The frame of a window is this much wider than the sample needs, since its width costs nothing.
+pub const WINDOW_SLACK_BITS: u8 = 4;
+pub const MAX_WINDOWS: usize = 2;
+/// Only this much of a hash decides its bucket. It is in the head, and the rest is in the body.
+pub const HASH_HALF_BITS: usize = 32;
+const MALFORMED: Corrupt = Corrupt("a block's layout makes no sense");
+
+/// The widths of all classes but the last, in ascending order.
+pub type ClassWidths = [u8; LAST_CLASS];
+
+/// The lowest `width` bits.
+#[inline(always)]
+pub fn mask(width: usize) -> u64 {
+    !u64::MAX.unbounded_shl(width as u32)
+}
+
+pub fn width_of(number: u64) -> u8 {
+    (u64::BITS - number.leading_zeros()) as u8
+}
+
+/// The words `base + number * step`, for the numbers of up to `width` bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    pub base: i64,
+    pub step: u64,
+    pub width: u8,
+}
+
+impl Frame {
+    /// Returns values, and what to subtract from them, to get the numbers of `words`. A word outside the frame gets
+    /// a number that is too wide.
+    #[inline(never)]
+    pub(crate) fn numbers<'a>(self, words: &'a [u64], quotients: &'a mut Vec<u64>) -> (&'a [u64], u64) {
+        let base = self.base as u64;
+        if self.step == 1 {
+            return (words, base);
+        }
+        // Multiplying by the inverse and rotating divides a multiple of `step` exactly, and turns anything else
+        // into a number that is too wide, or into one that multiplies back all the same.
+        let twos = self.step.trailing_zeros();
+        let inverse = inverse(self.step >> twos);
+        quotients.resize(words.len(), 0);
+        let pairs = quotients.iter_mut().zip(words.iter().map(|word| word.wrapping_sub(base)));
+        match inverse {
+            1 => pairs.for_each(|(quotient, offset)| *quotient = offset.rotate_right(twos)),
+            _ => pairs
+                .for_each(|(quotient, offset)| *quotient = offset.wrapping_mul(inverse).rotate_right(twos)),
+        }
+        (&quotients[..], 0)
+    }
+
+    pub(crate) fn numbers_of(self, words: &[i64]) -> Vec<u64> {
+        let words: Vec<_> = words.iter().map(|&word| word as u64).collect();
+        let mut quotients = Vec::new();
+        let (values, base) = self.numbers(&words, &mut quotients);
+        values.iter().map(|value| value.wrapping_sub(base)).collect()
+    }
+
+    /// What a decoder adds to each number at once. Unless the step is one, [`Frame::scale`] does that later.
+    pub(crate) fn early_base(self) -> u64 {
+        if self.step == 1 { self.base as u64 } else { 0 }
+    }
+
+    /// Turns numbers to which [`Frame::early_base`] has been added into words.
+    #[inline(never)]
+    pub(crate) fn scale(self, numbers: &mut [u64]) {
+        let Self { base, step, width } = self;
+        let add = |product: u64| product.wrapping_add(base as u64);
+        // AVX2 multiplies only 32 bits at a time.
+        match u32::try_from(step) {
+            Ok(1) => {}
+            _ if step.is_power_of_two() => {
+                numbers.iter_mut().for_each(|it| *it = add(*it << step.trailing_zeros()))
+            }
+            Ok(step) if width <= 32 => {
+                numbers.iter_mut().for_each(|it| *it = add(u64::from(*it as u32) * u64::from(step)))
+            }
+            _ => numbers.iter_mut().for_each(|it| *it = add(it.wrapping_mul(step))),
+        }
+    }
+
+    fn is_valid(self) -> bool {
+        self.step > 0 && self.width > 0 && u32::from(self.width) + self.step.trailing_zeros() <= 64
+    }
+}
+
+/// How one lane is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Field {
+    Constant(i64),
+    /// The same as this earlier lane.
+    Twin(usize),
+    Fixed(Frame),
+    /// A number in the narrowest class that holds it.
+    Classed(Frame, ClassWidths),
+    /// The length of a string, in this many bits.
+    Length(u8),
+    // Only a preset has the kinds below.
+    /// The word's rank in the preset's dictionary, or else its number in the last class.
+    Ranked(Frame, ClassWidths),
+    /// A number that drifts through its frame, as time does. So many low bits are in the body, and the rest
+    /// is counted from the start of a [`Window`].
+    Drifting(Frame, u8),
+    /// A permutation of the number, which is also the hash that routes the row. So the bits that the bucket implies
+    /// are left out.
+    Hashed(Frame),
+}
+
+impl Field {
+    pub const ZERO: Self = Self::Constant(0);
+
+    pub fn class_widths(self) -> Option<[u8; CLASSES]> {
+        match self {
+            Self::Classed(frame, [a, b, c]) | Self::Ranked(frame, [a, b, c]) => Some([a, b, c, frame.width]),
+            _ => None,
+        }
+    }
+
+    /// The bits that it takes among the body's fields of fixed width.
+    pub fn fixed_width(self) -> usize {
+        match self {
+            Self::Fixed(Frame { width, .. }) | Self::Length(width) | Self::Drifting(_, width) => width.into(),
+            Self::Hashed(frame) => usize::from(frame.width).saturating_sub(HASH_HALF_BITS),
+            _ => 0,
+        }
+    }
+
+    fn needs_preset(self) -> bool {
+        matches!(self, Self::Ranked(..) | Self::Drifting(..) | Self::Hashed(_))
+    }
+}
+
+/// What all the layouts of one preset share: the fields, and their places in the body.
+#[derive(Debug)]
+pub struct Body {
+    /// Each lane's field, with the first bit of one of fixed width.
+    pub fields: Vec<(Field, usize)>,
+    pub class_bits: usize,
+    pub fixed_bits: usize,
+    /// With every classed field in its last class.
+    pub max_bits: usize,
+    /// For each byte of classes, the bits that each of its values adds to the row.
+    pub classed_bits: Vec<[u16; 256]>,
+    /// The first bit and the width of each string's length.
+    pub lengths: Vec<(usize, usize)>,
+    /// How many lanes are not zero.
+    pub used_lanes: usize,
+}
+
+impl Body {
+    /// Returns `None` unless the fields are valid.
+    pub fn new(fields: &[Field]) -> Option<Self> {
+        let is_valid = |(lane, field): (usize, &Field)| match *field {
+            Field::Constant(_) => true,
+            Field::Hashed(frame) => {
+                frame.is_valid() && frame.step == 1 && usize::from(frame.width) >= HASH_HALF_BITS
+            }
+            Field::Twin(twin) => twin < lane && !matches!(fields[twin], Field::Twin(_) | Field::Length(_)),
+            Field::Fixed(frame) => frame.is_valid(),
+            Field::Drifting(frame, low_bits) => frame.is_valid() && low_bits < frame.width,
+            Field::Ranked(frame, _) if frame.step != 1 => false,
+            Field::Classed(frame, widths) | Field::Ranked(frame, widths) => {
+                frame.is_valid() && widths.is_sorted() && widths[2] <= frame.width
+            }
+            Field::Length(width) => (1..=MAX_LENGTH_BITS).contains(&width),
+        };
+        let classed: Vec<_> = fields.iter().filter_map(|field| field.class_widths()).collect();
+        let mut fixed_bits = 0;
+        let place = |&field: &Field| {
+            fixed_bits += field.fixed_width();
+            (field, fixed_bits - field.fixed_width())
+        };
+        let placed: Vec<_> = fields.iter().map(place).collect();
+        let lengths = placed.iter().filter(|(field, _)| matches!(field, Field::Length(_)));
+        let lengths: Vec<_> = lengths.map(|&(field, at)| (at, field.fixed_width())).collect();
+        let max_classed = if lengths.is_empty() { MAX_CLASSED_FIELDS } else { 0 };
+        (classed.len() <= max_classed && fields.iter().enumerate().all(is_valid)).then(|| Self {
+            fields: placed,
+            class_bits: CLASS_BITS * classed.len(),
+            fixed_bits,
+            max_bits: fixed_bits
+                + classed.iter().map(|widths| usize::from(widths[LAST_CLASS])).sum::<usize>(),
+            classed_bits: classed.chunks(8 / CLASS_BITS).map(bits_by_classes).collect(),
+            lengths,
+            used_lanes: fields.iter().filter(|&&field| field != Field::ZERO).count(),
+        })
+    }
+
+    /// The lanes that have windows, each with the most bits that its window can have.
+    pub fn drifting(&self) -> impl Iterator<Item = (usize, u8)> {
+        self.fields.iter().enumerate().filter_map(|(lane, (field, _))| match field {
+            Field::Drifting(frame, low_bits) => Some((lane, frame.width - low_bits)),
+            _ => None,
+        })
+    }
+}
+
+/// The total width of up to four fields, for each byte that may hold their classes.
+fn bits_by_classes(fields: &[[u8; CLASSES]]) -> [u16; 256] {
+    let mut table = [0; 256];
+    for field in 0..8 / CLASS_BITS {
+        let widths = fields.get(field).copied().unwrap_or_default();
+        let (lower, higher) = table.split_at_mut(1 << (CLASS_BITS * field));
+        for (&width, entries) in widths[1..].iter().zip(higher.chunks_exact_mut(lower.len())) {
+            entries.iter_mut().zip(&*lower).for_each(|(entry, bits)| *entry = bits + u16::from(width));
+        }
+        lower.iter_mut().for_each(|bits| *bits += u16::from(widths[0]));
+    }
+    table
+}
+
+/// The numbers of up to `width` bits, counted from `start`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub start: u64,
+    pub width: u8,
+}
+
+impl Window {
+    pub fn last(self) -> u64 {
+        self.start + mask(self.width.into())
+    }
+
+    fn is_within(self, width: u8) -> bool {
+        self.width <= width && self.start <= mask(width.into()) - mask(self.width.into())
+    }
+}
+
+/// A layout as a block states it.
+#[derive(Serialize, Deserialize)]
+enum Written {
+    /// The number of lanes, and the fields that are not zero.
+    Fitted(usize, Vec<(usize, Field)>),
+    /// The stream's preset, with the number of buckets in the hash space and a window for each drifting lane.
+    Preset(u32, Vec<Window>),
+}
+
+#[derive(Debug)]
+pub struct Layout {
+    pub(crate) body: Arc<Body>,
+    pub(crate) preset: Option<Arc<Preset>>,
+    /// The number of buckets in the whole hash space. It matters only with a preset.
+    pub(crate) buckets: u32,
+    /// The low bits of the upper half of the hash, which end the head. The bucket implies the others.
+    pub(crate) hash_bits: usize,
+    pub(crate) windows: Vec<Window>,
+    /// The first bit of the body.
+    pub(crate) body_start: usize,
+    written: Box<[u8]>,
+}
+
+impl Layout {
+    /// A layout that needs nothing from the plan. Returns `None` unless the fields are valid.
+    pub(crate) fn fitted(fields: &[Field]) -> Option<Self> {
+        let body = Body::new(fields).filter(|_| !fields.iter().any(|field| field.needs_preset()))?;
+        let used = fields.iter().copied().enumerate().filter(|(_, field)| *field != Field::ZERO);
+        Some(Self {
+            body_start: body.class_bits,
+            body: body.into(),
+            preset: None,
+            buckets: 1,
+            hash_bits: 0,
+            windows: Vec::new(),
+            written: to_bytes(&Written::Fitted(fields.len(), used.collect())),
+        })
+    }
+
+    pub(crate) fn of_preset(preset: &Arc<Preset>, buckets: u32, windows: Vec<Window>) -> Self {
+        let bucket_size = (1u64 << 32).div_ceil(buckets.into());
+        let hash_bits = if preset.is_hashed() { width_of(bucket_size - 1).into() } else { 0 };
+        let window_bits: usize = windows.iter().map(|window| usize::from(window.width)).sum();
+        Self {
+            body: preset.body.clone(),
+            preset: Some(preset.clone()),
+            buckets,
+            hash_bits,
+            body_start: preset.body.class_bits + hash_bits + window_bits,
+            written: to_bytes(&Written::Preset(buckets, windows.clone())),
+            windows,
+        }
+    }
+
+    /// Reads the layout at the start of `bytes`, for a stream that may have a preset.
+    pub fn parse(bytes: &[u8], preset: Option<&Arc<Preset>>) -> Result<Self, Corrupt> {
+        let layout = match postcard::take_from_bytes(bytes).or(Err(MALFORMED))?.0 {
+            Written::Fitted(lanes @ ..=MAX_LANES, used) => {
+                let mut fields = vec![Field::ZERO; lanes];
+                for (lane, field) in used {
+                    *fields.get_mut(lane).ok_or(MALFORMED)? = field;
+                }
+                Self::fitted(&fields)
+            }
+            Written::Preset(buckets @ 1.., windows) => {
+                let has_room = |preset: &&Arc<Preset>| {
+                    let widths = || preset.body.drifting().map(|(_, width)| width);
+                    widths().count() == windows.len()
+                        && widths().zip(&windows).all(|(width, window)| window.is_within(width))
+                };
+                preset.filter(has_room).map(|preset| Self::of_preset(preset, buckets, windows))
+            }
+            _ => None,
+        };
+        layout.filter(|layout| bytes.starts_with(&layout.written)).ok_or(MALFORMED)
+    }
+
+    /// The bytes that [`Layout::parse`] reads.
+    pub fn written(&self) -> &[u8] {
+        &self.written
+    }
+
+    /// About how much memory it holds that other layouts do not share.
+    pub fn memory(&self) -> usize {
+        let body = size_of_val(&self.body.fields[..]) + size_of_val(&self.body.classed_bits[..]);
+        2 * (size_of::<Self>() + self.written.len()) + if self.preset.is_some() { 0 } else { body }
+    }
+
+    pub(crate) fn has_strings(&self) -> bool {
+        !self.body.lengths.is_empty()
+    }
+
+    /// The first bit of the classed fields.
+    pub(crate) fn classed_start(&self) -> usize {
+        self.body_start + self.body.fixed_bits
+    }
+
+    pub(crate) fn hash_start(&self) -> usize {
+        self.body_start - self.hash_bits
+    }
+
+    /// Gives the upper half of the hash of a row in `bucket`, from the row's first word.
+    #[inline(always)]
+    pub(crate) fn upper_hash(&self, bucket: u32) -> impl Fn(u64) -> u32 + Copy + use<> {
+        let least = (Buckets::all(self.buckets).hash_in(bucket % self.buckets) >> HASH_HALF_BITS) as u32;
+        let (start, mask) = (self.hash_start() as u32, mask(self.hash_bits) as u32);
+        move |head| least.wrapping_add((head.wrapping_shr(start) as u32).wrapping_sub(least) & mask)
+    }
+
+    /// Each window, with its first bit.
+    pub(crate) fn placed_windows(&self) -> impl Iterator<Item = (Window, usize)> {
+        self.windows.iter().scan(self.body.class_bits, |at, &window| {
+            Some((window, std::mem::replace(at, *at + usize::from(window.width))))
+        })
+    }
+
+    /// Without strings. It is never zero, so that rows can be counted.
+    pub(crate) fn min_row_bytes(&self) -> usize {
+        let classed: usize = self.body.classed_bits.iter().map(|bits| usize::from(bits[0])).sum();
+        (self.classed_start() + classed).div_ceil(8).max(1)
+    }
+
+    /// Without strings.
+    pub(crate) fn max_row_bytes(&self) -> usize {
+        (self.body_start + self.body.max_bits).div_ceil(8).max(1)
+    }
+
+    /// About what `rows` rows that take `bytes` will take in a reader's buffer, among those of other writers.
+    /// A window must then span its lane's whole range, and another writer's classes may suit them less.
+    pub(crate) fn bytes_when_mixed(&self, rows: usize, bytes: usize) -> usize {
+        if self.preset.is_none() {
+            return bytes.max(rows * self.max_row_bytes());
+        }
+        let growth = |((_, max_width), window): ((_, u8), &Window)| {
+            usize::from((max_width + 1).saturating_sub(WINDOW_SLACK_BITS + window.width))
+        };
+        bytes + rows * self.body.drifting().zip(&self.windows).map(growth).sum::<usize>() / 8
+    }
+}
+
+fn to_bytes(written: &Written) -> Box<[u8]> {
+    postcard::to_stdvec(written).expect("plain data").into()
+}
