@@ -5,17 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_aggregate::Grouping;
-use tidewater_model::{
-    ByteCount, Fragment, JobPlan, MemoryPlan, Partitioning, Ranges, Splits, Task, TaskError,
-};
-use tidewater_plan::{Program, Shares};
+use tidewater_model::{ByteCount, Fragment, JobPlan, Partitioning, Ranges, Splits, Task, TaskError};
+use tidewater_plan::Program;
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
 
 use crate::services::{InputStats, WorkerServices};
-
-/// A task's temporary runs may keep this fraction of its memory. Their indexes take most of it.
-const TEMPORARY_RUNS_DIVISOR: usize = 64;
 
 /// A job's plan, made ready once for all of its tasks on this worker.
 pub struct Job {
@@ -32,10 +27,10 @@ pub struct Job {
 impl Job {
     /// A worker that joined after the plan was made may have less memory than it counted on, and so may
     /// one that holds other jobs' long plans.
-    pub fn prepare(plan: Arc<JobPlan>, mut program: Program, memory: MemoryPlan) -> Self {
-        let longest_block = 4 * Shares::record(&program) + (256 << 10);
-        let room = tidewater_plan::task_memory(memory, &program.query, program.reads_far);
-        program.task_memory = program.task_memory.min(room);
+    pub fn prepare(plan: Arc<JobPlan>, mut program: Program, task_memory: ByteCount) -> Self {
+        let longest_block = 4 * program.budget.max_record() + (256 << 10);
+        let room = tidewater_plan::task_budget(task_memory, &program.query, program.reads_far);
+        program.budget = program.budget.lowered_to(room.available);
         let program = Arc::new(program);
         let grouping = Arc::new(program.grouping());
         let codebook = program.codebook(&grouping);
@@ -107,7 +102,7 @@ impl<'a> Attempt<'a> {
             task,
             services,
             scratch,
-            temporary_memory: RunMemory::new(job.program.task_memory.as_usize() / TEMPORARY_RUNS_DIVISOR),
+            temporary_memory: RunMemory::new(job.program.budget.temporary_runs()),
             temporary_runs: Cell::new(0),
             spilled: Cell::default(),
         }

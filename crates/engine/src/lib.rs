@@ -43,9 +43,7 @@ impl PreparedJob {
     /// The plan is checked against the worker's `memory`. Its tasks divide `budget` among their buffers.
     pub fn new(plan: Arc<JobPlan>, memory: MemoryPlan, budget: ByteCount) -> Result<Self, TaskError> {
         Ok(Self(match Work::of(&plan, memory.task)? {
-            Work::Query(program) => {
-                Prepared::Query(Job::prepare(plan, *program, MemoryPlan { task: budget, ..memory }).into())
-            }
+            Work::Query(program) => Prepared::Query(Job::prepare(plan, *program, budget).into()),
             Work::Scans(night) => Prepared::Scans(night),
         }))
     }

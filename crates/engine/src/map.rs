@@ -16,7 +16,7 @@ pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
     let Job { plan, program, grouping, splits, .. } = attempt.job;
     let split =
         attempt.task.covers.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
-    let shares = Shares::map(program);
+    let shares = program.map_shares();
     let evaluator = RowEvaluator::new(&program.query)?;
     let mut mapper = Mapper::new(attempt, shares)?;
     if split == 0 {
@@ -78,7 +78,7 @@ impl<'a> Mapper<'a> {
         let columns = program.query.keys().len() + program.query.aggregates().len();
         Ok(Self {
             attempt,
-            encoder: Encoder::new(&job.grouping, Shares::record(program)),
+            encoder: Encoder::new(&job.grouping, program.budget.max_record()),
             hot: program.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
             outlet: Outlet::new(attempt, 0, 0, None, shares)?,

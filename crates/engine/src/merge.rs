@@ -4,7 +4,6 @@
 //! memory and passes the rest on, so it is never held up by a range that is too large.
 
 use tidewater_model::{TaskError, TaskStats};
-use tidewater_plan::Shares;
 
 use crate::attempt::Attempt;
 use crate::input::ExchangeReader;
@@ -12,7 +11,7 @@ use crate::outlet::Outlet;
 
 pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
-    let shares = Shares::merge(&job.program, job.program.exchanges[exchange].purpose);
+    let shares = job.program.merge_shares(job.program.exchanges[exchange].purpose);
     let spans = [job.buckets(exchange, level, Some(attempt.task.ranges)).span];
     let mut reader = ExchangeReader::new(attempt, exchange, level, &spans, shares.input)?;
 

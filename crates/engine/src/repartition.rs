@@ -7,7 +7,6 @@
 
 use tidewater_aggregate::{Batch, Combiner, Stream, StreamId};
 use tidewater_model::{Partitioning, TaskError, TaskStats};
-use tidewater_plan::Shares;
 
 use crate::attempt::{Attempt, Job};
 use crate::input::ExchangeReader;
@@ -16,8 +15,8 @@ use crate::outlet::{Outlet, Spool};
 pub fn run(attempt: &Attempt, exchange: usize, partitioning: Partitioning) -> Result<TaskStats, TaskError> {
     let Job { plan, program, grouping, .. } = attempt.job;
     let shares = match partitioning.spreads_values {
-        true => Shares::merge_of(program, false),
-        false => Shares::merge(program, program.exchanges[exchange].purpose),
+        true => program.budget.merge(false),
+        false => program.merge_shares(program.exchanges[exchange].purpose),
     };
     let level = plan.exchanges[exchange].merges.len();
     let spans = [attempt.input_buckets(exchange, level).0.span];

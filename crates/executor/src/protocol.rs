@@ -96,8 +96,3 @@ impl Layout {
         }
     }
 }
-
-/// Bounds what a broken executor can make its worker allocate. The largest calls list a task's buckets.
-pub fn max_call_bytes(memory: &MemoryPlan) -> usize {
-    memory.task.as_usize() / 8
-}

@@ -1,20 +1,15 @@
-//! How a scan divides its memory.
+//! Keeping a scan within its [`ScanBudget`].
 
 use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_machine::{Allowance, HUGE_PAGE, Pages, Reservation, Slab};
-use tidewater_model::ByteCount;
+use tidewater_model::{ByteCount, ScanBudget};
 
 use crate::trouble::{Result, Trouble};
 
 /// The rows of a batch, unless they are wide. Its columns then stay in the second-level cache.
 pub(crate) const BATCH_ROWS: usize = 4096;
-/// With less, a decompressor's window would not fit.
-const SMALLEST: usize = 6 << 20;
-const ROOMY: usize = 32 << 20;
-const AMPLE_DECODE_AHEAD: usize = 128 << 10;
-const LARGEST_SLAB: usize = 16 << 20;
 /// Clearing huge pages for less than this costs more than they save.
 const SMALLEST_SLICE: u64 = 4 << 20;
 
@@ -27,7 +22,7 @@ pub(crate) struct Budget {
     pub batch: usize,
     /// What each column may decode beyond its batch, if its dictionary is on disk. It too is set aside.
     pub decode_ahead: usize,
-    total: usize,
+    limits: ScanBudget,
     /// The part of `all` that is never given to things that could be on disk instead.
     headroom: usize,
     all: Allowance,
@@ -44,17 +39,17 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub fn new(memory: usize) -> Self {
-        let total = memory.max(SMALLEST);
-        let batch = (total / 10).min(2 << 20);
+        let limits = ScanBudget::new(memory);
+        let [(headroom, read_ahead), ..] = limits.headroom_and_read_ahead();
         Self {
-            read_ahead: total / 5,
-            batch,
+            read_ahead,
+            batch: limits.batch(),
             decode_ahead: 0,
-            total,
-            headroom: total / 4,
-            all: Allowance::new(total - batch),
-            optional: Allowance::new(total / 2),
-            stashes: Allowance::new(total / 4),
+            limits,
+            headroom,
+            all: Allowance::new(limits.total - limits.batch()),
+            optional: Allowance::new(limits.spillable()),
+            stashes: Allowance::new(limits.stashed_pages()),
             spill_folder: std::env::temp_dir().into(),
             slab: None,
             reads_on: true,
@@ -63,10 +58,10 @@ impl Budget {
 
     /// Adds memory for the dictionaries of so many columns. Nothing may have been reserved yet.
     pub fn add_for_dictionaries(&mut self, bytes: usize, columns: usize) {
-        self.decode_ahead = (bytes / 2 / columns.max(1)).min(AMPLE_DECODE_AHEAD);
+        self.decode_ahead = ScanBudget::decode_ahead(bytes, columns);
         let bytes = bytes - self.decode_ahead * columns;
-        self.all = Allowance::new(self.total - self.batch + bytes);
-        self.optional = Allowance::new(self.total / 2 + bytes);
+        self.all = Allowance::new(self.limits.total - self.batch + bytes);
+        self.optional = Allowance::new(self.limits.spillable() + bytes);
     }
 
     /// For the client, which looks at a little of many files.
@@ -81,7 +76,7 @@ impl Budget {
 
     /// Whether the machine can spare some page cache, for bytes that need then never reach its disk.
     pub fn is_roomy(&self) -> bool {
-        self.total >= ROOMY
+        self.limits.may_use_page_cache()
     }
 
     /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
@@ -89,7 +84,7 @@ impl Budget {
     pub fn reading_faster(&self, slice_bytes: u64) -> Self {
         let useful =
             if !self.reads_on || slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
-        let bytes = (self.total / 20 * 9 / HUGE_PAGE * HUGE_PAGE).min(LARGEST_SLAB).min(useful);
+        let bytes = (self.limits.read_slab() / HUGE_PAGE * HUGE_PAGE).min(useful);
         let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();
         };
@@ -103,7 +98,7 @@ impl Budget {
     /// The same memory, with more of it kept free for a reservation of `bytes` that was refused. Less is
     /// read ahead and more goes to disk, so a scan is slower. Returns `None` if that cannot help.
     pub fn with_headroom_for(&self, bytes: usize) -> Option<Self> {
-        let steps = [(self.total / 2, self.total / 8), (self.total - self.batch, 0)];
+        let steps = self.limits.headroom_and_read_ahead();
         let (headroom, read_ahead) = steps.into_iter().find(|&(step, _)| step > self.headroom.max(bytes))?;
         Some(Self { headroom, read_ahead, ..self.clone() })
     }
@@ -123,7 +118,7 @@ impl Budget {
     }
 
     pub fn too_large(&self, bytes: usize, what: &'static str) -> Trouble {
-        Trouble::TooLarge { what, size: ByteCount(bytes as u64), room: ByteCount(self.total as u64) }
+        Trouble::TooLarge { what, size: ByteCount(bytes as u64), room: ByteCount(self.limits.total as u64) }
     }
 
     /// For something that can be put on disk if the answer is no. The headroom, at first a quarter of the

@@ -36,7 +36,9 @@ pub use ids::{AttemptId, FileId, JobId, StageId, WorkerId};
 pub use input::{Folders, Format, Input, InputFile, LARGEST_FILE, Location, Slice, Split, Splits};
 pub use load::{Load, Measure, Probe, Resource, Slowness, Usage};
 pub use member::{LEADER_RESTS_FROM, Member};
-pub use memory::{MemoryPlan, RunBudget};
+pub use memory::{
+    ConnectionLimits, FixedNeeds, MapNeeds, MemoryPlan, RunBudget, ScanBudget, Shares, TaskBudget,
+};
 pub use plan::{Destination, Exchange, Expected, JobPlan, Level, Stage};
 pub use quorum::QuorumRisk;
 pub use report::{

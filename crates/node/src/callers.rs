@@ -14,7 +14,7 @@ use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
 use tidewater_executor::Executors;
 use tidewater_machine::process;
-use tidewater_model::{ByteCount, Failure, MemoryPlan, TOO_MUCH, decode_untrusted};
+use tidewater_model::{ByteCount, ConnectionLimits, Failure, MemoryPlan, TOO_MUCH, decode_untrusted};
 use tidewater_net::{
     Arrival, Connection, NOBODY, NetError, SMALL_FRAME_BYTES, Seats, Seldom, Service, Trouble,
 };
@@ -24,9 +24,6 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 
 /// When this many wait for the driver, callers are read no further and TCP holds them back.
 const MOST_QUEUED: usize = 128;
-
-/// A reply takes room for its size, or all of this if it is larger.
-const REPLY_BYTES: usize = 2 << 20;
 
 /// Decoded, and copied on its way to the log, a request takes about this many times its size.
 const REQUEST_GROWTH: usize = 8;
@@ -68,21 +65,21 @@ impl Callers {
     ) -> (&'static Self, mpsc::Receiver<Box<Call>>) {
         let (calls, queued) = mpsc::channel(MOST_QUEUED);
         let room = MemoryPlan::divide(cap, 1).frames.as_usize();
-        let seats = |at_64_mib: u64| Seats::new((at_64_mib * (cap.0 >> 20) / 64).min(4096) as usize);
+        let limits = ConnectionLimits::for_cap(cap);
         let callers = Self {
             calls,
             executors,
             store,
             data_runtime,
-            peer_seats: seats(1280),
-            data_seats: seats(1024),
-            client_seats: seats(256),
-            client_data_seats: seats(128),
+            peer_seats: Seats::new(limits.peers),
+            data_seats: Seats::new(limits.peer_data),
+            client_seats: Seats::new(limits.clients),
+            client_data_seats: Seats::new(limits.client_data),
             room_bytes: room,
             cap,
             room: Semaphore::new(room),
             request_room: Semaphore::new(MOST_MESSAGE_BYTES),
-            reply_room: Semaphore::new(REPLY_BYTES),
+            reply_room: Semaphore::new(MemoryPlan::CLIENT_REPLIES.as_usize()),
         };
         (Box::leak(Box::new(callers)), queued)
     }
@@ -120,8 +117,11 @@ impl Callers {
             // Boxed, so that a client that asks nothing costs little.
             let Some(reply) = Box::pin(self.ask_driver(&mut connection, size)).await? else { break };
             // Waiting for room would keep the reply in memory all the same. The client asks again.
-            let permits =
-                if reply.len() > SMALL_FRAME_BYTES { reply.len().min(REPLY_BYTES) as u32 } else { 0 };
+            let permits = if reply.len() > SMALL_FRAME_BYTES {
+                reply.len().min(MemoryPlan::CLIENT_REPLIES.as_usize()) as u32
+            } else {
+                0
+            };
             let room = [&self.reply_room, &self.room].map(|room| room.try_acquire_many(permits));
             if room.iter().any(Result::is_err) {
                 return Err(trouble(Trouble::Slow));
@@ -153,7 +153,9 @@ impl Callers {
             () = connection.hung_up() => return Ok(None),
             () = tokio::time::sleep(tidewater_net::PATIENCE) => return Ok(None),
         };
-        let reply = match light.unwrap_or_else(|| decode_untrusted(&frame, ByteCount(self.cap.0 / 3))) {
+        let reply = match light
+            .unwrap_or_else(|| decode_untrusted(&frame, MemoryPlan::largest_request(self.cap)))
+        {
             Ok(request) => {
                 drop(frame);
                 let (reply_to, reply) = oneshot::channel();

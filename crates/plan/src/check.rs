@@ -3,10 +3,10 @@
 //! It comes from a client, so each worker asks this before it runs a task of it. A program that passes may
 //! still give its own job a useless answer. It cannot end the worker.
 
-use tidewater_model::{ByteCount, Failure, JobPlan, decode_untrusted, require};
+use tidewater_model::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, require};
 
 use crate::overhead::Overhead;
-use crate::{ExchangeProgram, Overrides, Program, Purpose, Route, Work};
+use crate::{ExchangeProgram, Program, Purpose, Route, Work};
 
 /// A task keeps a few words for each bucket that it fills.
 const TASK_BYTES_PER_BUCKET: u64 = 128;
@@ -42,8 +42,7 @@ impl Program {
         let has_routes =
             self.routes.len() == self.grouping().distinct_columns() && self.carrier.is_none_or(carries);
         require(has_routes, "its routes are not of its DISTINCT columns")?;
-        let is_in_range =
-            self.task_memory >= Overrides::SMALLEST_TASK && (0.0..=1.0).contains(&self.hot_share);
+        let is_in_range = self.budget.available >= TaskBudget::MIN && (0.0..=1.0).contains(&self.hot_share);
         require(is_in_range, "a setting is out of range")?;
 
         let purposes = [

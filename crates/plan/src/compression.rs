@@ -3,7 +3,7 @@
 use tidewater_aggregate::{Encoded, Grouping, Stream};
 use tidewater_record::{Batch, Codebook, Preset, PresetFields, StreamId, encoded_bytes};
 
-use crate::{Program, Shares};
+use crate::Program;
 
 /// Each doubling of a map's buckets saves a bit of every row's hash. Beyond this many, the ends of the buckets
 /// no longer stay in the processor's cache.
@@ -78,7 +78,7 @@ impl Program {
     pub(crate) fn subdivide_map_buckets(&mut self, buckets: u32, rows_per_split: f64, row_bytes: f64) {
         let codebook = self.codebook(&self.grouping());
         if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
-            let spill_rows = rows_per_split.min(Shares::map(self).buffer as f64 / row_bytes);
+            let spill_rows = rows_per_split.min(self.map_shares().buffer as f64 / row_bytes);
             let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
             // Only passing a power of two saves a bit.
             let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;

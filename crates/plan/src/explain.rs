@@ -84,7 +84,7 @@ impl Explanation<'_> {
         }
         false => "  Runs are packed, but not compressed: that pays only for whole rows that go to a disk or a network. See --compress.".into(),
     });
-        lines.push(memory(Shares::map(program)));
+        lines.push(memory(program.map_shares()));
         for shaped in shaped {
             lines.extend(exchange(shaped, cluster));
         }
@@ -94,7 +94,7 @@ impl Explanation<'_> {
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
          This job's tasks use up to {} each, and spill what does not fit.",
-        worker.memory, program.task_memory,
+        worker.memory, program.budget.available,
     ));
         lines.join("\n") + "\n"
     }

@@ -23,14 +23,15 @@ use serde::{Deserialize, Serialize};
 use tidewater_format::{Open, Source};
 use tidewater_model::{
     ByteCount, Destination, Expected, Failure, FileList, JobPlan, JobReport, LEADER_RESTS_FROM, Member,
-    MemoryPlan, Speeds, Splits,
+    MemoryPlan, Speeds, Splits, TaskBudget,
 };
 use tidewater_sql::Query;
 
 pub use cost::Estimate;
-pub use memory::Shares;
+pub use memory::task_budget;
 pub use program::{ExchangeProgram, Program, Purpose, Route, Work};
 pub use scans::plan_scans;
+pub use tidewater_model::Shares;
 
 use crate::cost::{Cluster, Load};
 use crate::explain::Explanation;
@@ -38,11 +39,6 @@ use crate::overhead::{Overhead, refusal};
 use crate::sample::Sample;
 use crate::shape::Phase;
 use crate::strategy::Strategy;
-
-/// The code that evaluates expressions is resident while it runs, and counts against the cap.
-const EXPRESSION_TEXT: ByteCount = ByteCount::mib(4);
-/// So do the code of HTTP and TLS, the trusted certificates, and the buffers of a map task's connections.
-const S3_CLIENT: ByteCount = ByteCount::mib(8);
 
 /// The user's word against the planner's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -99,8 +95,9 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         |cap| MemoryPlan::divide(cap, typical.cores).beside_encryption(is_encrypted).beside_plans(list);
     let memory = memory_with(typical.memory);
     check_memory(&query, source, open, typical.memory, memory_with)?;
-    let task_memory =
-        task_memory(memory, &query, reads_far).min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
+    let task_memory = task_budget(memory.task, &query, reads_far)
+        .available
+        .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
     let cluster = Cluster {
         workers: working.len() as u32,
@@ -117,7 +114,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let mut program = Program::new(query, task_memory, cluster.workers, compresses);
     program.reads_far = reads_far;
     let sample = Sample::take(&mut program, source, open, cluster.workers)?.scaled_to(size);
-    program.task_memory = Shares::beside_long_rows(task_memory, sample.longest_row_bytes);
+    program.budget = program.budget.beside_long_rows(sample.longest_row_bytes);
 
     let split_size = overrides.split_size.unwrap_or_else(|| {
         cluster.split_size(size, sample.input_rows, task_memory).max(sample.min_split_size)
@@ -197,22 +194,14 @@ fn check_memory(
     overhead.check(cap, |cap| memory_with(cap).task)?;
     let columns = query.columns();
     let reads_far = source.files.iter().any(|file| file.is_far());
-    let input_with = |cap| Shares::largest_input(task_memory(memory_with(cap), query, reads_far));
-    let is_ample = |cap| input_with(cap) >= Shares::ample_input(columns.fields().len());
+    let input_with = |cap| task_budget(memory_with(cap).task, query, reads_far).max_input();
+    let is_ample = |cap| input_with(cap) >= TaskBudget::ample_input(columns.fields().len());
     // Columns with small pages need far less than what is ample, and only the file can tell.
     if is_ample(cap) || tidewater_format::has_room_for_columns(source, &columns, input_with(cap), open) {
         return Ok(());
     }
     let is_enough = |cap| overhead.fits(memory_with(cap).task) && is_ample(cap);
     Err(refusal("too many input columns", "read fewer in one query", cap, is_enough))
-}
-
-/// What is left for a task, once the job's own code is in the process and the query's overhead is set aside.
-pub fn task_memory(memory: MemoryPlan, query: &Query, reads_far: bool) -> ByteCount {
-    let text = if query.computes() { EXPRESSION_TEXT.0 } else { 0 };
-    let s3 = if reads_far { S3_CLIENT.0 } else { 0 };
-    let rest = memory.task.0 - (text + s3).min(memory.task.0 / 2);
-    ByteCount(rest - Overhead::of(query).bytes().min(rest / 4 * 3))
 }
 
 /// Whether there is a network between any of them.
@@ -226,7 +215,6 @@ fn memory_of(worker: &Member) -> MemoryPlan {
 }
 
 impl Overrides {
-    const SMALLEST_TASK: ByteCount = ByteCount::mib(1);
     const SMALLEST_SPLIT: ByteCount = ByteCount::kib(1);
 
     fn check(&self) -> Result<(), Failure> {
@@ -234,8 +222,8 @@ impl Overrides {
             "--fan-in must be at least 2".into()
         } else if self.levels.is_some_and(|levels| !(1..=shape::MOST_LEVELS).contains(&levels)) {
             format!("--levels must be from 1 to {}", shape::MOST_LEVELS)
-        } else if self.task_memory.is_some_and(|memory| memory < Self::SMALLEST_TASK) {
-            format!("--task-memory is too small to work: give at least {}", Self::SMALLEST_TASK)
+        } else if self.task_memory.is_some_and(|memory| memory < TaskBudget::MIN) {
+            format!("--task-memory is too small to work: give at least {}", TaskBudget::MIN)
         } else if self.split_size.is_some_and(|size| size < Self::SMALLEST_SPLIT) {
             format!("--split-size must be at least {}", Self::SMALLEST_SPLIT)
         } else {

@@ -6,7 +6,7 @@
 
 use tidewater_aggregate::StateSize;
 use tidewater_format::WRITER_BYTES_PER_COLUMN;
-use tidewater_model::{ByteCount, Failure};
+use tidewater_model::{ByteCount, Failure, TaskBudget};
 use tidewater_sql::Query;
 
 /// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 52.
@@ -64,9 +64,9 @@ impl Overhead {
         total.saturating_sub(FREE_BYTES) as u64
     }
 
-    /// Whether it leaves half of a worker's memory for a `task`.
+    /// Whether it leaves enough of a worker's memory for a `task`.
     pub fn fits(self, task: ByteCount) -> bool {
-        self.bytes() <= task.0 / 2
+        self.bytes() <= TaskBudget::max_overhead(task).0
     }
 
     /// Refuses the query on workers with this `cap`. `task_with` gives a task's memory for any cap.

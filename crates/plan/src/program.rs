@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Dictionary, Grouping, StreamId};
-use tidewater_model::ByteCount;
+use tidewater_model::{ByteCount, TaskBudget};
 use tidewater_record::PresetFields;
 use tidewater_scans::Night;
 use tidewater_sql::Query;
@@ -52,11 +52,7 @@ pub struct Program {
     pub(crate) presets: Vec<Option<PresetFields>>,
     /// The map sorts each of its buckets into this many.
     pub map_sub_buckets: u32,
-    /// What a task divides into its [`Shares`](crate::Shares). It is lowered to leave room for long rows, and by a
-    /// worker that has less, or that retries a task which ran out of memory.
-    pub task_memory: ByteCount,
-    /// What `task_memory` was before it was lowered. The limits that would fail a job are taken from this.
-    pub(crate) full_task_memory: ByteCount,
+    pub budget: TaskBudget,
     /// A key or value with this share of the rows is too much to send to one worker.
     pub hot_share: f64,
     /// Drawn at random for each job, so that no input can be made to fall in one range, or in one
@@ -130,8 +126,7 @@ impl Program {
             compresses,
             presets: Vec::new(),
             map_sub_buckets: 1,
-            task_memory,
-            full_task_memory: task_memory,
+            budget: TaskBudget::of(task_memory),
             hot_share: 1.0 / (16.0 * f64::from(workers)),
             job_seed: SAMPLE_SEED,
         }

@@ -123,7 +123,7 @@ impl Strategy {
             compression_ratio: 1.0,
         };
         // Until the end of this, the program has the large combiner that pairs and partials would get.
-        let combiner = Shares::map(program).combiner as f64;
+        let combiner = program.map_shares().combiner as f64;
         let after_map = |parts: &[Part]| bytes(parts, splits.into(), combiner);
         let partials: Vec<_> = sample.groups.iter().map(|groups| combined(groups, PARTIAL_GROWTH)).collect();
         let (grouping, arguments) = (program.grouping(), program.query.arguments());
@@ -202,9 +202,9 @@ fn flows(program: &Program, sample: &Sample, distinct: Vec<Part>, partials: Vec<
         compression_ratio: 1.0,
     };
     let result = if program.query.is_ordered() { vec![result] } else { Vec::new() };
-    let mut producer = Shares::map(program);
+    let mut producer = program.map_shares();
     let flow = |(purpose, parts)| {
-        let (merger, reducer) = (Shares::merge(program, purpose), Shares::reduce(program, purpose));
+        let (merger, reducer) = (program.merge_shares(purpose), program.reduce_shares(purpose));
         let most_ranges = if purpose == Purpose::Order {
             sample.sort_keys.most_ranges().min(MOST_SORTERS)
         } else {

@@ -21,8 +21,7 @@ use datafusion_physical_expr::expressions::{Column, Literal};
 use crate::compile::{Compiled, constant_of};
 use crate::regex::RegexOperation;
 
-/// What the values that are computed for one slice of rows may take at any one time.
-pub(crate) const SLICE_BYTES: usize = 1 << 20;
+pub(crate) const SLICE_BYTES: usize = tidewater_model::TaskBudget::EXPRESSION_SLICE_BYTES;
 /// The most bytes in a character.
 const WIDEST: usize = 4;
 

@@ -5,7 +5,6 @@
 
 use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, Combiner, Emit, StreamId};
 use tidewater_model::{Failure, TaskError};
-use tidewater_plan::Shares;
 use tidewater_record::Decoder;
 use tidewater_run::{Buckets, RunBuilder};
 
@@ -86,7 +85,7 @@ impl<'a> Completer<'a> {
             return Err(Failure::data(message).into());
         }
         // Keys that are still too many after some passes are giants, and two must fit to be combined.
-        let least = if overflow.pass >= 3 { 4 * Shares::record(&attempt.job.program) } else { 0 };
+        let least = if overflow.pass >= 3 { 4 * attempt.job.program.budget.max_record() } else { 0 };
         // The tables were shaped for other records, and would keep these from the memory that they need.
         *table = Combiner::new(&attempt.job.grouping, shares.table.max(least), attempt.job.program.hot_share);
         // What fits is only an estimate. Each pass trusts it less, or one that errs would err for ever.

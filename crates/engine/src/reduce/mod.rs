@@ -21,9 +21,9 @@ pub fn run(attempt: &Attempt, exchange: usize) -> Result<TaskStats, TaskError> {
     let input = attempt.input_stats(exchange)?;
     let shares = match attempt.task.fragment {
         Some(Fragment::Reduce(partitioning, _)) if partitioning.spreads_values => {
-            Shares::reduce_of(&job.program, purpose, false)
+            job.program.budget.distinct(false)
         }
-        _ => Shares::reduce(&job.program, purpose),
+        _ => job.program.reduce_shares(purpose),
     };
     let reduce = Reduce { attempt, exchange, shares, input: &input };
     let mut stats = TaskStats::default();

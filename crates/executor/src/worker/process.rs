@@ -14,7 +14,7 @@ use tidewater_model::{ByteCount, JobPlan, MemoryPlan, StageId, Task, TaskError, 
 
 use super::activity::{ActivityMonitor, Registration};
 use super::memory::MemoryMonitor;
-use crate::protocol::{self, Call, Launch, Layout, Setup};
+use crate::protocol::{Call, Launch, Layout, Setup};
 
 /// How often a wait for the executor is interrupted to check on it.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -27,8 +27,6 @@ const SORTED_BYTES_PER_SECOND: u64 = 16 << 20;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The threads that read input need little stack, and all of it counts against the executor's limit.
 const THREAD_STACK_BYTES: usize = 256 << 10;
-/// An executor may keep this fraction of a task's memory allocated between tasks.
-const LEFTOVER_DIVISOR: u64 = 6;
 const SIGKILL: i32 = 9;
 
 /// Why an executor did not finish its attempt.
@@ -106,7 +104,7 @@ impl Executor {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
         let field = status.lines().find_map(|line| line.strip_prefix("VmData:"));
         let kib = field.and_then(|field| field.trim().trim_end_matches(" kB").parse().ok()).unwrap_or(0);
-        ByteCount::kib(kib).0.saturating_sub(self.spare_bytes) > self.memory.task.0 / LEFTOVER_DIVISOR
+        ByteCount::kib(kib).0.saturating_sub(self.spare_bytes) > self.memory.max_leftover().0
     }
 
     pub fn shared_memory(&self) -> &SharedMemory {
@@ -129,7 +127,7 @@ impl Executor {
             // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
             unsafe { self.shared.release_from(Layout::new(&self.memory).transfers.start) };
         }
-        let max_call_bytes = protocol::max_call_bytes(&self.memory);
+        let max_call_bytes = self.memory.largest_call();
         let mut socket = WatchedSocket {
             socket: &self.socket,
             cancel,

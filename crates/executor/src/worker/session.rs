@@ -16,7 +16,7 @@ use tidewater_shuffle::{AttemptHandle, Fetcher, MapOutputStats};
 use tidewater_store::FileWriter;
 
 use super::Executors;
-use crate::protocol::{self, Call, Delivery, Layout};
+use crate::protocol::{Call, Delivery, Layout};
 
 /// What an attempt produced: a run, or in the last stage the result's files.
 pub struct Output {
@@ -119,7 +119,7 @@ impl<'a> Session<'a> {
     }
 
     fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64), TaskError> {
-        require(self.task.stage.0 > 0 && buckets.len() <= protocol::max_call_bytes(&self.worker.memory))?;
+        require(self.task.stage.0 > 0 && buckets.len() <= self.worker.memory.largest_call())?;
         let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.attempt)?;
         let input = self.input.insert(input);
         Ok((input.packed_sizes.clone(), input.estimated_rows))

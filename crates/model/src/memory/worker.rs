@@ -16,11 +16,28 @@ pub struct MemoryPlan {
     pub serving: ByteCount,
     /// Buffers for taking, serving and repairing table files.
     pub store: ByteCount,
-    /// The indexes of runs, and whole runs while they fit.
+    /// The indexes of runs, and as many of their blocks as fit.
     pub runs: ByteCount,
     pub slots: u32,
     /// The most that a task's process may allocate, with the buffers that the worker holds for it.
     pub task: ByteCount,
+}
+
+/// How many connections of each kind others may have open to a worker. [`MemoryPlan::process`] has room for them.
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionLimits {
+    pub peers: usize,
+    pub peer_data: usize,
+    pub clients: usize,
+    pub client_data: usize,
+}
+
+impl ConnectionLimits {
+    pub fn for_cap(cap: ByteCount) -> Self {
+        const MAX_CONNECTIONS: u64 = 4096;
+        let scaled = |at_64_mib: u64| (at_64_mib * (cap.0 >> 20) / 64).min(MAX_CONNECTIONS) as usize;
+        Self { peers: scaled(1280), peer_data: scaled(1024), clients: scaled(256), client_data: scaled(128) }
+    }
 }
 
 impl MemoryPlan {
@@ -30,8 +47,11 @@ impl MemoryPlan {
     /// The most that large requests from clients take together while they arrive, and so the largest plan.
     pub const CLIENT_FRAMES: ByteCount = ByteCount::mib(4);
 
+    /// The most that large replies take together while they wait to be read. A larger one takes all of it.
+    pub const CLIENT_REPLIES: ByteCount = ByteCount::mib(2);
+
     /// A second task is started only when each can have this much.
-    const ROOMY_TASK: u64 = 48 << 20;
+    const MIN_SHARED_TASK: u64 = 48 << 20;
     /// Past this, a task gains less from more memory than runs do from staying off the disk.
     const AMPLE_TASK: u64 = 128 << 20;
 
@@ -53,6 +73,11 @@ impl MemoryPlan {
     /// The largest plan that a job may have: about 80,000 files at 64 MiB.
     pub fn largest_plan(cap: ByteCount) -> ByteCount {
         ByteCount(cap.0 / 32).min(Self::CLIENT_FRAMES)
+    }
+
+    /// The most that a client's request may take once decoded. One this large is given a slot's memory.
+    pub fn largest_request(cap: ByteCount) -> ByteCount {
+        ByteCount(cap.0 / 3)
     }
 
     /// Takes from the tasks what the open jobs' plans need, which are long when they list many files.
@@ -85,6 +110,16 @@ impl MemoryPlan {
         ByteCount((self.task.0 / 160).clamp(256 << 10, 4 << 20))
     }
 
+    /// Bounds what a broken executor can make its worker allocate. The largest calls list a task's buckets.
+    pub fn largest_call(&self) -> usize {
+        self.task.as_usize() / 8
+    }
+
+    /// An executor that still has more than this allocated after a task, beside its spare pages, is replaced.
+    pub fn max_leftover(&self) -> ByteCount {
+        ByteCount(self.task.0 / 6)
+    }
+
     /// The free memory that a task's heap may keep. Returning pages to the kernel and faulting them in again is slow.
     pub fn retained_heap(&self) -> ByteCount {
         ByteCount((self.task.0 / 16).clamp(4 << 20, 64 << 20))
@@ -103,14 +138,17 @@ impl MemoryPlan {
 
     pub fn divide(cap: ByteCount, cores: u32) -> Self {
         let cap = cap.max(Self::SMALLEST_CAP).0;
+        // The catalog and the connections grow with the cap.
         let process = (8 << 20) + cap / 48;
         let frames = Self::tables(ByteCount(cap)) + Self::CLIENT_FRAMES + ByteCount::mib(1);
         let serving = (cap / 32).min(128 << 20);
         let store = (cap / 64).min(64 << 20);
         let shared = cap - process - frames.0 - serving - store;
+        // Even the smallest worker keeps its runs' indexes in memory.
         let for_tasks = shared - shared / 24;
-        let slots = (for_tasks / Self::ROOMY_TASK).clamp(1, u64::from(cores.max(1)));
+        let slots = (for_tasks / Self::MIN_SHARED_TASK).clamp(1, u64::from(cores.max(1)));
         let share = for_tasks / slots;
+        // A large worker is likely to be in a large cluster, where only large buckets keep the requests few.
         let task = share.min(Self::AMPLE_TASK.max(share / 4));
         Self {
             process: ByteCount(process),
@@ -121,61 +159,5 @@ impl MemoryPlan {
             slots: slots as u32,
             task: ByteCount(task),
         }
-    }
-}
-
-/// How the memory for runs is used.
-#[derive(Clone, Copy, Debug)]
-pub struct RunBudget {
-    bytes: usize,
-}
-
-impl RunBudget {
-    /// Blocks are kept in pages of this size. Each bucket of a stage has one that is partly empty.
-    pub const PAGE_BYTES: usize = 4 << 10;
-    /// What it takes to find one spill's blocks in one bucket.
-    pub const INDEX_BYTES_PER_BLOCK: usize = 16;
-
-    pub fn new(bytes: usize) -> Self {
-        Self { bytes }
-    }
-
-    /// The buffer through which blocks are evicted.
-    pub fn write_buffer(self) -> usize {
-        (self.bytes / 16).clamp(Self::PAGE_BYTES, 4 << 20)
-    }
-
-    /// What blocks and indexes share. The rest is the write buffer, and the lists of pages.
-    pub fn pool(self) -> usize {
-        self.bytes.saturating_sub(self.write_buffer() + self.bytes / 256)
-    }
-
-    pub fn max_indexes(self) -> usize {
-        self.bytes / 2
-    }
-
-    /// What one eviction writes. A writer that finds memory full waits for this much.
-    pub fn eviction_batch(self) -> usize {
-        (self.bytes / 64).clamp((self.bytes / 2).min(4 << 20), 64 << 20)
-    }
-
-    /// What is kept free of `limit` bytes, so that spills of this size seldom wait for an eviction.
-    pub fn headroom(limit: usize, spill: usize) -> usize {
-        (2 * spill).clamp(limit / 64, limit / 8)
-    }
-
-    /// Whether a spill is worth evicting other blocks from `limit` bytes. A larger one would gain too little from
-    /// being merged with others, so it is kept only if there is `free` room, and is otherwise written by its task.
-    pub fn admits(limit: usize, free: usize, spill: usize, buckets: usize) -> bool {
-        spill + buckets * Self::PAGE_BYTES <= free.max(limit / 4)
-    }
-
-    /// For the planner: the size of a read of one bucket, on a worker that holds this many spills of this size.
-    pub fn read_size(self, spills: f64, spill: f64, buckets: f64) -> f64 {
-        let indexes = (spills * buckets) as usize * Self::INDEX_BYTES_PER_BLOCK;
-        let limit = self.pool().saturating_sub(indexes);
-        let are_merged =
-            indexes <= self.max_indexes() && Self::admits(limit, 0, spill as usize, buckets as usize);
-        (if are_merged { (2.0 * limit as f64).min(spills * spill).max(spill) } else { spill }) / buckets
     }
 }
