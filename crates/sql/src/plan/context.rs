@@ -200,6 +200,9 @@ impl TypePlanner for TypeNames {
                     _ => return Ok(None),
                 }
             }
+            ast::DataType::Array(_) | ast::DataType::Struct(..) | ast::DataType::Map(..) => {
+                return datafusion_common::not_impl_err!("the nested type {name}");
+            }
             ast::DataType::HugeInt => DataType::Decimal128(38, 0),
             ast::DataType::UTinyInt => DataType::UInt8,
             ast::DataType::USmallInt => DataType::UInt16,

@@ -71,8 +71,23 @@ fn sql_that_cannot_run_and_paths_that_lead_nowhere() {
     bench.check("SELECT count(*) FROM t JOIN t AS u USING (k)", "in", INVALID, &["oin", "not supported"]);
     bench.check("SELECT sum(k) OVER () FROM t", "in", INVALID, &["indow", "not supported"]);
     bench.check("SELECT sum(weight) FROM t", "in", INVALID, &["weight"]);
+    bench.check(
+        "SELECT count(*) FROM t WHERE CAST(k AS INT[]) IS NULL",
+        "in",
+        INVALID,
+        &["INT[]", "not supported"],
+    );
     bench.check(EACH_KEY, "in/nowhere", INVALID, &["in/nowhere does not exist"]);
     bench.check(EACH_KEY, "in/*.csv", INVALID, &["no Parquet or CSV file matches", "in/*.csv"]);
+}
+
+#[test]
+fn a_nested_column_is_refused_by_name() {
+    let bench = Bench::start();
+    let path = bench.cluster.path("in/nested.parquet");
+    crate::common::duckdb(&format!("COPY (SELECT {{'a': 1}} AS point) TO '{path}'"));
+    let sql = "SELECT count(*) FROM t WHERE point IS NULL";
+    bench.check(sql, "in/nested.parquet", INVALID, &["point", "not supported"]);
 }
 
 #[test]
