@@ -7,7 +7,7 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
-use parquet::data_type::{ByteArray, ByteArrayType, DataType as ParquetType, Int96, Int96Type};
+use parquet::data_type::{ByteArray, ByteArrayType, DataType as ParquetType, Int64Type, Int96, Int96Type};
 use parquet::file::properties::{
     EnabledStatistics, WriterProperties, WriterPropertiesBuilder, WriterVersion,
 };
@@ -45,6 +45,11 @@ pub fn files() -> Vec<Vec<u8>> {
             ));
         }
     }
+    // The vectorized Snappy decoder starts only on a page of some hundreds of compressed bytes.
+    let numbers = Vec::from_iter((0..400).map(|row: i64| row * row % 311 * 1_000_003));
+    let snappy =
+        WriterProperties::builder().set_dictionary_enabled(false).set_compression(Compression::SNAPPY);
+    files.push(one_column::<Int64Type>("required int64 c0", &numbers, snappy));
     files
 }
 
