@@ -46,6 +46,8 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Looking for cliffs](cliffs.md) | Memory for large dictionaries, a sort in many tasks, and a staggered sample | `42c1ff0` |
 | [Keys chosen to collide](hash-flooding.md) | Random seeds, and a hash in which no keys collide under every seed | `e068e58` |
 | [Thirty-two tasks in one process](many-slots.md) | Reuse finished tasks' pages | `c671a7a` |
+| [Keeping a task's pages for the next task](spare-pages.md) | A free list inside the executor's limit, which never raises its peak | `486f1fa` |
+| [The size of a query's own cluster](default-size.md) | One worker, with all the cores and most of the free memory | `4daa450` |
 
 ## Reading and writing
 
@@ -61,6 +63,9 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Pruning, Hive's folders and Spark's timestamps](pruning.md) | Run the filter's own code on the bounds | `f85f17f` |
 | [A narrow filter that statistics cannot prune](late-materialization.md) | Decode the filter's columns first, and skip the others' pages | `dd297ae` |
 | [Decoding Spark's files](decoding-spark-files.md) | One zstd call a page, loops for the usual case, and less for each file | `8470aa4` |
+| [Decoding Snappy with AVX2](snappy.md) | Decode every byte as a tag, and follow two elements with each load | `1fcd4cf` |
+| [Many small files](small-files.md) | The client's planning took as long as the job | `b04cc13` |
+| [The map's waits for the disk](waiting-for-the-disk.md) | Four reads in flight for each scan, and the next file's footer early | `6b87802` |
 | [Saving a large result](saving-results.md) | Send its copies while it is written | `f328802` |
 | [Whole output with no rename](output-to-s3.md) | One owner for the folder, and `_SUCCESS` last | `f85f17f` |
 

@@ -16,5 +16,5 @@
 The changes were timed together, on a busy machine. A thousand small partitions went from 3.3 to 2.3 CPU seconds in the workers, and
 from 0.85 to 0.26 in the client. The rollup with UUID ids went from 33 to 29.
 
-**Left.** The client still reads every footer before the job, so that files that disagree are refused at once. A worker with one
-slot maps fresh buffers for each file, which is about 15% of its time on small files.
+**Left.** The client still reads every footer before the job, so that files that disagree are refused at once.
+See [small files](small-files.md) for what came later.
