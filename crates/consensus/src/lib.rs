@@ -215,6 +215,19 @@ impl Consensus {
         })
     }
 
+    /// Says whether work is waiting on the leader, which is then replaced sooner if it falls silent. Every worker
+    /// should derive this from the replicated state, so that all agree.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        if let Phase::Seated(replica) = &mut self.phase {
+            replica.is_busy = is_busy;
+        }
+    }
+
+    /// At a leader that has just been elected, its predecessor, unless that one handed over.
+    pub fn silent_predecessor(&self) -> Option<WorkerId> {
+        self.replica()?.silent_leader()
+    }
+
     /// Takes a snapshot if one is needed. `encode` gives the state with every event so far applied.
     pub fn compact_if_due(&mut self, now: Duration, encode: impl FnOnce() -> Bytes) {
         if let Phase::Seated(replica) = &mut self.phase

@@ -177,6 +177,7 @@ impl Control {
             }
         }
         let cx = &mut self.cx;
+        cx.consensus.set_busy(cx.catalog.jobs.all_open().next().is_some());
         cx.consensus.compact_if_due(cx.now, || encode(&cx.catalog));
         while let Some(transmit) = cx.consensus.poll_transmit() {
             cx.act(Action::Send { to: transmit.to, message: Message(Kind::Consensus(transmit.message)) });

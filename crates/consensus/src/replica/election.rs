@@ -6,6 +6,10 @@
 //!
 //! With a bare majority alive, only the longest log can win, and its own turn may be minutes away.
 //! So a candidate that is getting nowhere asks a worker that refused it to stand.
+//!
+//! While work waits on the leader, it sends heartbeats twice as often, and is replaced after half the silence.
+//! That applies only at workers whose heartbeats have lately been on time, and an election takes a majority of
+//! them. So a leader or a network that is overloaded gets the full [`LEASE`] again.
 
 use std::time::Duration;
 
@@ -18,6 +22,11 @@ use super::{EXPIRY, LEASE, Replica};
 use crate::message::Says;
 use crate::saved::Position;
 
+/// The election timeout while work waits on the leader, and heartbeats are on time.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a gap this long between heartbeats, [`BUSY_TIMEOUT`] is not used for [`CAUTION_PERIOD`].
+const LATE_HEARTBEAT: Duration = Duration::from_millis(700);
+const CAUTION_PERIOD: Duration = Duration::from_secs(30);
 const WINDOW_PER_WORKER: Duration = Duration::from_millis(200);
 /// Lets the leases of workers that heard the last heartbeat a little later run out too.
 const LEASE_MARGIN: Duration = Duration::from_millis(100);
@@ -32,6 +41,10 @@ pub(super) struct Election {
     /// When a leader was last heard, and its term.
     led_at: Duration,
     led_term: u64,
+    last_leader: Option<WorkerId>,
+    /// After this much silence, this worker helps to replace that leader.
+    timeout: Duration,
+    cautious_until: Duration,
     /// The term in which this worker is a candidate, and since when.
     candidacy: Option<(u64, Duration)>,
     refuser: Option<(WorkerId, Duration)>,
@@ -43,6 +56,9 @@ impl Election {
             stand_at: Duration::ZERO,
             led_at: Duration::ZERO,
             led_term: term,
+            last_leader: None,
+            timeout: LEASE,
+            cautious_until: Duration::ZERO,
             candidacy: None,
             refuser: None,
         }
@@ -80,10 +96,21 @@ impl Replica {
     }
 
     pub(super) fn note_leader(&mut self) {
+        if self.election.last_leader.is_some() && self.now >= self.election.led_at + LATE_HEARTBEAT {
+            self.election.cautious_until = self.now + CAUTION_PERIOD;
+        }
+        self.election.last_leader = self.has_leader().then_some(WorkerId(self.node.raft.leader_id));
         self.election.led_at = self.now;
         self.election.led_term = self.term();
         self.election.refuser = None;
-        self.stand_after(LEASE + LEASE_MARGIN);
+        let is_hurried = self.is_busy && self.now >= self.election.cautious_until;
+        self.election.timeout = if is_hurried { BUSY_TIMEOUT } else { LEASE };
+        self.stand_after(self.election.timeout + LEASE_MARGIN);
+    }
+
+    /// The last other worker that was heard leading, if it has since been silent for the election timeout.
+    pub fn silent_leader(&self) -> Option<WorkerId> {
+        self.election.last_leader.filter(|_| self.now >= self.election.led_at + self.election.timeout)
     }
 
     /// A worker that has just backed a candidate leaves it the time to win.
@@ -102,6 +129,10 @@ impl Replica {
 
     /// Says whether Raft may see this request for a vote.
     pub(super) fn consider_candidate(&mut self, request: &Message) -> bool {
+        // Until a candidate turns up, a worker keeps reporting to a leader that it has only stopped hearing.
+        if self.role() == StateRole::Follower && self.silent_leader().is_some() {
+            self.node.raft.leader_id = INVALID_ID;
+        }
         let admitted = self.trust.admits(Position { term: request.log_term, index: request.index });
         if !admitted && !self.has_leader() {
             self.ask(WorkerId(request.from));

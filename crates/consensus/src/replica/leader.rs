@@ -14,7 +14,7 @@ use tidewater_model::{Member, WorkerId};
 
 use super::membership::Wishes;
 use super::pace::Pace;
-use super::{EXPIRY, Replica, TICK};
+use super::{EXPIRY, HEARTBEAT_TICKS, Replica, TICK};
 use crate::{Event, MAX_COMMAND, ReadId, Refusal};
 
 /// A leader hands over once its disk has kept it this long from entries that others have committed.
@@ -110,6 +110,9 @@ impl Replica {
         // Ticks that were missed are not made up: peers would have had no time to answer them.
         leadership.tick_at = (leadership.tick_at + TICK).max(self.now + TICK / 2);
         self.node.tick();
+        if self.is_busy && self.node.raft.heartbeat_elapsed() == HEARTBEAT_TICKS as usize / 2 {
+            self.node.ping();
+        }
         let (waited, log) = (self.disk.waited(self.now), &self.node.raft.raft_log);
         if waited >= EXPIRY {
             self.stand_down();

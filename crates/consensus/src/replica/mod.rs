@@ -38,7 +38,8 @@ use crate::{Config, Event, MAX_COMMAND, Output, Roster, Write};
 const TICK: Duration = Duration::from_millis(100);
 const HEARTBEAT_TICKS: u32 = 5;
 const LEASE_TICKS: u32 = 20;
-/// A worker that has heard from its leader this recently helps nobody to replace it.
+/// A worker follows a leader for this long after it last heard from it. See `election` for when it helps to
+/// replace that leader.
 const LEASE: Duration = TICK.saturating_mul(LEASE_TICKS);
 /// A candidacy is won, and an entry is committed, within this time or not by its author. So a vote
 /// or an acknowledgement is of no use to anyone this long after it was given, which surveys rely on.
@@ -63,6 +64,7 @@ pub(crate) struct Replica {
     strangers: BTreeMap<WorkerId, String>,
     outbox: Vec<Transmit>,
     is_removed: bool,
+    pub is_busy: bool,
     events: Vec<Event>,
     disk: Disk,
     election: Election,
@@ -128,6 +130,7 @@ impl Replica {
             strangers: BTreeMap::new(),
             outbox: Vec::new(),
             is_removed: false,
+            is_busy: false,
             events: vec![Event::Joined(identity.id)],
             election: Election::new(ballot.term),
             leadership: None,

@@ -2,7 +2,8 @@
 //!
 //! A new leader knows only the catalog. It first *gathers*: every live worker reports as soon as it
 //! hears of the election, and tells what it has sealed. Gathering ends when all have, or after a moment
-//! if some have not, so the dead are not waited for. Those that report late are taken in as they come.
+//! if some have not. Neither a silent predecessor nor those that it had declared dead are waited for at all.
+//! Those that report late are taken in as they come.
 //!
 //! An event costs the leader work for the workers that it concerns, never for all of them. Only a tick,
 //! the start of a job and a change of members look at every worker.
@@ -198,6 +199,7 @@ impl Leader {
     /// Hands out tasks, ends the jobs that are done, and sends what is to be sent.
     pub fn flush(&mut self, cx: &mut Context) {
         if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
+            tracing::info!("has heard what the workers hold, and hands out tasks");
             self.jobs.follow_slow_workers(cx, &self.links);
             // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
             self.jobs.tick(cx, &self.links);

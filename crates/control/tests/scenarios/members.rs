@@ -3,7 +3,7 @@
 use tidewater_control::protocol::{Reply, Request, WorkerState};
 
 use crate::client::plan;
-use crate::world::{Disk, SECOND, World};
+use crate::world::{Disk, MS, SECOND, World};
 
 #[test]
 fn a_silent_worker_is_declared_dead_once_for_everyone() {
@@ -51,6 +51,34 @@ fn losing_the_leader_too_does_not_double_the_wait() {
         world.crash(at);
     }
     world.until(5 * SECOND, |world| world.deaths.len() == 2 * 5);
+}
+
+#[test]
+fn a_job_resumes_soon_after_its_leader_is_lost() {
+    let mut world = World::new(9);
+    world.cancels_at_once = true;
+    world.submit(plan(1000, 100, None));
+    world.pass(SECOND);
+    world.crash(world.leader().unwrap());
+    let election = world.until(10 * SECOND, |world| world.leader().is_some());
+    let before = world.started.len();
+    let gathering = world.until(SECOND, |world| world.started.len() > before);
+    assert!(election < 1600 * MS && gathering < 50 * MS, "{election:?} and {gathering:?}");
+}
+
+#[test]
+fn a_leader_that_has_been_late_is_given_longer() {
+    let mut world = World::new(9);
+    world.submit(plan(1000, 100, None));
+    world.pass(SECOND);
+    let leader = world.leader();
+    for pause in [750, 1600, 1600, 1600] {
+        world.machines[leader.unwrap()].is_paused = true;
+        world.pass(pause * MS);
+        world.machines[leader.unwrap()].is_paused = false;
+        world.pass(SECOND);
+        assert_eq!(world.leader(), leader);
+    }
 }
 
 #[test]

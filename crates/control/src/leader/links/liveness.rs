@@ -13,7 +13,7 @@ use crate::message::{Body, Order};
 
 /// A worker is dead when it has sent nothing, or acknowledged nothing, for this long.
 pub(super) const DEAD_AFTER: Duration = Duration::from_secs(3);
-/// The election has already taken most of [`DEAD_AFTER`], so a new leader allows only this much
+/// The election has already taken much of [`DEAD_AFTER`], so a new leader allows only this much
 /// beyond its gathering. If that proves hasty, the worker's sealed work is still taken when it reports.
 pub(super) const DEAD_AFTER_GATHERING: Duration = Duration::from_millis(700);
 /// A leader with reports still to read may be the cause of a silence, which then counts this much slower.

@@ -28,6 +28,8 @@ pub(super) struct Links {
     unheard: BTreeMap<WorkerId, Duration>,
     /// Those of them that the last leader had declared dead. They stay so to others until they speak.
     presumed_dead: BTreeSet<WorkerId>,
+    /// The last leader, if its silence caused the election.
+    predecessor: Option<WorkerId>,
     /// With when each was declared dead.
     down: BTreeMap<WorkerId, Duration>,
     /// Those of them that stopped in good order, and are expected back.
@@ -113,7 +115,12 @@ impl Links {
     pub fn new(cx: &Context, gathered_at: Duration, down: &BTreeSet<WorkerId>) -> Self {
         let unheard = cx.catalog.members.iter().map(|member| (member.id, gathered_at + DEAD_AFTER_GATHERING));
         let presumed_dead = down.iter().copied().filter(|&id| cx.catalog.members.get(id).is_some()).collect();
-        Self { unheard: unheard.collect(), presumed_dead, ..Self::default() }
+        Self {
+            unheard: unheard.collect(),
+            presumed_dead,
+            predecessor: cx.consensus.silent_predecessor(),
+            ..Self::default()
+        }
     }
 
     pub fn get(&self, worker: WorkerId) -> Option<&Link> {
@@ -148,8 +155,11 @@ impl Links {
         self.weight < MOST_UNACKNOWLEDGED_BYTES
     }
 
+    /// Whether every member has told what it holds, other than those that are probably dead.
     pub fn are_all_ready(&self) -> bool {
-        self.unheard.is_empty() && self.ready == self.sessions.len()
+        let is_probably_dead =
+            |&worker| self.presumed_dead.contains(&worker) || self.predecessor == Some(worker);
+        self.ready == self.sessions.len() && self.unheard.keys().all(is_probably_dead)
     }
 
     pub fn free_disk(&self, cx: &Context) -> ByteCount {
