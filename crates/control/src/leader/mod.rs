@@ -200,6 +200,7 @@ impl Leader {
     pub fn flush(&mut self, cx: &mut Context) {
         if self.gathering_until.take_if(|until| cx.awake >= *until || self.links.are_all_ready()).is_some() {
             tracing::info!("has heard what the workers hold, and hands out tasks");
+            self.jobs.end_gathering(cx, &self.links);
             self.jobs.follow_slow_workers(cx, &self.links);
             // Whoever has been waiting must hear how far the jobs have come, and not that they are new.
             self.jobs.tick(cx, &self.links);

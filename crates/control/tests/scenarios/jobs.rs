@@ -86,6 +86,20 @@ fn a_new_leader_keeps_the_sealed_work_and_does_not_wait_for_the_dead() {
     assert!(maps_started(&world, job) <= 115, "{}", maps_started(&world, job));
 }
 
+#[test]
+fn a_new_leader_keeps_the_files_of_the_result_whichever_holder_reports_first() {
+    let mut world = World::new(12);
+    let mut wide = plan(1, 100, Some("totals"));
+    wide.exchanges[0].ranges = 600;
+    let job = world.submit(wide);
+    world.pass(4 * SECOND);
+    world.crash(world.leader().unwrap());
+    world.finish(job);
+    let reduces = world.started.len() - maps_started(&world, job);
+    // Only what the leader itself wrote, and what was under way, is done again.
+    assert!(reduces <= 600 + 40 + 3 * 12, "{reduces}");
+}
+
 /// A job's time bound is measured by its age.
 #[test]
 fn a_job_keeps_ageing_through_restarts_of_every_worker() {

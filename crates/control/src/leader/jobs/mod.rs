@@ -48,6 +48,7 @@ pub(super) struct Jobs {
     /// Workers that may have room for a task, and a task to fill it.
     offers: BTreeSet<WorkerId>,
     queue_has_changed: bool,
+    has_gathered: bool,
     pub worker_lists: WorkerLists,
     pub exclusions: Exclusions,
     /// When a job ended, and the disk that will be free once its runs have been removed.
@@ -132,6 +133,19 @@ impl Jobs {
     pub fn adopt(&mut self, cx: &Context, links: &Links, worker: WorkerId, id: JobId, sealed: Sealed) {
         if let Some(open) = cx.catalog.jobs.open(id) {
             self.start(cx, links, open).schedule.adopt(worker, sealed, cx.awake);
+        }
+    }
+
+    /// Only now do the workers that have not reported count as lost. A file of a result is reported by its writer
+    /// alone, and would be given up if the holders of its other replicas were merely a moment later.
+    pub fn end_gathering(&mut self, cx: &Context, links: &Links) {
+        self.has_gathered = true;
+        for job in self.running.values_mut() {
+            for worker in mem::take(&mut job.unheard) {
+                if !links.get(worker).is_some_and(Link::is_up) {
+                    job.schedule.worker_lost(worker, cx.awake);
+                }
+            }
         }
     }
 
@@ -273,8 +287,12 @@ impl Jobs {
             for (file, holders) in cx.catalog.moved_input(id, &plan) {
                 schedule.file_moved(file, &holders, cx.awake);
             }
+            let mut unheard = Vec::new();
             for worker in cx.catalog.members.iter().map(|member| member.id) {
-                if !links.get(worker).is_some_and(Link::is_up) {
+                let is_up = links.get(worker).is_some_and(Link::is_up);
+                if !is_up && !self.has_gathered {
+                    unheard.push(worker);
+                } else if !is_up {
                     schedule.worker_lost(worker, cx.awake);
                 } else if takes_no_tasks(cx, worker) || links.is_stopping(worker) {
                     schedule.worker_draining(worker, cx.awake);
@@ -285,6 +303,7 @@ impl Jobs {
             crashes::replay(cx, open, &mut schedule);
             let mut job = Running {
                 schedule,
+                unheard,
                 accepted: open.accepted,
                 disk: open.job.disk,
                 attempts: 0,
@@ -294,7 +313,7 @@ impl Jobs {
                 next_recap: cx.awake,
                 timed_from: cx.age(id),
                 begun_before: Begun::default(),
- earlier_timeline: Timeline::default(),
+                earlier_timeline: Timeline::default(),
                 served_at: cx.awake,
                 starved_since: None,
                 slow_workers: Vec::new(),

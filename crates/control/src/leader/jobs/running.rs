@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_model::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport};
+use tidewater_model::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
 use tidewater_schedule::{Finished, Schedule};
 
 use super::saves;
@@ -16,6 +16,8 @@ use crate::protocol::Version;
 
 pub(super) struct Running {
     pub schedule: Schedule,
+    /// While a new leader gathers, the members that had not reported when the schedule was made.
+    pub unheard: Vec<WorkerId>,
     pub accepted: Version,
     pub disk: ByteCount,
     pub attempts: usize,
