@@ -154,13 +154,16 @@ impl World {
         self.scenario.weather == Weather::Storm && !self.troubles.are_over
     }
 
-    /// Whether a fault may have kept this worker from answering the leader at any time since then.
+    /// Whether a fault may have kept this worker from answering whoever led at any time since then.
     pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
         let (at, leader) = (self.homes[&worker], self.leader().map(|(at, _)| at));
+        // A leader can decide something that only its successor commits.
+        let replaced_since = self.elections.windows(2).filter(|pair| pair[1].0 > time).map(|pair| pair[0].1);
         self.scenario.poison.is_some()
             || self.troubles.silences.iter().any(|Silence { silenced, towards, ended }| {
-                let is_felt =
-                    towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| deaf.contains(&leader));
+                let is_felt = towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| {
+                    replaced_since.clone().chain([leader]).any(|it| deaf.contains(&it))
+                });
                 is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
             })
     }

@@ -307,6 +307,7 @@ impl World {
         }
         self.check_trust(at);
         if after != before && after.1.is_some() && after.1 == id {
+            self.elections.push((now, at));
             self.note("elections", format_args!("machine {at} leads term {}", after.0));
         }
     }

@@ -41,6 +41,8 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// Where each id that was ever given lived.
     pub homes: BTreeMap<WorkerId, usize>,
+    /// When each leader was elected, and its machine.
+    pub elections: Vec<(Duration, usize)>,
     pub network: Network,
     pub troubles: Troubles,
     pub ledger: Ledger,
@@ -67,6 +69,7 @@ impl World {
             random: SmallRng::seed_from_u64(!scenario.seed),
             machines: Vec::new(),
             homes: BTreeMap::new(),
+            elections: Vec::new(),
             network: Network::default(),
             troubles: Troubles::default(),
             ledger: Ledger::default(),
