@@ -248,9 +248,13 @@ impl LocalCluster {
         let _turn = take_turn(&self.folder)?;
         let running = kill(&self.slots())?;
         // A supervisor may have been about to restart a worker, or may just have done so.
-        while let Some(supervisor) = process::kill_holder(&self.supervisors_lock())?
-            && process::await_end(supervisor, DYING)?
-        {}
+        while process::holder(&self.supervisors_lock()).is_some() {
+            if let Some(supervisor) = process::kill_holder(&self.supervisors_lock())?
+                && !process::await_end(&supervisor, DYING)?
+            {
+                break;
+            }
+        }
         kill(&self.slots())?;
         if let Some(cluster) = self.id() {
             remove_restart_markers(DEFAULT_RUNTIME_DIR.as_ref(), cluster);
@@ -354,12 +358,13 @@ fn take_turn(folder: &Path) -> Result<File> {
 /// Says how many were running. All are signalled before any is waited for, so that none spends effort on
 /// the others' deaths.
 fn kill(slots: &[Slot]) -> Result<usize> {
+    tidewater_machine::process::raise_open_file_limit();
     let mut dying = Vec::new();
     for slot in slots {
-        dying.extend(process::kill_holder(&slot.lock)?.map(|pid| (pid, &slot.address)));
+        dying.extend(process::kill_holder(&slot.lock)?.map(|handle| (handle, &slot.address)));
     }
-    for &(pid, address) in &dying {
-        if !process::await_end(pid, DYING)? {
+    for (handle, address) in &dying {
+        if !process::await_end(handle, DYING)? {
             let message = format!("the worker at {address} was killed, but is still there after {DYING:?}");
             return Err(Failure::new(FailureKind::Faults, message).into());
         }

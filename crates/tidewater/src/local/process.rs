@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
 use rustix::process::{self, FlockType, Pid, PidfdFlags, Signal};
 
 /// Takes the lock until the file is closed or the process ends.
@@ -37,30 +38,28 @@ pub fn is_frozen(pid: Pid) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("State:\tT"))
 }
 
-/// Kills the lock's holder, frozen or not, and gives its pid.
-pub fn kill_holder(lock: &Path) -> io::Result<Option<Pid>> {
+/// Kills the lock's holder, frozen or not, and gives a handle to it.
+pub fn kill_holder(lock: &Path) -> io::Result<Option<OwnedFd>> {
     let Some(pid) = holder(lock) else { return Ok(None) };
     // The handle names one process for good. If that pid holds the lock still, it is the right one.
-    if let Some(handle) = handle_of(pid)?.filter(|_| holder(lock) == Some(pid)) {
-        match process::pidfd_send_signal(&handle, Signal::KILL) {
-            Err(rustix::io::Errno::SRCH) => {}
-            sent => sent?,
-        }
+    let Some(handle) = handle_of(pid)?.filter(|_| holder(lock) == Some(pid)) else { return Ok(None) };
+    match process::pidfd_send_signal(&handle, Signal::KILL) {
+        Ok(()) | Err(Errno::SRCH) => Ok(Some(handle)),
+        Err(error) => Err(error.into()),
     }
-    Ok(Some(pid))
 }
 
-/// Says whether the process was gone within `patience`. It loses its lock before its port and folder.
-pub fn await_end(pid: Pid, patience: Duration) -> io::Result<bool> {
-    let Some(handle) = handle_of(pid)? else { return Ok(true) };
-    let patience = Timespec::try_from(patience).map_err(io::Error::other)?;
-    Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&handle, PollFlags::IN)], Some(&patience)))? > 0)
+/// Says whether the process was gone within `timeout`. It loses its lock before its port and folder.
+pub fn await_end(handle: &OwnedFd, timeout: Duration) -> io::Result<bool> {
+    let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+    Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(handle, PollFlags::IN)], Some(&timeout)))? > 0)
 }
 
-fn handle_of(pid: Pid) -> io::Result<Option<OwnedFd>> {
+pub fn handle_of(pid: Pid) -> io::Result<Option<OwnedFd>> {
     match process::pidfd_open(pid, PidfdFlags::empty()) {
-        // Older kernels say that a process which is just being reaped is invalid.
-        Err(rustix::io::Errno::SRCH | rustix::io::Errno::INVAL) => Ok(None),
+        // Older kernels say that a process which is just being reaped is invalid, and a pid may have passed
+        // to another process's thread.
+        Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => Ok(None),
         opened => Ok(Some(opened?)),
     }
 }

@@ -74,7 +74,9 @@ impl Started {
         slots.retain(|slot| self.workers.contains_key(&slot.number));
         let _ = kill(&slots);
         for mut supervisor in self.supervisors.drain(..) {
-            let _ = process::await_end(Pid::from_child(&supervisor), REAP_TIMEOUT);
+            if let Ok(Some(handle)) = process::handle_of(Pid::from_child(&supervisor)) {
+                let _ = process::await_end(&handle, REAP_TIMEOUT);
+            }
             // Any worker that it has started since dies with it.
             let _ = supervisor.kill();
             let _ = supervisor.wait();
