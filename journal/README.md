@@ -78,6 +78,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [How the leader and its workers talk](sessions.md) | One numbered channel each way | `8d7be58` |
 | [Slow machines](slow-machines.md) | Compare work per busy second, do without the outlier, and probe it until it recovers | `c6f5016` |
 | [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
+| [What losing the leader costs](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
 | [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when waiting costs more | `55cfb5b` |
 | [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
 | [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker | `29f5685` |

@@ -14,6 +14,7 @@ worker. The earliest of N such draws comes about 0.2 s in, at any size. A candid
 has not won in 150 ms asks the refuser to stand, which walks up to the longest log. It does not give up
 its own candidacy, since the refuser may be unable to reach a majority. The time left to a candidate
 doubles with each term that has no leader, so disks that take 1.5 s a write still elect.
+While a job is open it now [stands a second sooner](losing-the-leader.md).
 
 `raft-rs` draws its timeouts from the thread's generator, which would spoil replay. Followers are
 therefore never ticked: their timers are ours, and the library ticks only while it leads.
