@@ -40,10 +40,10 @@ impl Job {
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
     pub fn buckets(&self, exchange: usize, level: usize, ranges: Option<Ranges>) -> Buckets {
         let shape = &self.plan.exchanges[exchange];
-        let of = shape
-            .merges
-            .get(level)
-            .map_or(shape.ranges * self.program.exchanges[exchange].buckets_per_range, |level| level.parts);
+        let of = match level < shape.merges.len() {
+            true => shape.level_buckets(level),
+            false => shape.ranges * self.program.exchanges[exchange].buckets_per_range,
+        };
         let bucket = |range: u32| (u64::from(range) * u64::from(of) / u64::from(shape.ranges)) as u32;
         Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
     }
@@ -129,7 +129,8 @@ impl<'a> Attempt<'a> {
         const RANGES_AHEAD: u32 = 32;
         let ranges = self.task.ranges;
         let shape = &self.job.plan.exchanges[exchange];
-        if self.task.fragment.is_some() {
+        // It is not known here where the runs of a fragment or of an unequal part end.
+        if self.task.fragment.is_some() || shape.merges_on_reducers {
             let (Buckets { span, .. }, _) = self.input_buckets(exchange, shape.merges.len());
             return self.services.input_stats(span.clone(), span.end);
         }

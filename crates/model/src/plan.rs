@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteCount, Hottest, Input, Ranges, StageId};
+use crate::{ByteCount, Hottest, Input, StageId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobPlan {
@@ -64,7 +64,7 @@ pub struct Exchange {
 /// A level of merge tasks. Each reads one part of a batch of runs, and seals one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Level {
-    /// The hash space is cut into this many equal parts here. A multiple of the level before's.
+    /// The hash space is cut into this many parts here. A multiple of the level before's.
     pub parts: u32,
     /// A merge reads from about this many workers. In a grid, that is the length of a row.
     pub fan_in: u32,
@@ -73,10 +73,15 @@ pub struct Level {
 }
 
 impl Exchange {
-    /// The ranges in one part of a merge level.
-    pub fn part(&self, level: usize, part: u32) -> Ranges {
-        let width = self.ranges / self.merges[level].parts;
-        Ranges { start: part * width, end: (part + 1) * width }
+    /// The leader can make the parts of a reduce-side merge unequal, in steps of this fraction of an equal part.
+    pub const BUCKETS_PER_UNEQUAL_PART: u32 = 4;
+
+    /// The buckets of the runs that one merge level reads. Each part is one, or if its ranges allow it in a
+    /// reduce-side merge, several.
+    pub fn level_buckets(&self, level: usize) -> u32 {
+        let parts = self.merges[level].parts;
+        let finer = parts.saturating_mul(Self::BUCKETS_PER_UNEQUAL_PART);
+        if self.merges_on_reducers && self.ranges.is_multiple_of(finer) { finer } else { parts }
     }
 
     /// How many times a record may cross the network.

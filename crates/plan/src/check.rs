@@ -70,12 +70,13 @@ impl Program {
                 .and_then(|count| count.checked_mul(sub_buckets))
                 .unwrap_or(0);
             let parts = shape.merges.last().map_or(1, |level| level.parts);
-            let fits = u64::from(parts.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;
+            let merged = shape.merges.len().checked_sub(1).map_or(1, |level| shape.level_buckets(level));
+            let fits = u64::from(merged.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;
             require(buckets > 0 && fits, "an exchange has no buckets, or too many for a worker")?;
         }
         let first = &plan.exchanges[0];
         let reduce_buckets = first.ranges * self.exchanges[0].buckets_per_range;
-        let map_buckets = u64::from(first.merges.first().map_or(reduce_buckets, |level| level.parts));
+        let map_buckets = u64::from(first.merges.first().map_or(reduce_buckets, |_| first.level_buckets(0)));
         let max_sub_buckets =
             (task_memory.0 / TASK_BYTES_PER_BUCKET).min(u32::MAX.into()) / map_buckets.max(1);
         let fits = (1..=max_sub_buckets.max(1)).contains(&self.map_sub_buckets.into());

@@ -137,7 +137,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     let first = &shaped[0];
     let reduce_buckets = first.exchange.ranges * first.program.buckets_per_range;
     program.subdivide_map_buckets(
-        first.exchange.merges.first().map_or(reduce_buckets, |level| level.parts),
+        first.exchange.merges.first().map_or(reduce_buckets, |_| first.exchange.level_buckets(0)),
         sample.rows / f64::from(splits.max(1)),
         first.flow.parts.iter().filter(|part| part.spread.is_none()).map(|part| part.record_bytes).sum(),
     );

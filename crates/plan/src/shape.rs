@@ -412,7 +412,10 @@ impl<'a> Planner<'a> {
         let level = Level { parts, fan_in, batch_pieces: (f64::from(pieces) / batches).ceil() as u32 };
 
         let merged = self.merged(input, batches, parts);
-        let ranges = self.ranges_for(merged.bytes, 1.0).next_multiple_of(parts);
+        let wanted_ranges = self.ranges_for(merged.bytes, 1.0);
+        // With enough ranges, the leader can size each part by its owner's speed.
+        let finer = parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
+        let ranges = wanted_ranges.next_multiple_of(if wanted_ranges >= finer { finer } else { parts });
         let (buckets_per_range, is_one_pass) = self.buckets_for(merged, ranges, parts);
         let sub_buckets =
             if is_one_pass { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_model::{AttemptId, Coverage, Sealed};
+use tidewater_model::{AttemptId, Coverage, Ranges, Sealed};
 
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskId, TaskState};
@@ -23,7 +23,7 @@ pub struct Adoption {
 
 #[derive(Debug, PartialEq, Eq)]
 struct Candidate {
-    slice: u32,
+    ranges: Ranges,
     holder: WorkerIdx,
     attempt: AttemptId,
     run_bytes: u64,
@@ -55,10 +55,14 @@ impl Adoption {
         let is_usable = is_from_earlier_term && execution.workers[holder].state.serves_runs();
         let merge =
             graph.stages().get(stage).filter(|it| is_usable && it.is_merge() && !execution.has_started);
-        if let Some((width, part)) = merge.and_then(|it| Some((it.width, it.part_named(sealed.ranges)?))) {
+        let ranges = sealed.ranges;
+        if let Some(merge) = merge.filter(|it| ranges.start < ranges.end && ranges.end <= it.ranges) {
             let run_bytes = sealed.stats.run_bytes.0;
-            let run = Candidate { slice: part % width, holder, attempt: sealed.attempt, run_bytes };
-            let runs = self.candidates.entry((stage, part / width, sealed.covers.clone())).or_default();
+            let run = Candidate { ranges, holder, attempt: sealed.attempt, run_bytes };
+            let runs = self
+                .candidates
+                .entry((stage, ranges.start / merge.ranges_per_batch(), sealed.covers.clone()))
+                .or_default();
             if runs.contains(&run) {
                 return Verdict::Ignore;
             }
@@ -72,10 +76,10 @@ impl Adoption {
         }
     }
 
-    /// The slice and the holder of each of a stage's candidates.
-    pub fn merged_runs(&self, stage: usize) -> impl Iterator<Item = (u32, WorkerIdx)> + '_ {
+    /// The ranges and the holder of each of a stage's candidates.
+    pub fn merged_runs(&self, stage: usize) -> impl Iterator<Item = (Ranges, WorkerIdx)> + '_ {
         let runs = self.candidates.iter().filter(move |(key, _)| key.0 == stage).flat_map(|(_, runs)| runs);
-        runs.map(|run| (run.slice, run.holder))
+        runs.map(|run| (run.ranges, run.holder))
     }
 
     pub fn forget_holder(&mut self, holder: WorkerIdx) {
@@ -117,9 +121,12 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
         graph[stage].batches[batch as usize].closed = true;
         batch
     });
+    let width = execution.graph[stage].width;
     for run in runs {
         let graph = &execution.graph;
-        let task = batch.map(|batch| TaskId::whole(stage, batch * graph[stage].width + run.slice));
+        let task = batch
+            .zip(graph[stage].part_named(run.ranges))
+            .map(|(batch, part)| TaskId::whole(stage, batch * width + part % width));
         match task.filter(|&task| graph.state(task) != TaskState::Done).zip(graph.age_of(run.attempt)) {
             Some((task, age)) => {
                 execution.mark_done(task, run.holder, run.attempt.serial, age);

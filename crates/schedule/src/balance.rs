@@ -17,9 +17,6 @@ use crate::workers::{WorkerIdx, Workers};
 const MIN_BACKLOG_FOR_REMOTE_MAP: f64 = 4.0;
 /// With less than this left, a column's own members start its last tasks about as soon as a remote worker.
 const MIN_BACKLOG_FOR_REMOTE_REDUCE: f64 = 0.5;
-/// After a reduce-side merge, a remote task sends its rows a second time, which can cost their owner as much
-/// as reducing them. So the owner is helped only while it has more than this share of its tasks left.
-const MIN_SHARE_LEFT_FOR_SECOND_HOP: f64 = 0.5;
 /// A fast worker stops reducing when it has received this many times what the median worker will.
 const MAX_RECEIVED_OVER_MEDIAN: f64 = 1.35;
 /// While the median is below this, an uneven share costs nothing that is worth waiting for.
@@ -105,7 +102,7 @@ impl LoadBalancer {
         if stage.is_map() || group.running == 0 || self.median_received < MIN_BYTES_TO_BALANCE.0 {
             return false;
         }
-        let range_bytes = (stage.batches[membership.group as usize].bytes / u64::from(stage.width)) as f64;
+        let range_bytes = stage.input_bytes(stage.tasks_of(membership.group).start) as f64;
         let median = self.median_received as f64 + range_bytes * (group.tasks_per_slot() + 1.0);
         let own = worker.received.0 as f64 + range_bytes * (worker.attempts.len() + 1) as f64;
         own / f64::from(worker.slots) > median * MAX_RECEIVED_OVER_MEDIAN
@@ -127,7 +124,7 @@ pub fn take_remote_task(
     execution.clear_remote_group(worker);
     let stays = match stage {
         0 => needs_remote_workers(execution, stage, group, now),
-        _ if execution.graph[stage - 1].is_reduce_side => {
+        _ if execution.graph.stays_with_owners(stage) => {
             stage < open_stages && needs_remote_workers(execution, stage, group, now)
         }
         _ => stage < open_stages && !is_throttled(execution, stage, group),
@@ -186,10 +183,8 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
         true => target.workers().all(is_behind),
         false => !tasks.is_merge() && target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
     };
-    let is_worth_a_hop = tasks.is_map()
-        || !execution.graph[stage - 1].is_reduce_side
-        || f64::from(target.ready) > f64::from(tasks.width) * MIN_SHARE_LEFT_FOR_SECOND_HOP;
-    (is_overloaded && is_worth_a_hop) || are_all_members_absent(execution, stage, group, now)
+    (is_overloaded && !execution.graph.stays_with_owners(stage))
+        || are_all_members_absent(execution, stage, group, now)
 }
 
 fn are_all_members_absent(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {

@@ -103,14 +103,17 @@ impl Dispatcher<'_> {
 
     /// With `can_wait`, a merge whose sources are very busy is left for later.
     fn take_merge(&mut self, stage: usize, can_wait: bool) -> Option<TaskId> {
-        let tasks = Some(&mut self.execution.graph[stage]).filter(|tasks| tasks.is_merge())?;
+        let execution = &*self.execution;
+        let has_producers_left = || execution.backlog(self.worker, stage - 1) > 0.0;
+        if !execution.graph[stage].is_merge()
+            || (can_wait && execution.graph.awaits_last_wave(stage) && has_producers_left())
+        {
+            return None;
+        }
+        let tasks = &mut self.execution.graph[stage];
         let index = self.execution.workers[self.worker].memberships_in(stage).find_map(|membership| {
             let group = membership.group as usize;
-            let own = match tasks.is_reduce_side {
-                true => tasks.pop_least_contended(membership.member, can_wait),
-                false => tasks.pop(group, QueueKind::Member(membership.member)),
-            };
-            own.or_else(|| tasks.pop(group, QueueKind::Shared))
+            tasks.pop_own_merge(membership, can_wait).or_else(|| tasks.pop(group, QueueKind::Shared))
         })?;
         Some(TaskId::whole(stage, index))
     }
@@ -193,9 +196,7 @@ impl Dispatcher<'_> {
         let victim = group.busiest_member(|member: &MemberQueue| {
             let worker = &workers[member.worker];
             !worker.attempts.is_empty() || self.now > worker.seen_at
-        })?;
-        // A stolen merge of a reduce-side merge sends its rows twice, so its owner must be over a wave behind.
-        let waiting = group.members[victim as usize].queue.len() as usize;
-        (!graph[stage].is_reduce_side || waiting > graph[stage].source_sets() + 1).then_some(victim)
+        });
+        victim.filter(|_| !graph.stays_with_owners(stage))
     }
 }

@@ -14,7 +14,7 @@ use tidewater_model::{FileId, InputFile, Location, WorkerId};
 use crate::adoption::Adoption;
 use crate::compact::{TaskQueue, mix};
 use crate::execution::Execution;
-use crate::graph::{LocalityGroup, MemberQueue, Membership, QueueKind, TaskState, assign_parts};
+use crate::graph::{LocalityGroup, MemberQueue, Membership, QueueKind, TaskState};
 use crate::job::Job;
 use crate::workers::WorkerIdx;
 
@@ -56,6 +56,7 @@ impl Layout {
             if !execution.graph[stage - 1].is_merge() {
                 teams = vec![everyone.clone()];
             }
+            execution.graph.restore_parts(stage, adoption.merged_runs(stage).map(|(ranges, _)| ranges));
             teams = form_stage_groups(execution, adoption, stage, &teams);
         }
         order.iter().for_each(|&worker| self.add_worker(execution, worker));
@@ -176,15 +177,11 @@ fn form_stage_groups(
     stage: usize,
     teams: &[Vec<TeamMember>],
 ) -> Vec<Vec<TeamMember>> {
-    let fan_in = execution.graph[stage].fan_in as usize;
     let is_merge = execution.graph[stage].is_merge();
-    let is_reduce_side = execution.graph[stage].is_reduce_side;
     let width = if is_merge { execution.graph[stage].width as usize } else { 0 };
     let mut next_teams = vec![Vec::new(); teams.len() * width];
     for (part, team) in teams.iter().enumerate() {
-        // Rounding down makes rows a little long. In a row that is too short, some would own two slices.
-        let rows = if width > 1 { team.len() / fan_in } else { team.len().div_ceil(fan_in) }.max(1);
-        let rows = if is_reduce_side { 1 } else { rows };
+        let rows = execution.graph[stage].rows_for(team.len());
         for row in 0..rows {
             let group = execution.graph[stage].groups.len();
             let open_batches = vec![(!is_merge).then_some(part as u32); execution.graph[stage].source_sets()];
@@ -199,12 +196,10 @@ fn form_stage_groups(
                     execution.graph[stage - 1].groups[previous].next_groups[slice] = group as u32;
                 }
             }
+            let owners =
+                is_merge.then(|| execution.graph[stage].owners_in(group, adoption.merged_runs(stage)));
             let formed = &mut execution.graph[stage].groups[group];
-            let members = formed.members.len().max(1);
-            formed.owners = match is_reduce_side {
-                true => assign_parts(width as u32, &formed.members, adoption.merged_runs(stage)),
-                false => (0..width).map(|slice| ((slice + group) % width % members) as u32).collect(),
-            };
+            formed.owners = owners.unwrap_or_default();
             formed.next_groups = vec![0; width];
             for (slice, &owner) in formed.owners.iter().enumerate() {
                 let worker = formed.members.get(owner as usize).map(|member| member.worker);

@@ -438,6 +438,7 @@ impl Schedule {
             true => metrics.record_fragment_end(now),
             false => metrics.record_task_time(task.index, worker, took, now),
         }
+        execution.graph.record_speed(task, worker, sealed.stats.run_bytes.0, took);
         let stuck = speculation::stuck_runners(execution, task, took, now);
         execution.workers[worker].reset_backoff();
         let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));

@@ -93,7 +93,7 @@ impl Costs {
                 _ if graph.is_repartition(task) => f64::from(graph.state(task.parent()) == TaskState::Split),
                 Some(batch) => {
                     let readers = &graph[stage + 1];
-                    f64::from(readers.batches[batch as usize].wanted) / f64::from(readers.width)
+                    f64::from(readers.batches[batch as usize].wanted) / readers.tasks_of(batch).len() as f64
                 }
                 None => 1.0,
             };

@@ -123,7 +123,12 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId) -> Option<u
     let idle =
         worthwhile(execution.usable_slots().saturating_sub((busy + graph.ready_fragments().len()) as u32))?;
     let ready: u32 = graph.stages().iter().flat_map(|stage| &stage.groups).map(|group| group.ready).sum();
-    let by_slots = worthwhile(idle / ready)?;
+    // The stage's other tasks will want slots too, even if they cannot start yet.
+    let has_begun = |&other: &TaskId| other.stage == task.stage && !other.is_fragment();
+    let split = graph.split_tasks().filter(|&other| graph.state(other) == TaskState::Split);
+    let begun = execution.working_attempts().chain(split).filter(has_begun).count() as u32;
+    let to_begin = stage.batches.iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(begun);
+    let by_slots = worthwhile(idle / ready.max(to_begin))?;
     // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.
     let by_holders = worthwhile(execution.inputs_of(task).source_count() as u32)?;
     Some(by_time.min(by_slots).min(by_holders).min(MAX_FRAGMENTS_FOR_IDLE_SLOTS))

@@ -204,7 +204,13 @@ impl Hand {
                 let ranges = Ranges::all(plan.exchanges.get(exchange + 1).map_or(0, |next| next.ranges));
                 run = Run { ranges, content, ..run };
             }
-            Stage::Merge { .. } | Stage::Reduce { .. } => {}
+            Stage::Merge { exchange, level } => {
+                let shape = &plan.exchanges[exchange];
+                if task.ranges.count() * shape.merges[level].parts != shape.ranges {
+                    self.sim.world().note("merges of unequal parts", task.attempt);
+                }
+            }
+            Stage::Reduce { .. } => {}
         }
         self.count_fragment(task);
         let mut files = Vec::new();

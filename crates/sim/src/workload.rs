@@ -87,9 +87,18 @@ pub fn lengthen(plan: &mut JobPlan, times: u64) {
     plan.input.files = plan.input.files.iter().map(longer).collect();
 }
 
-/// Half of the jobs get tasks that are long enough to be split for idle slots.
+/// Half of the jobs get tasks that are long enough to be split for idle slots. Half of the reduce-side merges get
+/// parts that can be unequal, and batches large enough that speeds are known before the first.
 pub fn allow_splitting(random: &mut SmallRng, plan: &mut JobPlan) {
     plan.exchanges.iter_mut().for_each(|exchange| exchange.is_splittable = true);
+    let first = &mut plan.exchanges[0];
+    if first.merges_on_reducers && random.random_bool(0.5) {
+        first.ranges = first.merges[0].parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
+        first.merges[0].batch_pieces *= 3;
+        if plan.input.files.iter().all(|file| file.holders().is_empty()) {
+            lengthen(plan, 3);
+        }
+    }
     if random.random_bool(0.5) {
         plan.program = vec![random.random_range(50..90)].into();
     }

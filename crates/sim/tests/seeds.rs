@@ -180,7 +180,12 @@ fn split_tasks_keep_every_promise() {
             .for_each(|(what, count)| *counts.entry(what).or_default() += count);
     });
     let counts = counts.into_inner().unwrap();
-    for what in ["fragments of merges", "fragments that spread values", "fragments by hash"] {
+    for what in [
+        "fragments of merges",
+        "fragments that spread values",
+        "fragments by hash",
+        "merges of unequal parts",
+    ] {
         println!("{:9} {what}", counts.get(what).unwrap_or_else(|| panic!("there were no {what}")));
     }
 }

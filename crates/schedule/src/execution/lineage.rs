@@ -26,7 +26,7 @@ impl Execution {
         let stage = &mut self.graph[task.stage];
         stage.started.insert(task.index);
         if stage.batch_of(task.index).is_some_and(|batch| batch.wanted == 0) {
-            self.batch_inputs.remove(task.stage, task.index / stage.width);
+            self.batch_inputs.remove(task.stage, stage.batch_number(task.index));
         }
     }
 
@@ -108,10 +108,11 @@ impl Execution {
         let readers = &self.graph[stage];
         let mut sources =
             readers.groups[row].workers().filter(|&worker| readers.source_set_of(worker) == set);
-        // In a reduce-side merge each batch is a task for every worker, so none is closed for a mere lull.
-        let may_get_more = || readers.is_reduce_side && producers.groups.iter().any(|group| group.ready > 0);
         let is_first_level = readers.is_merge() && !producers.is_merge();
-        self.has_started && is_first_level && !sources.any(is_producing) && !may_get_more()
+        self.has_started
+            && is_first_level
+            && !sources.any(is_producing)
+            && !self.graph.keeps_batches_open(stage)
     }
 
     /// A row also stops getting input when other workers take its members' last tasks.
@@ -127,6 +128,7 @@ impl Execution {
 
     fn close_batch(&mut self, stage: usize, group: usize, set: usize, now: Duration) {
         let Some(number) = self.graph[stage].groups[group].open_batches[set].take() else { return };
+        self.graph.size_parts(stage, &self.workers);
         let batch = &mut self.graph[stage].batches[number as usize];
         batch.closed = true;
         batch.inputs.shrink_to_fit();

@@ -112,7 +112,11 @@ impl Execution {
         let inputs =
             Arc::new(BatchInputs::new(runs, self.graph.covers(task), |worker| self.workers[worker].id));
         if task.stage > 0 && width > 1 && !task.is_fragment() {
-            self.batch_inputs.insert(task.stage, task.index / width, inputs.clone());
+            self.batch_inputs.insert(
+                task.stage,
+                self.graph[task.stage].batch_number(task.index),
+                inputs.clone(),
+            );
         }
         inputs
     }
@@ -122,7 +126,7 @@ impl Execution {
     }
 
     fn cached_inputs(&self, task: TaskId) -> Option<&Arc<BatchInputs>> {
-        let batch = task.index / self.graph[task.stage].width;
+        let batch = self.graph[task.stage].batch_number(task.index);
         self.batch_inputs.get(task.stage, batch).filter(|_| !task.is_fragment())
     }
 

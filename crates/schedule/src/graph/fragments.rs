@@ -124,7 +124,7 @@ impl TaskGraph {
 
     /// The list of inputs that another split task of the same batch has.
     pub fn shared_inputs(&self, task: TaskId) -> Option<Arc<[InputId]>> {
-        let batch = self[task.stage].tasks_of(task.index / self[task.stage].width);
+        let batch = self[task.stage].tasks_of(self[task.stage].batch_number(task.index));
         let ids = TaskId::whole(task.stage, batch.start)..TaskId::whole(task.stage, batch.end);
         self.splits.tasks.range(ids).next().map(|(_, split)| split.inputs.clone())
     }

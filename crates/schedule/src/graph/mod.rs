@@ -12,7 +12,6 @@ use tidewater_model::{self as model, AttemptId, Coverage, StageId, TaskKey};
 use self::fragments::SplitTasks;
 pub use self::fragments::{InputId, SecondStep, SplitPlan};
 pub use self::locality::{LocalityGroup, MemberQueue, Membership, QueueKind};
-pub use self::reduce_side::assign_parts;
 pub use self::stage::{Stage, TaskId, TaskRecord, TaskState};
 use crate::workers::WorkerIdx;
 
@@ -142,7 +141,7 @@ impl TaskGraph {
         let stage = &self[task.stage];
         match task.is_fragment() {
             true => self.fragment(task).input_bytes,
-            false => stage.batch_of(task.index).map_or(0, |batch| batch.bytes) / u64::from(stage.width),
+            false => stage.input_bytes(task.index),
         }
     }
 

@@ -9,10 +9,12 @@
 //! disjoint, and anything lost is made again exactly as it was, so an exact cover is always reachable.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewater_model::{self as model, ByteCount, Failure, JobPlan, Ranges};
 
 use super::locality::LocalityGroup;
+use super::reduce_side::ReduceSide;
 use crate::compact::BitSet;
 use crate::metrics::StageMetrics;
 use crate::workers::WorkerIdx;
@@ -22,7 +24,6 @@ const MAX_RANGES: u32 = 1 << 20;
 const MAX_STAGES: usize = 32;
 /// A job may have a task for each so many bytes of the leader's cap. One takes about 28.
 const CAP_BYTES_PER_TASK: u64 = 128;
-const MAX_SOURCE_SETS: u32 = 256;
 const NO_BATCH: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +66,10 @@ pub enum TaskState {
 }
 
 impl TaskState {
+    fn is_wanted(self) -> bool {
+        !matches!(self, Self::Unneeded | Self::Done)
+    }
+
     /// Whether the task is running, or could be.
     pub fn has_its_inputs(self) -> bool {
         matches!(self, Self::Ready | Self::Held | Self::Running)
@@ -115,10 +120,11 @@ pub struct Stage {
     pub fan_in: u32,
     pub batch_pieces: u32,
     pub is_splittable: bool,
-    /// Whether it is the merge level of a reduce-side merge. Any other stage has one source set.
-    pub is_reduce_side: bool,
-    /// For each source set, the running tasks that read from it.
-    pub running_by_source_set: Vec<u32>,
+    /// Present in the merge level of a reduce-side merge.
+    pub(super) reduce_side: Option<ReduceSide>,
+    /// If an exchange's parts are unequal: the first range of each, and then the end. They are the slices of its
+    /// merge stage, and the batches of its reduce stage, whose `width` is then only their mean.
+    part_bounds: Option<Arc<[u32]>>,
     pub records: Vec<TaskRecord>,
     /// For each task, the batch of the next stage that it has joined.
     readers: Vec<u32>,
@@ -148,16 +154,11 @@ impl Stage {
                 let kind = model::Stage::Merge { exchange, level };
                 let stage = Self::new(kind, shape.ranges, pieces, merge.parts, before);
                 let fan_in = merge.fan_in.max(1);
-                let is_reduce_side = shape.merges_on_reducers;
-                let source_sets =
-                    if is_reduce_side { merge.parts.div_ceil(fan_in).min(MAX_SOURCE_SETS) } else { 1 };
-                let running_by_source_set = vec![0; source_sets as usize];
                 stages.push(Self {
                     fan_in,
                     batch_pieces: merge.batch_pieces,
                     is_splittable: shape.is_splittable,
-                    is_reduce_side,
-                    running_by_source_set,
+                    reduce_side: ReduceSide::of(shape),
                     ..stage
                 });
                 before = merge.parts;
@@ -181,8 +182,8 @@ impl Stage {
             fan_in: u32::MAX,
             batch_pieces: pieces,
             is_splittable: false,
-            is_reduce_side: false,
-            running_by_source_set: vec![0],
+            reduce_side: None,
+            part_bounds: None,
             records: Vec::new(),
             readers: Vec::new(),
             batches: Vec::new(),
@@ -242,20 +243,56 @@ impl Stage {
             shift(&mut self.groups[group].ready, |state| state == TaskState::Ready);
         }
         if !self.is_map() {
-            let batch = &mut self.batches[(task / self.width) as usize];
-            shift(&mut batch.wanted, |state| !matches!(state, TaskState::Unneeded | TaskState::Done));
-            let running = &mut self.running_by_source_set[usize::from(batch.source_set)];
-            shift(running, |state| state == TaskState::Running);
+            let batch = self.batch_number(task) as usize;
+            let batch = &mut self.batches[batch];
+            shift(&mut batch.wanted, TaskState::is_wanted);
+            if let Some(reduce_side) = &mut self.reduce_side {
+                shift(reduce_side.running_mut(batch.source_set), |state| state == TaskState::Running);
+            }
         }
     }
 
     /// The batch that a task reads. Map tasks have none.
     pub fn batch_of(&self, task: u32) -> Option<&Batch> {
-        self.batches.get((task / self.width) as usize)
+        self.batches.get(self.batch_number(task) as usize)
+    }
+
+    pub fn batch_number(&self, task: u32) -> u32 {
+        match self.part_bounds.as_ref().filter(|_| !self.is_merge()) {
+            Some(bounds) => bounds.partition_point(|&first| first <= task) as u32 - 1,
+            None => task / self.width,
+        }
     }
 
     pub fn tasks_of(&self, batch: u32) -> Range<u32> {
-        batch * self.width..(batch + 1) * self.width
+        match self.part_bounds.as_ref().filter(|_| !self.is_merge()) {
+            Some(bounds) => bounds[batch as usize]..bounds[batch as usize + 1],
+            None => batch * self.width..(batch + 1) * self.width,
+        }
+    }
+
+    /// None of the stage's tasks may have been queued yet.
+    pub(super) fn set_part_bounds(&mut self, bounds: Arc<[u32]>) {
+        self.part_bounds = Some(bounds);
+        for batch in 0..self.batches.len() {
+            let wanted = self.tasks_of(batch as u32).filter(|&task| self.state(task).is_wanted()).count();
+            self.batches[batch].wanted = wanted as u32;
+        }
+    }
+
+    /// The share of its batch's runs that a task reads, if their records are spread evenly.
+    pub fn input_bytes(&self, task: u32) -> u64 {
+        let Some(batch) = self.batch_of(task) else { return 0 };
+        let batch_ranges = match self.is_merge() {
+            true => self.ranges_per_batch(),
+            false => self.tasks_of(batch.part).len() as u32,
+        };
+        (u128::from(batch.bytes) * u128::from(self.ranges_of(task).count()) / u128::from(batch_ranges)) as u64
+    }
+
+    /// In a merge stage, the size of one part of the level before.
+    pub fn ranges_per_batch(&self) -> u32 {
+        self.ranges / self.parts * self.width
     }
 
     pub fn reader_of(&self, task: u32) -> Option<u32> {
@@ -280,21 +317,34 @@ impl Stage {
 
     /// Which of this stage's slices of the hash space a task reads.
     fn part_of(&self, task: u32) -> u32 {
-        self.batch_of(task).map_or(0, |batch| batch.part * self.width + task % self.width)
+        match self.kind {
+            model::Stage::Map => 0,
+            model::Stage::Merge { .. } => {
+                self.batch_of(task).map_or(0, |it| it.part) * self.width + task % self.width
+            }
+            model::Stage::Reduce { .. } => task,
+        }
     }
 
     pub fn ranges_of(&self, task: u32) -> Ranges {
-        let part = self.part_of(task);
-        let length = self.ranges / self.parts;
-        Ranges { start: part * length, end: (part + 1) * length }
+        self.ranges_of_part(self.part_of(task))
+    }
+
+    fn ranges_of_part(&self, part: u32) -> Ranges {
+        let first_range = |part: u32| match self.part_bounds.as_ref().filter(|_| self.is_merge()) {
+            Some(bounds) => bounds[part as usize],
+            None => part * (self.ranges / self.parts),
+        };
+        Ranges { start: first_range(part), end: first_range(part + 1) }
     }
 
     /// The slice that these ranges are, if they are exactly one.
     pub fn part_named(&self, ranges: Ranges) -> Option<u32> {
-        let length = self.ranges / self.parts;
-        let whole =
-            ranges.start.is_multiple_of(length) && ranges.start.checked_add(length) == Some(ranges.end);
-        (whole && ranges.end <= self.ranges).then_some(ranges.start / length)
+        let part = match self.part_bounds.as_ref().filter(|_| self.is_merge()) {
+            Some(bounds) => bounds.binary_search(&ranges.start).ok()? as u32,
+            None => ranges.start / (self.ranges / self.parts),
+        };
+        (part < self.parts && self.ranges_of_part(part) == ranges).then_some(part)
     }
 
     /// How many pieces a task's run covers, for its readers.

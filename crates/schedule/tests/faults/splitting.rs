@@ -1,4 +1,4 @@
-//! Tasks that are split, under every fault.
+//! Tasks that are split and parts that are unequal, under every fault.
 
 use std::collections::BTreeSet;
 
@@ -47,6 +47,17 @@ fn splits_under_faults_never_change_the_answer() {
     assert!(split_stages.contains("group") && split_stages.contains("group merge 2"), "{split_stages:?}");
     println!("{redirects_to_fragments} redirects to fragments");
     assert!(redirects_to_fragments > 0);
+}
+
+#[test]
+fn a_new_leader_keeps_the_merged_runs_of_unequal_parts() {
+    let members: Vec<_> = (0..12).map(|id| member(id, id, 1)).collect();
+    let shape = Exchange { merges_on_reducers: true, ..exchange(12 * 8, &[(12, 6, 30)]) };
+    let mut world = World::new(0, &members, plan(table(&members, 36, 4, ByteCount::mib(1)), vec![shape]));
+    world.plan_fault(5_000, Fault::NewLeader);
+    world.run().unwrap();
+    assert!(world.merged_ranges.len() == 12, "the parts stay as they were: {:?}", world.merged_ranges);
+    assert!(world.merged_ranges.iter().any(|(start, end)| end - start != 8));
 }
 
 #[test]

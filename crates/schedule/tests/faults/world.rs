@@ -85,6 +85,8 @@ pub struct World {
     pub task_length: u64,
     /// How often a running attempt was redirected from one run to several.
     pub redirects_to_fragments: u32,
+    /// The first and the end of the ranges of every merge that was handed out.
+    pub merged_ranges: BTreeSet<(u32, u32)>,
     plan: Arc<JobPlan>,
     splits: Splits,
     term: u32,
@@ -130,6 +132,7 @@ impl World {
             tamper: |_| {},
             task_length: 1,
             redirects_to_fragments: 0,
+            merged_ranges: BTreeSet::new(),
             splits: Splits::of(&plan.input),
             holders: stored.collect(),
             plan,
@@ -330,6 +333,9 @@ impl World {
             };
             assert!(!self.machines[worker].is_declared && !self.machines[worker].is_draining);
             self.trace = hash((self.trace, worker, task.attempt, task.stage, task.ranges, &task.covers));
+            if matches!(self.plan.stage(task.stage), Stage::Merge { .. }) {
+                self.merged_ranges.insert((task.ranges.start, task.ranges.end));
+            }
             self.machines[worker].tasks.push(task);
             if !queued {
                 self.start(worker, self.machines[worker].tasks.len() - 1);

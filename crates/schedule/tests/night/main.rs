@@ -58,6 +58,59 @@ fn a_column_that_recovers_late_still_gets_guests() {
 }
 
 #[test]
+fn slow_owners_of_a_reduce_side_merge_get_smaller_parts() {
+    let night = Night::as_planned(800, 0);
+    let sized = night.run(None);
+    // With 19 ranges each, parts cannot be cut into quarters.
+    let equal = Night { ranges: [19.0, 1.0], ..night }.run(None);
+    assert!(sized.seconds < 0.93 * equal.seconds, "{} s against {}", sized.seconds, equal.seconds);
+    assert_eq!(sized.report.stages[2].received_bytes, ByteCount(0), "no row is sent twice");
+}
+
+/// In this seed, two holders of some files are lost. The third once ran eleven merges before its last map tasks.
+#[test]
+fn the_last_wave_does_not_wait_for_one_workers_merges() {
+    let night = Night::as_planned(800, 0).run(Some((8, 12.8)));
+    assert!(night.report.stages[0].ended_s < 26.0, "{} s, and 29.7 without the rule", night.report.stages[0].ended_s);
+}
+
+#[test]
+fn ranges_that_are_lost_late_are_redone_by_many_workers() {
+    let night = Night::as_planned(188, 0);
+    let whole = Night { is_splittable: false, ..night }.run(Some((4, 32.0)));
+    let split = night.run(Some((4, 32.0)));
+    assert!(split.seconds < whole.seconds - 2.0, "{} s against {}", split.seconds, whole.seconds);
+}
+
+#[test]
+fn equal_machines_receive_evenly_beside_a_hot_value_and_split_nothing_without_one() {
+    for workers in [188, 400] {
+        let night = Night { spread: 1.01, ..Night::as_planned(workers, 0) };
+        assert!(night.run(None).report.stages.iter().all(|stage| stage.split == 0));
+        for hot_share in [0.002, 0.05] {
+            let busiest = Night { hot_share, ..night }.run(None).busiest();
+            assert!(busiest < 1.3, "{workers} workers, a share of {hot_share}: {busiest}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "prints a table, and checks nothing"]
+fn table_as_planned() {
+    println!("workers seed | seconds, busy seconds and busiest: clean, and with a loss at 30, 60 and 90%");
+    for (workers, seed) in
+        [100, 188, 800].into_iter().flat_map(|workers| (0..4).map(move |seed| (workers, seed)))
+    {
+        let (clean, bad) = nights(Night::as_planned(workers, seed));
+        print!("{workers:7} {seed:4}");
+        for night in [&clean].into_iter().chain(&bad) {
+            print!(" | {:5.1} {:5.1} {:4.2}", night.seconds, night.busy_s, night.busiest());
+        }
+        println!();
+    }
+}
+
+#[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table() {
     println!("workers seed  seconds  pairs  busiest  read again");

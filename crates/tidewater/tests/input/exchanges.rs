@@ -1,5 +1,7 @@
 //! Every topology of an exchange gives the same answer.
 
+use serde_json::Value;
+
 use crate::check_workers;
 use crate::common::{Cluster, duckdb, read_json};
 
@@ -17,10 +19,11 @@ fn a_reduce_side_merge_is_exact_and_sends_each_row_once() {
         "SELECT k, s, count(DISTINCT v), sum(n) FROM t GROUP BY GROUPING SETS (k, s) ORDER BY k NULLS LAST, s",
         "SELECT s, count(DISTINCT v::VARCHAR || s), count(DISTINCT v + n), max(s) FROM t GROUP BY s ORDER BY s",
     ];
+    let mut undisturbed_runs = 0;
     for sql in queries {
         let expected =
             duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {sql}")).join("\n").replace("None", "");
-        let bytes_sent = |merges: &str| {
+        let run = |merges: &str| {
             let table = format!("t={path}");
             let options = ["--table", &table, "--format", "csv", "--report", &report, "--compress", "true"];
             let answer = cluster.run(&[&["run", sql, "--merge-on-reducers", merges], &options[..]].concat());
@@ -31,13 +34,25 @@ fn a_reduce_side_merge_is_exact_and_sends_each_row_once() {
             );
             let report = read_json(&report);
             assert_eq!(report["shuffle"]["levels"], 1);
-            report["shuffle"]["bytes"].as_u64().unwrap()
+            report
         };
-        let direct = bytes_sent("false");
-        let merged = bytes_sent("true");
-        // Work that is stolen from a slow worker crosses twice, but two hops for every row would double this.
-        assert!(merged < 2 * direct, "{merged} bytes against {direct}");
+        run("false");
+        let report = run("true");
+        // A straggler's speculative attempt, a redone task and a fragment may fetch rows that have been sent before.
+        let is_undisturbed = |stage: &Value| stage["split"] == 0 && stage["redone"] == 0;
+        let [map, merge, reduce, ..] = &report["stages"].as_array().unwrap()[..] else { panic!("{report}") };
+        let bytes = |stage: &Value, name: &str| stage[name].as_u64().unwrap();
+        let (made, fetched) = (bytes(map, "run_bytes"), bytes(merge, "received_bytes"));
+        if report["redone"]["backup_attempts"] == 0 && [map, merge, reduce].into_iter().all(is_undisturbed) {
+            assert!(
+                made / 2 < fetched && fetched < made / 10 * 9,
+                "{fetched} of {made} bytes; a quarter are local"
+            );
+            assert_eq!(bytes(reduce, "received_bytes"), 0, "{reduce}");
+            undisturbed_runs += 1;
+        }
     }
+    assert!(undisturbed_runs > 0, "no run could show that its rows were sent once");
     check_workers(&cluster);
 }
 
