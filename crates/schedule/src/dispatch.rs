@@ -75,7 +75,8 @@ impl Dispatcher<'_> {
         let ready = self.execution.graph.ready_fragments();
         let fragment = *ready.first().filter(|fragment| fragment.stage < self.open_stages)?;
         let worker = &self.execution.workers[self.worker];
-        let running = worker.attempts.iter().filter(|(_, task)| task.is_fragment()).count();
+        let is_working = |task: TaskId| task.is_fragment() && self.execution.graph.has_inputs(task);
+        let running = worker.attempts.iter().filter(|&&(_, task)| is_working(task)).count();
         let share = (ready.len() + running) * worker.slots as usize;
         (running < share.div_ceil(self.execution.usable_slots() as usize)).then_some(fragment)
     }

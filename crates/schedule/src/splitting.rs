@@ -183,6 +183,7 @@ fn input_sizes(
 }
 
 /// Cuts a list into at most `count` spans of about equal size, none of them empty. Gives each with its size.
+/// They are shuffled, or the fragments that run together would all read from the same few holders.
 fn divide(sizes: &[f64], count: u32) -> Vec<(Range<u32>, u64)> {
     let span_size = (sizes.iter().sum::<f64>() / f64::from(count)).max(1.0);
     let mut spans = BTreeMap::<u32, (Range<u32>, u64)>::new();
@@ -194,5 +195,7 @@ fn divide(sizes: &[f64], count: u32) -> Vec<(Range<u32>, u64)> {
         *bytes = bytes.saturating_add(size as u64);
         before += size;
     }
-    spans.into_values().collect()
+    let mut spans: Vec<_> = spans.into_values().collect();
+    spans.sort_by_key(|(span, _)| mix(span.start.into()));
+    spans
 }

@@ -54,12 +54,11 @@ impl Execution {
 
     /// Any worker may run a fragment. Those that have received the least are asked first.
     pub fn wake_for_fragments(&mut self, now: Duration) {
-        let count = self.graph.ready_fragments().len();
-        if count > 0 {
+        if !self.graph.ready_fragments().is_empty() {
             let mut idle: Vec<WorkerIdx> =
                 self.workers.usable().filter(|&it| self.workers[it].idle).collect();
             idle.sort_by_key(|&worker| self.workers[worker].received);
-            idle.into_iter().take(count).for_each(|worker| self.wake(worker, now));
+            idle.into_iter().for_each(|worker| self.wake(worker, now));
         }
     }
 }
