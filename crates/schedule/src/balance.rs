@@ -32,7 +32,7 @@ pub struct LoadBalancer {
 struct OverloadedGroup {
     stage: usize,
     group: usize,
-    has_no_members: bool,
+    is_open: bool,
 }
 
 impl LoadBalancer {
@@ -43,8 +43,8 @@ impl LoadBalancer {
         for stage in 0..open_stages {
             for group in 0..execution.graph[stage].groups.len() {
                 if needs_remote_workers(execution, stage, group, now) {
-                    let has_no_members = are_all_members_absent(execution, stage, group, now);
-                    overloaded.push(OverloadedGroup { stage, group, has_no_members });
+                    let is_open = is_open_to_all(execution, stage, group, now);
+                    overloaded.push(OverloadedGroup { stage, group, is_open });
                 }
             }
         }
@@ -69,10 +69,10 @@ impl LoadBalancer {
         free: &mut Vec<WorkerIdx>,
         now: Duration,
     ) -> bool {
-        let &OverloadedGroup { stage, group, has_no_members } = overloaded;
+        let &OverloadedGroup { stage, group, is_open } = overloaded;
         let target = &execution.graph[stage].groups[group];
         // Its members must serve whatever is read, so more remote workers would gain nothing.
-        let is_full = stage > 0 && !has_no_members && target.remote_slots >= target.slots;
+        let is_full = stage > 0 && !is_open && target.remote_slots >= target.slots;
         if is_full
             || target.ready <= target.remote_slots
             || !needs_remote_workers(execution, stage, group, now)
@@ -81,7 +81,7 @@ impl LoadBalancer {
         }
         let may_go = |worker| {
             !execution.workers[worker].is_in(stage, group)
-                && (has_no_members || has_finished_stage(execution, worker, stage))
+                && (is_open || has_finished_stage(execution, worker, stage))
         };
         let Some(at) = free.iter().position(|&worker| may_go(worker)) else { return false };
         let worker = free.swap_remove(at);
@@ -184,14 +184,16 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
         false => !tasks.is_merge() && target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
     };
     (is_overloaded && !execution.graph.stays_with_owners(stage))
-        || are_all_members_absent(execution, stage, group, now)
+        || is_open_to_all(execution, stage, group, now)
 }
 
-fn are_all_members_absent(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
+/// Whether no member is present, or the members are no closer to the input than other workers.
+fn is_open_to_all(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
     let timeout = execution.absence_timeout();
-    execution.graph[stage].groups[group]
-        .workers()
-        .all(|worker| execution.workers[worker].is_absent(now, timeout))
+    execution.graph.has_left_its_owner(stage, group)
+        || execution.graph[stage].groups[group]
+            .workers()
+            .all(|worker| execution.workers[worker].is_absent(now, timeout))
 }
 
 fn median_received(workers: &Workers) -> u64 {

@@ -123,6 +123,15 @@ impl TaskGraph {
         self[stage].reduce_side.is_some() || (stage > 0 && self[stage - 1].reduce_side.is_some())
     }
 
+    /// Whether a part's merged runs are mostly not with its owner, because its merges were split. Any worker can
+    /// then reduce it as cheaply as the owner.
+    pub fn has_left_its_owner(&self, stage: usize, part: usize) -> bool {
+        let follows_merges = stage > 0 && self[stage - 1].reduce_side.is_some();
+        let Some(batch) = self[stage].batches.get(part).filter(|_| follows_merges) else { return false };
+        let split = batch.inputs.iter().filter(|&&merge| self.is_split(TaskId::whole(stage - 1, merge)));
+        2 * split.count() > batch.inputs.len()
+    }
+
     /// Each batch is a task for every worker, so none is closed early while the stage before has tasks to start.
     pub fn keeps_batches_open(&self, stage: usize) -> bool {
         self[stage].reduce_side.is_some() && self[stage - 1].groups.iter().any(|group| group.ready > 0)
