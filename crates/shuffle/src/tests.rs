@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use tidewater_machine::{SharedMemory, SharedSlice};
 use tidewater_model::{
-    AttemptId, ByteCount, Coverage, FailureKind, Ranges, RunMove, Source, SourceList, StageId, Task,
-    TaskStats, WorkerId,
+    AttemptId, ByteCount, Coverage, FailureKind, Partitioning, Ranges, RunMove, Source, SourceList, StageId,
+    Task, TaskStats, WorkerId,
 };
 use tidewater_net::{ClusterId, Identity, Listener, Service};
 use tidewater_run::{Buckets, RunBuilder, RunMemory, Seal, SpillSink, SpillSummary};
@@ -58,6 +58,11 @@ impl Cluster {
 
     /// The shuffle does not look inside blocks, so any bytes will do.
     fn add_run(&mut self, holder: u64, split: u32, bucket_bytes: usize) -> AttemptId {
+        self.add_run_covering(holder, Coverage::one(split), bucket_bytes)
+    }
+
+    fn add_run_covering(&mut self, holder: u64, covers: Coverage, bucket_bytes: usize) -> AttemptId {
+        let split = covers.iter().next().unwrap_or(0);
         let attempt = AttemptId { term: 1, serial: self.contents.len() as u32 };
         let mut run = RunBuilder::new(
             "".into(),
@@ -74,7 +79,7 @@ impl Cluster {
         }
         let bucket_ends = (1..=BUCKETS).map(|count| count * bucket_bytes as u32).collect();
         run.finish_spill(SpillSummary { file_offset: None, bucket_ends, rows: 1, packed_bytes: 1 }).unwrap();
-        let held = HeldRun { run: run.finish(), stage: StageId(0), covers: Coverage::one(split) };
+        let held = HeldRun { run: run.finish(), stage: StageId(0), covers };
         self.workers[holder as usize - 1].runs.insert(JOB, attempt, held);
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
             Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
@@ -254,5 +259,57 @@ fn a_reader_waits_for_a_dead_source_to_be_replaced_and_checks_the_replacement() 
         });
         assert_eq!(outcome.is_ok(), is_right, "{outcome:?}");
         assert!(fetched.keys().eq([&(new, 0)]));
+    }
+}
+
+#[test]
+fn a_reader_is_redirected_from_one_run_to_the_fragments_that_replace_it() {
+    let mut cluster = Cluster::start(4);
+    let kept = cluster.add_run(1, 0, 1000);
+    let old = cluster.add_run(2, 1, 1000);
+    let task = cluster.task(2, 2000);
+    let partitioning = Partitioning { buckets: 16, spreads_values: false };
+    let new = [(3, 0..5), (4, 5..16)].map(|(holder, buckets)| RunMove {
+        old,
+        new: cluster.add_run_covering(holder, Coverage::partial(1, partitioning, buckets), 500),
+        holder: WorkerId(holder),
+    });
+    cluster.workers[0].dialer.set_dead(WorkerId(2), true);
+    for moves in [&new[..], &new[..1]] {
+        let attempt = AttemptHandle::default();
+        let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(6000), &attempt);
+        attempt.redirects.add(moves.into());
+        let mut fetched = Contents::new();
+        match read_span(&mut fetcher, 0, &mut fetched) {
+            Ok(()) => assert!(fetched.keys().map(|&(run, _)| run).eq([kept, new[0].new, new[1].new])),
+            Err(error) => assert!(moves.len() == 1 && error.to_string().contains("buckets 0..5"), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn a_task_is_handed_back_only_if_its_exact_size_is_over_its_limit() {
+    let mut cluster = Cluster::start(3);
+    let sizes = [(1, 100), (2, 5000), (3, 100)];
+    for (split, (holder, bytes)) in (0..).zip(sizes) {
+        cluster.add_run(holder, split, bytes);
+    }
+    for limit in [5199, 5200] {
+        let task = Task { max_input_bytes: Some(ByteCount(limit)), ..cluster.task(3, 3000) };
+        let attempt = AttemptHandle::default();
+        let with_sizes = cluster.workers[0].map_output_stats(&task, 0..1, BUCKETS, &attempt).map(drop);
+        let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(60_000), &attempt);
+        for outcome in [with_sizes, read_span(&mut fetcher, 0, &mut Contents::new())] {
+            match outcome {
+                Err(TaskError::Oversize { mut bytes_by_holder, .. }) if limit < 5200 => {
+                    bytes_by_holder.sort();
+                    assert_eq!(
+                        bytes_by_holder,
+                        sizes.map(|(id, bytes)| (WorkerId(id), ByteCount(bytes as u64)))
+                    );
+                }
+                outcome => assert_eq!((outcome, limit), (Ok(()), 5200)),
+            }
+        }
     }
 }

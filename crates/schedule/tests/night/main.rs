@@ -71,7 +71,11 @@ fn slow_owners_of_a_reduce_side_merge_get_smaller_parts() {
 #[test]
 fn the_last_wave_does_not_wait_for_one_workers_merges() {
     let night = Night::as_planned(800, 0).run(Some((8, 12.8)));
-    assert!(night.report.stages[0].ended_s < 26.0, "{} s, and 29.7 without the rule", night.report.stages[0].ended_s);
+    assert!(
+        night.report.stages[0].ended_s < 26.0,
+        "{} s, and 29.7 without the rule",
+        night.report.stages[0].ended_s
+    );
 }
 
 #[test]
