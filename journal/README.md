@@ -40,6 +40,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [How much of DataFusion to use](sql-planning.md) | One expression at a time, planned in the client | `26ea282` |
 | [What an operator or a function means](scalar-semantics.md) | What Spark and DuckDB agree on, and a refusal where they do not | `06cae0e` |
 | [Following Spark's arithmetic, casts, coercions and comparisons](spark-semantics.md) | Our own tables of types, a nominal type beside the held one, and a random test against Spark | |
+| [Counting the code of a query's functions](program-text.md) | 2 MiB for each doubling of the different operations, taken from the task's limit | |
 | [Expressions that make more than they read](growing-expressions.md) | Bound each operation just before it runs | `8bc16ee` |
 | [Queries that are extreme in one way](hostile-queries.md) | Count what grows with the query, and refuse early what cannot fit | `2343512` |
 | [ORDER BY and LIMIT](ordering.md) | One sorter of bytes, with a total order | `1ff07c9` |

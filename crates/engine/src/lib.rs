@@ -48,6 +48,17 @@ impl PreparedJob {
         }))
     }
 
+    /// What a task may allocate, if its process may have this much in all.
+    pub fn allocation_limit(&self, memory: ByteCount) -> ByteCount {
+        match &self.0 {
+            Prepared::Query(job) => tidewater_model::TaskBudget::allocation_limit(
+                memory,
+                ByteCount(job.program.query.footprint().program_text as u64),
+            ),
+            Prepared::Scans(_) => memory,
+        }
+    }
+
     /// Runs one attempt on this thread. Its temporary files go in the folder `scratch`.
     pub fn run(
         &self,

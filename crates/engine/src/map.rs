@@ -4,7 +4,6 @@ use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lanes};
 use tidewater_format::{RowFilter, Scanned};
-use tidewater_machine::process;
 use tidewater_model::{Failure, TaskError, TaskStats};
 use tidewater_plan::{Program, Route, Shares};
 use tidewater_sql::{RowEvaluator, Rows, Sieve};
@@ -36,7 +35,6 @@ pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
     let filter = reads.contains(&false).then_some(RowFilter { reads, may_keep_any: &may_keep_any });
     // A batch that the scan returns is filtered again, so it gets the filter only while nothing passes.
     let mut kept_nothing = true;
-    let mut is_first = true;
     while let Some(scanned) = scan.next_filtered(filter.filter(|_| kept_nothing)) {
         attempt.report_progress();
         let kept_before = mapper.stats.kept_rows;
@@ -45,10 +43,6 @@ pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
             Scanned::Skipped(rows) => mapper.stats.input_rows += rows as u64,
         }
         kept_nothing = mapper.stats.kept_rows == kept_before;
-        // Building expressions takes far more code than running them. It goes before the buffers fill.
-        if std::mem::take(&mut is_first) && program.query.computes() {
-            process::release_program_text();
-        }
     }
     mapper.stats.pruned_row_groups = scan.pruned_row_groups();
     // Its memory goes before the run is sealed.

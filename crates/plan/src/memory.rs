@@ -9,7 +9,8 @@ use crate::{Program, Purpose};
 /// What is left of a worker's memory for a `task`, once the job's code and the query's overhead are set aside.
 pub fn task_budget(task: ByteCount, query: &Query, reads_s3: bool) -> TaskBudget {
     let overhead = ByteCount(Overhead::of(query).bytes());
-    TaskBudget::new(task, FixedNeeds { has_expressions: query.computes(), reads_s3, overhead })
+    let program_text = ByteCount(query.footprint().program_text as u64);
+    TaskBudget::new(task, FixedNeeds { has_expressions: query.computes(), program_text, reads_s3, overhead })
 }
 
 impl Program {

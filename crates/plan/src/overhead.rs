@@ -36,6 +36,7 @@ pub(crate) struct Overhead {
     result: usize,
     expressions: usize,
     pattern: usize,
+    program_text: usize,
 }
 
 impl Overhead {
@@ -56,9 +57,11 @@ impl Overhead {
             result: query.result_schema().fields().len() * WRITER_BYTES_PER_COLUMN,
             expressions: footprint.expressions,
             pattern: footprint.pattern,
+            program_text: footprint.program_text,
         }
     }
 
+    /// Without the program text, which is not allocated.
     pub fn bytes(self) -> u64 {
         let total = (self.aggregates + self.result + self.expressions).saturating_add(self.pattern);
         total.saturating_sub(FREE_BYTES) as u64
@@ -66,7 +69,7 @@ impl Overhead {
 
     /// Whether it leaves enough of a worker's memory for a `task`.
     pub fn fits(self, task: ByteCount) -> bool {
-        self.bytes() <= TaskBudget::max_overhead(task).0
+        self.bytes() <= TaskBudget::max_overhead(task, ByteCount(self.program_text as u64)).0
     }
 
     /// Refuses the query on workers with this `cap`. `task_with` gives a task's memory for any cap.
@@ -96,6 +99,7 @@ impl Overhead {
     fn largest_part(self) -> (&'static str, &'static str) {
         let parts = [
             (self.result, "too many result columns", "divide them among several queries"),
+            (self.program_text, "too many different functions", "divide them among several queries"),
             (self.expressions, "too many expressions", "use fewer or smaller expressions and constants"),
             (
                 self.pattern,

@@ -3,6 +3,8 @@
 //! The planner sets a [`Footprint`] aside from each task's memory, or refuses the query. What depends on the
 //! number of rows is bounded by evaluating fewer at a time: see [`Temporaries`] and [`crate::room`].
 
+use std::collections::HashSet;
+
 use datafusion_common::ScalarValue;
 
 use crate::Query;
@@ -16,6 +18,9 @@ const NODE_BYTES: usize = 400;
 const COPIES: usize = 4;
 /// A decimal is the widest value that is not a string.
 const VALUE_BYTES: usize = 16;
+/// Operators, casts and functions share much of their code, so the text grows with the logarithm of how many
+/// different ones a query has. See `journal/program-text.md`.
+const TEXT_BYTES_PER_DOUBLING: f64 = (2 << 20) as f64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Footprint {
@@ -23,6 +28,8 @@ pub struct Footprint {
     pub expressions: usize,
     /// For the largest regular expression or LIKE pattern. Only one is compiled at a time.
     pub pattern: usize,
+    /// For the code that builds and evaluates the expressions, which is resident like any other memory.
+    pub program_text: usize,
 }
 
 impl Query {
@@ -32,10 +39,12 @@ impl Query {
         let of_groups = self.select.iter().chain(self.order.iter().map(|key| &key.expression));
         // The filter is compiled a second time, to prune row groups.
         let conditions = self.filter.iter().chain(&self.filter).chain(&self.having);
+        let mut operations = HashSet::new();
         for expression in of_rows.chain(of_groups).chain(conditions) {
             footprint.expressions += COPIES * expression.column.name.len();
-            footprint.add(&expression.scalar);
+            footprint.add(&expression.scalar, &mut operations);
         }
+        footprint.program_text = (TEXT_BYTES_PER_DOUBLING * (1.0 + operations.len() as f64).log2()) as usize;
         let names = self.columns.iter().chain(&self.group_columns).map(|column| column.name.len());
         footprint.expressions += COPIES * names.sum::<usize>();
         footprint
@@ -43,16 +52,17 @@ impl Query {
 }
 
 impl Footprint {
-    fn add(&mut self, scalar: &Scalar) {
+    fn add<'a>(&mut self, scalar: &'a Scalar, operations: &mut HashSet<&'a Operation>) {
         self.expressions += NODE_BYTES;
         match scalar {
             Scalar::Column(_) => {}
             Scalar::Literal(literal) => self.expressions += COPIES * literal.bytes(),
             Scalar::Apply(operation, operands) => {
+                operations.insert(operation);
                 if let Operation::Binary(name) | Operation::Call(name) = operation {
                     self.pattern = self.pattern.max(pattern_bytes(name, operands));
                 }
-                operands.iter().for_each(|operand| self.add(operand));
+                operands.iter().for_each(|operand| self.add(operand, operations));
             }
         }
     }

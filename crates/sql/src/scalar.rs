@@ -17,7 +17,7 @@ pub(crate) enum Scalar {
     Apply(Operation, Vec<Scalar>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Operation {
     /// An operator, by its symbol. Arithmetic fails on overflow.
     Binary(String),
@@ -52,7 +52,7 @@ impl Scalar {
 }
 
 /// An Arrow type, which travels as its name.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub(crate) struct Type(pub DataType);
 

@@ -1,7 +1,6 @@
 //! The reduce that adds up each group's partials, and makes the result's rows of them.
 
 use tidewater_aggregate::Stream;
-use tidewater_machine::process;
 use tidewater_model::{TaskError, TaskStats};
 use tidewater_sql::{Finished, GroupEvaluator};
 
@@ -36,9 +35,6 @@ fn finish_groups(
     let spans = reduce.spans((reduce.shares.table / UNPACKED_GROWTH).min(AMPLE_SPAN_BYTES));
     let mut reader = reduce.read(&spans)?;
     let (evaluator, mut groups) = (GroupEvaluator::new(&job.program.query)?, Completer::new(reduce));
-    if job.program.query.computes() {
-        process::release_program_text();
-    }
     for span in &spans {
         reader.read_span(span, &mut |id, partials| groups.add(id, &partials))?;
         groups.finish(&mut |id, groups| {

@@ -60,9 +60,16 @@ fn serve() -> io::Result<()> {
                 Some(CachedJob { plan: Arc::new(child::receive(&mut *socket, usize::MAX)?), prepared: None });
         }
         drop(socket);
-        process::limit_private_memory(limit.0)?;
+        if is_new_plan {
+            // Until the plan has been read, it is not known how much of this its program text will take.
+            process::limit_private_memory(limit.0)?;
+        }
         let job = job.as_mut().expect("the first attempt comes with its plan");
-        let outcome = job.prepare(&memory, budget).and_then(|job| job.run(&task, &services, &scratch));
+        let outcome = job.prepare(&memory, budget).and_then(|job| {
+            process::limit_private_memory(job.allocation_limit(limit).0)
+                .expect("a soft limit can be changed");
+            job.run(&task, &services, &scratch)
+        });
         // The next task may need in one piece what this one left in the heap.
         if memory.is_tight() {
             process::release_free_memory();

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ByteCount;
 
-/// The code that evaluates expressions is resident while it runs, and counts against the cap.
-const EXPRESSION_CODE_BYTES: u64 = 4 << 20;
-/// So do the code of HTTP and TLS, the trusted certificates, and the buffers of a map task's connections.
+/// For the values that expressions make from a slice of rows.
+const EXPRESSION_VALUE_BYTES: u64 = 4 << 20;
+/// For the code of HTTP and TLS, the trusted certificates, and the buffers of a map task's connections.
 const S3_CLIENT_BYTES: u64 = 8 << 20;
 /// Batches in flight, and the staging of a spill.
 const WORKING_BYTES: usize = 4 << 20;
@@ -34,6 +34,8 @@ const WIDE_RESULT_COLUMNS: usize = 200;
 #[derive(Clone, Copy, Debug)]
 pub struct FixedNeeds {
     pub has_expressions: bool,
+    /// The code of its expressions is resident while they run, and counts against the cap.
+    pub program_text: ByteCount,
     pub reads_s3: bool,
     /// For its aggregates, keys, result columns and expressions.
     pub overhead: ByteCount,
@@ -90,9 +92,10 @@ impl TaskBudget {
 
     /// `task` is [`MemoryPlan::task`](crate::MemoryPlan::task), or less.
     pub fn new(task: ByteCount, needs: FixedNeeds) -> Self {
-        let code = u64::from(needs.has_expressions) * EXPRESSION_CODE_BYTES
+        let task = Self::allocation_limit(task, needs.program_text);
+        let reserved = u64::from(needs.has_expressions) * EXPRESSION_VALUE_BYTES
             + u64::from(needs.reads_s3) * S3_CLIENT_BYTES;
-        let rest = task.0 - code.min(task.0 / 2);
+        let rest = task.0 - reserved.min(task.0 / 2);
         Self::of(ByteCount(rest - needs.overhead.0.min(rest / 4 * 3)))
     }
 
@@ -101,8 +104,13 @@ impl TaskBudget {
     }
 
     /// A query with more [`FixedNeeds::overhead`] than this is refused.
-    pub fn max_overhead(task: ByteCount) -> ByteCount {
-        ByteCount(task.0 / 2)
+    pub fn max_overhead(task: ByteCount, program_text: ByteCount) -> ByteCount {
+        ByteCount((task.0 / 2).min((task.0 / 3 * 2).saturating_sub(program_text.0)))
+    }
+
+    /// What the kernel lets a task allocate, if its process may have this much `memory` in all.
+    pub fn allocation_limit(memory: ByteCount, program_text: ByteCount) -> ByteCount {
+        ByteCount(memory.0 - program_text.0.min(memory.0 / 2))
     }
 
     pub fn lowered_to(self, bytes: ByteCount) -> Self {

@@ -17,6 +17,9 @@ class Case:
     # Whether a task may reach its hard limit and be retried with smaller buffers, since no plan could foresee the data.
     may_retry: bool = False
     workers: int = 1
+    cap_mib: int = 64
+    # Whether the cap must hold even if the task allocated all that the kernel allows it.
+    checks_allowance: bool = False
     # The options of DuckDB's COPY that writes the table.
     file_options: str = "FORMAT parquet"
 

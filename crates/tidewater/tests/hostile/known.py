@@ -43,8 +43,35 @@ def string_columns(columns):
 
 CUBE = "SELECT a, b, c, min(s), max(s) FROM t GROUP BY CUBE (a, b, c)"
 SORTED = "SELECT s, count(*) FROM t GROUP BY s ORDER BY s"
+# Nearly every function, each of which brings its own code into memory.
+CALLS = r"""
+abs(x); acos(u); acosh(x+1); asin(u); asinh(x); atan(x); atan2(x, u); atanh(u); cbrt(x); ceil(p); cos(x); cosh(u)
+cot(x+1); degrees(x); exp(u); factorial(n%9); floor(p); gcd(n, 6); isnan(x); lcm(n%99, 6); ln(x+1); log(2, x+1)
+log10(x+1); log2(x+1); nanvl(x, 1); power(x, 2); radians(x); round(p, -1); signum(x); sin(x); sinh(u); sqrt(x)
+tan(x); tanh(x); trunc(p, 1); regexp_count(s, 'a+'); regexp_instr(s, '[0-9]b'); regexp_like(s, '(?i)b1')
+regexp_replace(s, '[1-3]+', 'x', 'g'); ascii(s); bit_length(s); btrim(s, '1'); chr(65+n%9); concat(s, n)
+concat_ws('-', s, x); contains(s, '1'); ends_with(s, '1'); levenshtein(s, 'abc'); lower(s); ltrim(s)
+octet_length(s); repeat(s, 2); replace(s, '1', '2'); rtrim(s); split_part(s, 'a', 1); starts_with(s, '1')
+to_hex(n); upper(s); length(s); find_in_set(s, 'a,b'); left(s, 2); lpad(s, 12); reverse(s); right(s, 2)
+rpad(s, 12); strpos(s, '1'); substr(s, -3); substr_index(s, 'a', 1); translate(s, 'a', 'b'); initcap(s)
+overlay(s PLACING 'x' FROM 1); date_bin(INTERVAL 15 MINUTE, t); year(t); date_trunc('week', t)
+make_date(2024, 1, 1+n%9); make_time(1, 2, n%9); t AT TIME ZONE 'Asia/Tokyo'; to_char(t, 'yyyy-MM')
+to_date(CAST(CAST(t AS DATE) AS STRING), 'yyyy-MM-dd'); to_unixtime(t); from_unixtime(n); to_timestamp_millis(n)
+encode(s, 'hex'); greatest(n, 5); least(p, 5); nullif(n, 3); coalesce(s, 'x'); s ILIKE '%A_1%'
+n IN (1, 2, 3, 4, 5, 6); p/3; CAST(x AS DECIMAL(18, 2))
+""".strip().replace("\n", "; ").split("; ")
+OPERANDS = """SELECT i AS n, (i % 1000) * 1.5e0 AS x, (i % 97) / 100 AS u, ((i % 9999) / 100)::DECIMAL(9, 2) AS p, i || 'ab' AS s,
+    TIMESTAMP '2024-01-01' + INTERVAL (i) SECOND AS t FROM range(150000) t(i)"""
+
+
+def different_functions(count):
+    calls = listed(count, lambda at: f"max({CALLS[at * len(CALLS) // count]}) AS c{at}")
+    sql = f"SELECT n, count(DISTINCT s), {calls} FROM t GROUP BY n"
+    return Case(f"text: {count} different functions", OPERANDS, sql, code=0, cap_mib=48, checks_allowance=True)
+
 
 CASES = [
+    *map(different_functions, [2, 10, 50, len(CALLS)]),
     succeeds("wide: 1,300 FILTER columns", numbers(20_000), filtered_counts(1300), is_compared=False),
     succeeds("wide: 1,300 FILTER columns, compared", numbers(1500), filtered_counts(1300)),
     succeeds("wide: 300 string keys", string_columns(300), "SELECT DISTINCT * FROM t"),

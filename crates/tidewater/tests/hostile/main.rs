@@ -31,6 +31,11 @@ fn costly_expressions_stay_within_the_cap() {
     check(&["known", "expression"]);
 }
 
+#[test]
+fn the_code_of_many_different_functions_stays_within_the_smallest_cap() {
+    check(&["known", "text"]);
+}
+
 fn check(arguments: &[&str]) {
     let scratch = common::scratch();
     let status = Command::new(common::python_path())

@@ -22,7 +22,6 @@ import generate
 import known
 from watch import Watch, is_alive
 
-CAP_MIB = 64
 # Far longer than any case takes, even on a loaded machine.
 TIMEOUT_S = 300
 DUCKDB_CONFIG = {"threads": 2, "memory_limit": "2GB"}
@@ -32,10 +31,10 @@ DEFECTS = re.compile(r"panic|crash|internal error|that a task may use", re.IGNOR
 
 
 class Cluster:
-    def __init__(self, binary, folder, workers):
+    def __init__(self, binary, folder, workers, cap_mib):
         self.binary = binary
         self.folder = folder
-        self.run("cluster", "up", "--workers", workers, "--memory", f"{CAP_MIB}MiB").check_returncode()
+        self.run("cluster", "up", "--workers", workers, "--memory", f"{cap_mib}MiB").check_returncode()
         status = json.loads(self.run("cluster", "status", "--json").stdout)
         self.pids = [worker["pid"] for worker in status["workers"]]
 
@@ -99,14 +98,15 @@ def check(case, cluster, folder):
     problems = [
         problem_with_outcome(case, code, message),
         not all(map(is_alive, cluster.pids)) and "a worker died",
-        watch.peak_mib > CAP_MIB and "a worker exceeded its cap",
+        watch.peak_mib > case.cap_mib and "a worker exceeded its cap",
+        case.checks_allowance and watch.allowed_mib > case.cap_mib and "a task was allowed to exceed the cap",
         retries and not case.may_retry and "a task reached its hard memory limit",
         code == 0 and case.is_compared and difference_from_duckdb(case, table, output),
     ]
     verdict = "; ".join(filter(None, problems))
     cause = " ".join(message.split())[-220:] if code != 0 else ""
     label = f"FAILED ({verdict})" if verdict else "ok"
-    memory = f"{watch.peak_mib:.1f} MiB (task {watch.task_mib:.1f})"
+    memory = f"{watch.peak_mib:.1f} MiB (task {watch.task_mib:.1f}, allowed {watch.allowed_mib:.1f})"
     print(f"{label} {case.name}: exit {code}, {memory}, {seconds:.1f} s {cause}", flush=True)
     if verdict:
         print(f"    {case.sql[:300]} ... {case.sql[-200:]}", flush=True)
@@ -126,11 +126,12 @@ def main(binary, folder, kind, *selection):
     failures = 0
     try:
         for case in cases:
-            if case.workers not in clusters:
-                clusters[case.workers] = Cluster(binary, folder / f"cluster-{case.workers}", case.workers)
-            if not check(case, clusters[case.workers], folder):
+            size = (case.workers, case.cap_mib)
+            if size not in clusters:
+                clusters[size] = Cluster(binary, folder / f"cluster-{case.workers}-{case.cap_mib}", *size)
+            if not check(case, clusters[size], folder):
                 failures += 1
-                clusters.pop(case.workers).stop()
+                clusters.pop(size).stop()
     finally:
         for cluster in clusters.values():
             cluster.stop()

@@ -1,6 +1,7 @@
 """Measures the memory of workers from outside, as the kernel counts it."""
 
 import contextlib
+import re
 import threading
 from pathlib import Path
 
@@ -32,6 +33,15 @@ def family_kib(pid):
     return data + max(kib(process, "status", "RssFile") for process in family)
 
 
+def allowed_kib(worker, executor):
+    """What the two would hold if the executor allocated up to its limit. It is 0 before it has one."""
+    try:
+        limit = re.search(r"Max data size +(\d+)", Path(f"/proc/{executor}/limits").read_text())
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+    return int(limit[1]) // 1024 + kib(executor, "status", "RssFile") + kib(worker, "status", "RssAnon") if limit else 0
+
+
 def is_alive(pid):
     return kib(pid, "status", "VmHWM") > 0
 
@@ -44,6 +54,7 @@ class Watch:
         self.peak_mib = 0
         # The most that a descendant had allocated, which shows how close a task came to its hard limit.
         self.task_mib = 0
+        self.allowed_mib = 0
         self.has_ended = threading.Event()
         self.thread = threading.Thread(target=self.sample)
 
@@ -65,6 +76,8 @@ class Watch:
             self.note(map(family_kib, self.pids))
             tasks_kib = [kib(task, "status", "VmData") for pid in self.pids for task in descendants(pid)]
             self.task_mib = max(self.task_mib, max(tasks_kib, default=0) / 1024)
+            allowed = [allowed_kib(pid, task) for pid in self.pids for task in descendants(pid)]
+            self.allowed_mib = max(self.allowed_mib, max(allowed, default=0) / 1024)
 
     def note(self, sizes_kib):
         self.peak_mib = max(self.peak_mib, max(sizes_kib) / 1024)
