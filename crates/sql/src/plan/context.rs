@@ -201,7 +201,7 @@ impl TypePlanner for TypeNames {
                 }
             }
             ast::DataType::Array(_) | ast::DataType::Struct(..) | ast::DataType::Map(..) => {
-                return datafusion_common::not_impl_err!("the nested type {name}");
+                return not_impl_err!("the nested type {name}");
             }
             ast::DataType::HugeInt => DataType::Decimal128(38, 0),
             ast::DataType::UTinyInt => DataType::UInt8,
