@@ -33,3 +33,8 @@ and 0.30 s after. That is a small gain on a fast disk.
 **Not built.** Lanes already read across row groups. Reading across tasks would need the worker to hold its next task early, and
 could save only the wait for the first bytes. That was 8% of the map with splits of 14 MiB, and shrinks as splits grow with the
 input. Writing spills in the background would need a second buffer, and so halve the size of a spill.
+
+**The whole job,** with the new row format as well, took 6.0, 6.5 and 7.5 s against 6.3, 8.2 and 7.9 s for `120d17b`, with exact
+answers. That misses the target of 0.8 in two runs of three. The map still waited for the disk for over half of its time, and
+the disk's own speed varied threefold from one minute to the next, so this needs measuring again on a quiet machine. One thing
+left to try is to request both of a lane's blocks when it opens, and not the second only once the first has come.
