@@ -108,7 +108,7 @@ function slowWorkers({ slow_workers: slow }) {
 function slowestTasks({ stages }) {
   const timed = stages.filter(stage => stage.slowest_tasks.length > 0);
   const task = ({ input, worker, seconds }) => h('li', h('small', duration(seconds)), h('code', `${input} on ${worker}`));
-  return timed.length > 0 && card('losses', 'Slowest tasks', null, timed.flatMap(stage => [
+  return timed.length > 0 && card('losses.tasks', 'Slowest tasks', null, timed.flatMap(stage => [
     h('p', h('b', stage.name), ' ', h('small', `mean ${duration(stage.mean_task_s)}`)),
     h('ul', stage.slowest_tasks.map(task)),
   ]));
