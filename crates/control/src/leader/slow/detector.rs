@@ -30,6 +30,8 @@ const WORKERS_PER_SLOW_WORKER: usize = 4;
 /// Probes add to an overload. So there is one trial at a time for this many workers, and a pause after an acquittal.
 const WORKERS_PER_TRIAL: usize = 32;
 const PAUSE_AFTER_ACQUITTAL: Duration = Duration::from_secs(1);
+/// For this long, a suspect that keeps up with the last controls is acquitted without a trial.
+const CAPACITY_LIFETIME: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Between one worker's probes. After each acquittal in a row it doubles, up to four times as long.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -48,6 +50,8 @@ pub struct SlowWorkers {
     verdicts: BTreeMap<WorkerId, Verdict>,
     trials: Vec<Trial>,
     next_trial: Duration,
+    /// For each measure, the rate at which the latest controls were saturated, and when.
+    capacities: [Option<(u64, Duration)>; Measure::ALL.len()],
     /// Workers take turns as controls and peers, so that no one of them spoils every probe.
     turn: usize,
     orders: Vec<(WorkerId, Order)>,
@@ -166,6 +170,10 @@ impl SlowWorkers {
     fn begin_trial(&mut self, suspect: WorkerId, measure: Measure, summary: &Summary, now: Duration) {
         let Some(load) = self.meters.load(suspect, now) else { return };
         let rate = self.meters.machine_rate(suspect, measure, measure.of(load).throughput, now);
+        let capacity = self.capacities[measure as usize].filter(|&(_, at)| now < at + CAPACITY_LIFETIME);
+        if capacity.is_some_and(|(capacity, _)| rate.saturating_mul(SLOW_FACTOR) >= capacity) {
+            return;
+        }
         let mut max_rate = rate.saturating_mul(PROBE_FACTOR);
         // A disk or a processor that does next to nothing while it is busy still has to match the others.
         if measure.resource() != Resource::Link {
@@ -195,6 +203,10 @@ impl SlowWorkers {
         tracing::debug!(%suspect, ?measure, ?rates, max_rate, "compared a suspect with two controls");
         let rate = rates[0];
         let peer_rate = rates[1..].iter().copied().min().unwrap_or(0);
+        // Controls that came near the probe's limit have not shown their capacity.
+        let best_rate = rates[1..].iter().copied().max().filter(|&best| best < max_rate / 2);
+        self.capacities[measure as usize] =
+            best_rate.map(|best| (best, now)).or(self.capacities[measure as usize]);
         let history = self.workers.get_mut(&suspect).expect("a trial ends with any of its sessions");
         if rate.saturating_mul(SLOW_FACTOR) >= peer_rate {
             history.next_probe = now + PROBE_INTERVAL * (1 << history.acquittals.min(2));
@@ -205,9 +217,11 @@ impl SlowWorkers {
         let serving_bytes_per_second = match measure {
             // Every request may have to wait out a pause, however little it asks for.
             Measure::Pauses => 0,
-            // Serving takes processor time too, so only what it is seen to send can be counted on.
-            Measure::Processor => self.meters.load(suspect, now).map_or(0, |load| load.sent_bytes_per_second),
-            Measure::Disk | Measure::Inbound | Measure::Outbound => results[0].1.unwrap_or(0),
+            // Whatever the cause is may limit serving too, so only what it is seen to send can be counted on.
+            Measure::Processor | Measure::Inbound => {
+                self.meters.load(suspect, now).map_or(0, |load| load.sent_bytes_per_second)
+            }
+            Measure::Disk | Measure::Outbound => results[0].1.unwrap_or(0),
         };
         let slowness = Slowness { measure, rate, peer_rate, serving_bytes_per_second };
         for worker in [suspect].into_iter().chain(self.meters.sharers(suspect, measure)).collect::<Vec<_>>() {
@@ -242,6 +256,10 @@ impl SlowWorkers {
                 self.verdicts.remove(&worker);
                 self.orders.push((worker, Order::Slow(None)));
             } else if self.may_probe(worker, measure, now) {
+                // A link that is full in one direction is slow in both, so it must recover in both.
+                let directions = [Measure::Outbound, Measure::Inbound];
+                let is_link = directions.contains(&measure);
+                let measure = if is_link { directions[usize::from(good_probes % 2)] } else { measure };
                 self.probe(worker, measure, peer_rate, now);
                 self.workers.entry(worker).and_modify(|history| history.next_probe = now + PROBE_INTERVAL);
             }

@@ -113,6 +113,30 @@ fn a_worker_that_is_only_short_of_its_share_is_acquitted_and_seldom_probed() {
 }
 
 #[test]
+fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
+    let mut cluster = Cluster::new(16, 1, |_| 1000);
+    assert_eq!(cluster.run(50, saturated(Measure::Outbound, |_| 1000)), []);
+    assert_eq!(cluster.probes, 3);
+    cluster.capacity = first_has_a_tenth;
+    assert_eq!(cluster.run(2, saturated(Measure::Outbound, first_has_a_tenth)), [(0, Measure::Outbound)]);
+}
+
+#[test]
+fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
+    for slow_direction in [Measure::Inbound, Measure::Outbound] {
+        let mut cluster = Cluster::new(16, 1, first_has_a_tenth);
+        cluster.run(3, saturated(Measure::Inbound, first_has_a_tenth));
+        for _ in 0..100 {
+            cluster.now += WINDOW;
+            for (worker, order) in cluster.slow.review(cluster.now) {
+                let Order::Probe(probe) = order else { panic!("{order:?}") };
+                cluster.slow.record_probe(worker, if probe.measure == slow_direction { 100 } else { 1000 });
+            }
+        }
+    }
+}
+
+#[test]
 fn a_slow_disk_that_keeps_the_processor_busy_is_harmless() {
     let load = |id| Load { processor: usage(90, 1000), ..saturated(Measure::Disk, first_has_a_tenth)(id) };
     assert_eq!(Cluster::new(16, 1, first_has_a_tenth).run(20, load), []);
