@@ -56,13 +56,13 @@ pub enum Measure {
     Pauses,
     Processor,
     Disk,
-    Inbound,
     Outbound,
+    Inbound,
 }
 
 impl Measure {
     /// A worker that is paused also looks slow in every other way, so the order is that of the diagnosis.
-    pub const ALL: [Self; 5] = [Self::Pauses, Self::Processor, Self::Disk, Self::Inbound, Self::Outbound];
+    pub const ALL: [Self; 5] = [Self::Pauses, Self::Processor, Self::Disk, Self::Outbound, Self::Inbound];
 
     pub fn resource(self) -> Resource {
         match self {

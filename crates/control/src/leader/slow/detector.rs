@@ -30,10 +30,10 @@ const WORKERS_PER_SLOW_WORKER: usize = 4;
 /// Probes add to an overload. So there is one trial at a time for this many workers, and a pause after an acquittal.
 const WORKERS_PER_TRIAL: usize = 32;
 const PAUSE_AFTER_ACQUITTAL: Duration = Duration::from_secs(1);
-/// For this long, a suspect that keeps up with the last controls is acquitted without a trial.
+/// For this long, a worker that keeps up with the last controls is no suspect.
 const CAPACITY_LIFETIME: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Between one worker's probes. After each acquittal in a row it doubles, up to four times as long.
+/// Between a slow worker's probes, and after an acquittal. Repeated acquittals make it up to four times as long.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A probe is good if it reaches the controls' rate divided by this.
 const RECOVERED_FACTOR: u64 = 3;
@@ -65,6 +65,8 @@ struct History {
     /// Until then it owes the result of a probe.
     probing_until: Duration,
     next_probe: Duration,
+    /// For each measure, so that an acquittal by one does not hide a fault that another shows.
+    acquitted_until: [Duration; Measure::ALL.len()],
     acquittals: u32,
     relapses: u32,
     cleared_at: Option<Duration>,
@@ -148,8 +150,17 @@ impl SlowWorkers {
         let summary = self.meters.summarize(now);
         for (&worker, history) in self.workers.iter_mut().filter(|(_, history)| history.has_new_load) {
             let count = history.sign.map_or(1, |(_, count)| count.saturating_add(1));
+            let keeps_up = |measure| {
+                let capacity =
+                    self.capacities[measure as usize].filter(|&(_, at)| now < at + CAPACITY_LIFETIME);
+                capacity.is_some_and(|(capacity, _)| {
+                    self.meters.throughput(worker, measure, now) >= capacity / SLOW_FACTOR
+                })
+            };
+            let mut signs =
+                self.meters.signs(worker, &summary, now).filter(|_| !self.verdicts.contains_key(&worker));
             let sign =
-                self.meters.sign(worker, &summary, now).filter(|_| !self.verdicts.contains_key(&worker));
+                signs.find(|&measure| now >= history.acquitted_until[measure as usize] && !keeps_up(measure));
             history.sign = sign.map(|measure| (measure, count));
             history.has_new_load = false;
         }
@@ -168,13 +179,7 @@ impl SlowWorkers {
     }
 
     fn begin_trial(&mut self, suspect: WorkerId, measure: Measure, summary: &Summary, now: Duration) {
-        let Some(load) = self.meters.load(suspect, now) else { return };
-        let rate = self.meters.machine_rate(suspect, measure, measure.of(load).throughput, now);
-        let capacity = self.capacities[measure as usize].filter(|&(_, at)| now < at + CAPACITY_LIFETIME);
-        if capacity.is_some_and(|(capacity, _)| rate.saturating_mul(SLOW_FACTOR) >= capacity) {
-            return;
-        }
-        let mut max_rate = rate.saturating_mul(PROBE_FACTOR);
+        let mut max_rate = self.meters.throughput(suspect, measure, now).saturating_mul(PROBE_FACTOR);
         // A disk or a processor that does next to nothing while it is busy still has to match the others.
         if measure.resource() != Resource::Link {
             max_rate = max_rate.max(summary.median_rates[measure as usize].unwrap_or(0));
@@ -209,7 +214,8 @@ impl SlowWorkers {
             best_rate.map(|best| (best, now)).or(self.capacities[measure as usize]);
         let history = self.workers.get_mut(&suspect).expect("a trial ends with any of its sessions");
         if rate.saturating_mul(SLOW_FACTOR) >= peer_rate {
-            history.next_probe = now + PROBE_INTERVAL * (1 << history.acquittals.min(2));
+            history.acquitted_until[measure as usize] =
+                now + PROBE_INTERVAL * (1 << history.acquittals.min(2));
             history.acquittals += 1;
             self.next_trial = now + PAUSE_AFTER_ACQUITTAL;
             return;

@@ -78,12 +78,12 @@ impl Meters {
         Summary { median_rates: Measure::ALL.map(median), awaited: waiting_readers.into_keys().collect() }
     }
 
-    /// The first measure by which a worker seems to be held back, or to hold others back.
-    pub fn sign(&self, worker: WorkerId, summary: &Summary, now: Duration) -> Option<Measure> {
-        let load = self.load(worker, now)?;
+    /// The measures by which a worker seems to be held back, or to hold others back.
+    pub fn signs(&self, worker: WorkerId, summary: &Summary, now: Duration) -> impl Iterator<Item = Measure> {
+        let load = self.load(worker, now).copied().unwrap_or_default();
         let is_awaited = summary.awaited.contains(&worker);
-        Measure::ALL.into_iter().find(|&measure| {
-            let usage = measure.of(load);
+        Measure::ALL.into_iter().filter(move |&measure| {
+            let usage = measure.of(&load);
             let median = summary.median_rates[measure as usize].unwrap_or(0);
             let is_low = |rate: u64| rate.saturating_mul(SUSPECT_FACTOR) < median;
             let is_saturated_and_low =
@@ -100,6 +100,12 @@ impl Meters {
                 Measure::Outbound => usage.throughput > 0 && is_awaited,
             }
         })
+    }
+
+    /// The latest throughput of a worker's resource, with that of the workers that share it.
+    pub fn throughput(&self, worker: WorkerId, measure: Measure, now: Duration) -> u64 {
+        let own = self.load(worker, now).map_or(0, |load| measure.of(load).throughput);
+        self.machine_rate(worker, measure, own, now)
     }
 
     /// A worker's `rate`, allowing for the workers that it competes with. Their bytes add up. The rate of a

@@ -118,7 +118,7 @@ fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
     assert_eq!(cluster.run(50, saturated(Measure::Outbound, |_| 1000)), []);
     assert_eq!(cluster.probes, 3);
     cluster.capacity = first_has_a_tenth;
-    assert_eq!(cluster.run(2, saturated(Measure::Outbound, first_has_a_tenth)), [(0, Measure::Outbound)]);
+    assert_eq!(cluster.run(3, saturated(Measure::Outbound, first_has_a_tenth)), [(0, Measure::Outbound)]);
 }
 
 #[test]
