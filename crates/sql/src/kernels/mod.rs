@@ -26,6 +26,8 @@ pub(crate) const DECIMAL_MULTIPLY: Kernel = Kernel::of_decimals("decimal_multipl
 pub(crate) const DECIMAL_DIVIDE: Kernel = Kernel::of_decimals("decimal_divide", decimal::divide);
 pub(crate) const DECIMAL_QUOTIENT: Kernel = Kernel::of_decimals("decimal_quotient", decimal::quotient);
 pub(crate) const DECIMAL_REMAINDER: Kernel = Kernel::of_decimals("decimal_remainder", decimal::remainder);
+pub(crate) const REMAINDER: Kernel =
+    Kernel::of_numbers("remainder", 2, |_| DataType::Float64, numbers::remainder);
 pub(crate) const POWER: Kernel = Kernel::of_numbers("java_power", 2, |_| DataType::Float64, numbers::power);
 pub(crate) const SQUARE_ROOT: Kernel =
     Kernel::of_numbers("square_root", 1, |_| DataType::Float64, numbers::square_root);
@@ -52,7 +54,7 @@ pub(crate) const PARSE_TIME_PATTERN: Kernel =
 pub(crate) const REGEX_PATTERN: Kernel = Kernel::of_text("regex_pattern", patterns::regex);
 pub(crate) const REPLACEMENT_PATTERN: Kernel = Kernel::of_text("replacement_pattern", patterns::replacement);
 
-const ALL: [Kernel; 21] = [
+const ALL: [Kernel; 22] = [
     DIV,
     DECIMAL_ADD,
     DECIMAL_SUBTRACT,
@@ -60,6 +62,7 @@ const ALL: [Kernel; 21] = [
     DECIMAL_DIVIDE,
     DECIMAL_QUOTIENT,
     DECIMAL_REMAINDER,
+    REMAINDER,
     POWER,
     SQUARE_ROOT,
     IF_POSITIVE,

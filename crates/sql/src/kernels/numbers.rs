@@ -40,6 +40,11 @@ pub fn divide(operands: &[ArrayRef]) -> Result<ArrayRef> {
     pairwise::<Float64Type>(operands, DataType::Float64, |dividend, divisor| dividend.div_checked(divisor))
 }
 
+/// As [`divide`], for `%`.
+pub fn remainder(operands: &[ArrayRef]) -> Result<ArrayRef> {
+    pairwise::<Float64Type>(operands, DataType::Float64, |dividend, divisor| dividend.mod_checked(divisor))
+}
+
 /// Integer division, which truncates toward zero.
 pub fn quotient(operands: &[ArrayRef]) -> Result<ArrayRef> {
     pairwise::<Int64Type>(operands, DataType::Int64, i64::div_checked)

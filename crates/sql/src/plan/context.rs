@@ -29,8 +29,8 @@ const GROUPING: &str = "grouping";
 const SYNONYMS: [(&str, &str); 4] =
     [("grouping_id", "grouping"), ("sign", "signum"), ("ceiling", "ceil"), ("regexp_matches", "regexp_like")];
 
-/// The unary operators, as functions. Only their names matter, since `dialect` lowers them.
-const UNARY_OPERATORS: [&str; 3] = ["not", "negative", "positive"];
+/// The unary operators, and the suffix of `1L`, as functions. Only their names matter, since `dialect` lowers them.
+const UNARY_OPERATORS: [&str; 4] = ["not", "negative", "positive", "long_literal"];
 
 /// The name of the field that stands for TIMESTAMP_NTZ. A TIMESTAMP is held in the same type.
 pub const WITHOUT_ZONE: &str = "without zone";

@@ -37,6 +37,9 @@ pub fn call(function: &ScalarUDF, args: Vec<Typed>) -> Result<Typed> {
         ("not", [value]) => coerce::condition(value.clone())?.negated_if(true),
         ("negative", [value]) => operators::negative(value.clone()),
         ("positive", [value]) => Ok(value.clone().with_nominal(value.nominal.clone())),
+        ("long_literal", [value]) if value.literal_digits.is_some() => {
+            Ok(Typed { nominal: DataType::Int64, ..value.clone() })
+        }
         ("div", [left, right]) => binary(left.clone(), Operator::IntegerDivide, right.clone()),
         ("nullif", [value, other]) => {
             let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;

@@ -246,7 +246,9 @@ pub fn whole_number(expr: &Expr, context: &Context) -> Result<Option<i64>> {
 pub fn text_of(expr: &Expr) -> String {
     let plain = expr.clone().transform_up(|expr| {
         Ok(match &expr {
-            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => Transformed::yes(column(&format!("'{text}'"))),
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
+                Transformed::yes(column(&format!("'{}'", text.replace('\n', "\\n"))))
+            }
             // DataFusion names a call after the synonym that it was written with.
             Expr::Alias(alias) => Transformed::yes(*alias.expr.clone()),
             Expr::Literal(..) => Transformed::yes(column(&expr.human_display().to_string())),

@@ -17,6 +17,7 @@ mod dialect;
 mod lower;
 mod operators;
 mod parameters;
+mod precedence;
 mod rules;
 mod scope;
 mod select;

@@ -12,6 +12,9 @@ use super::typed::{DURATION, TIMESTAMP, Typed};
 use crate::kernels;
 
 pub fn binary(left: Typed, operator: Operator, right: Typed) -> Result<Typed> {
+    if matches!(operator, BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight) {
+        return bitwise(left.days_as_number(), operator, right.days_as_number());
+    }
     let left = narrow_literal(left, &right)?;
     let right = narrow_literal(right, &left)?;
     match operator {
@@ -25,9 +28,6 @@ pub fn binary(left: Typed, operator: Operator, right: Typed) -> Result<Typed> {
                 true => time_arithmetic(left, operator, right),
                 false => arithmetic(left, operator, right),
             }
-        }
-        BitwiseAnd | BitwiseOr | BitwiseXor | BitwiseShiftLeft | BitwiseShiftRight => {
-            bitwise(left.days_as_number(), operator, right.days_as_number())
         }
         StringConcat => {
             as_in_datafusion(argument(left, Parameter::Text)?, operator, argument(right, Parameter::Text)?)
@@ -63,6 +63,10 @@ pub fn negative(value: Typed) -> Result<Typed> {
 }
 
 fn arithmetic(left: Typed, operator: Operator, right: Typed) -> Result<Typed> {
+    let has_text = left.held.is_string() || right.held.is_string();
+    if has_text && (left.is_days() || right.is_days()) {
+        return time_arithmetic(coerce::as_duration(left)?, operator, coerce::as_duration(right)?);
+    }
     let gives_days = match operator {
         Plus | Minus => left.is_days() && right.is_days(),
         Multiply => left.is_days() != right.is_days(),
@@ -95,7 +99,10 @@ fn number_arithmetic(left: Typed, operator: Operator, right: Typed) -> Result<Ty
         IntegerDivide if nominal.is_floating() => {
             plan_err!("integer division takes whole numbers and decimals: for floats, write trunc(a / b)")
         }
-        // A float that is divided by zero gives an infinity. Any other number fails.
+        // Divided by zero, a float gives an infinity or NaN. Any other number fails, even if it is cast to a float.
+        Modulo if held.is_floating() && !has_float => {
+            Typed::call(kernels::REMAINDER.name(), vec![left, right])
+        }
         Divide if has_float => {
             let [left, right] = both_as(&DataType::Float64)?;
             left.binary(Divide, right)

@@ -237,6 +237,9 @@ impl Resolver<'_> {
                 }
                 _ => return plan_err!("unknown column {expr}"),
             },
+            ast::Expr::Value(value) if let ast::Value::Number(digits, true) = &value.value => {
+                *expr = call_of("long_literal", [&number(digits)])
+            }
             // 1.5 is a decimal, but 1.5e0 is a double.
             ast::Expr::Value(value) => {
                 if let ast::Value::Number(digits, _) = &value.value

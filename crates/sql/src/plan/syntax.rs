@@ -42,12 +42,16 @@ pub fn parse(sql: &str) -> Result<Syntax> {
     if sql.len() > MOST_TEXT_BYTES {
         return plan_err!("the query is longer than {MOST_TEXT_BYTES} bytes");
     }
-    let statements = Parser::parse_sql(&GenericDialect, sql).map_err(|error| match error {
+    let mut statements = Parser::parse_sql(&GenericDialect, sql).map_err(|error| match error {
         ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
             plan_datafusion_err!("syntax error: {why}")
         }
         ParserError::RecursionLimitExceeded => plan_datafusion_err!("the query is nested too deeply"),
     })?;
+    let _ = ast::visit_expressions_mut(&mut statements, |expr| {
+        super::precedence::regroup(expr);
+        ControlFlow::<()>::Continue(())
+    });
     if statements.visit(&mut Depth(0)).is_break() {
         return plan_err!("an expression is nested more than {MOST_DEPTH} deep");
     }

@@ -56,7 +56,7 @@ class Demand:
     VALUE = "v"
     APPROXIMATE_VALUE = "a"
     FAILURE = "f"
-    # Beside a NULL, or in nanvl, Spark may leave out an implicit cast that would fail.
+    # Beside a NULL, or in nanvl or IN, Spark may leave out an implicit cast that would fail.
     VALUE_OR_FAILURE = "n"
     # Either an operand failed, or this is a difference that docs/sql.md lists.
     NOTHING = "-"
@@ -136,7 +136,7 @@ def demand(term, row, has_value):
     if of_operands - {Demand.VALUE} - may_fail:
         return Demand.NOTHING
     values = [operand.at(row) for operand in term.operands]
-    if is_rounded_by_sign_change(term, values):
+    if is_rounded_to_34_digits(term, values):
         return Demand.NOTHING
     if not has_value:
         return Demand.NOTHING if is_still_answered(term, values) else Demand.FAILURE
@@ -144,7 +144,7 @@ def demand(term, row, has_value):
         return Demand.NOTHING
     form = term.form.text
     may_cast_fail = any(isinstance(value, str) for value in values) or "{i}" in form or form.startswith("CASE {n}")
-    if (None in values or form.startswith("nanvl")) and may_cast_fail:
+    if (None in values or form.startswith("nanvl") or " IN " in form) and may_cast_fail:
         return Demand.VALUE_OR_FAILURE
     return Demand.APPROXIMATE_VALUE if term.form.is_approximate else Demand.VALUE
 
@@ -168,9 +168,9 @@ def is_still_answered(term, values):
     return divides_floats or (takes_int and is_beyond_int) or any(value in LENIENT_TEXTS for value in values)
 
 
-def is_rounded_by_sign_change(term, values):
+def is_rounded_to_34_digits(term, values):
     is_long = isinstance(values[0], Decimal) and len(values[0].as_tuple().digits) > 34 if values else False
-    return is_long and term.form.text.startswith(("(- ", "abs"))
+    return is_long and (term.form.text.startswith(("(- ", "abs")) or term.is_a("timestamp"))
 
 
 def is_inexact_in_spark(term, row, values):
@@ -194,7 +194,8 @@ def is_inexact_in_spark(term, row, values):
     has_many_nines = any(int(float(number)) != int(number) for number in numbers if abs(number) < 2**32)
     if has_many_nines and ("CAST" in term.form.text or "{i}" in term.form.text):
         return not (term.form.text.startswith("CAST") and term.operands[0].type.startswith("decimal(38"))
-    return not term.is_a("boolean", *KINDS["i"]) and any(row in operand.misprinted for operand in term.operands)
+    is_printed = "{s}" in term.form.text or not term.is_a("boolean", *KINDS["i"])
+    return is_printed and any(row in operand.misprinted for operand in term.operands)
 
 
 def random_term(random, pool, newest):

@@ -51,7 +51,7 @@ OPERATORS = ["=", "<>", "<", "<=", ">", ">=", "<=>", "IS DISTINCT FROM"]
 CONSTANTS = """
 0; 1; 2; 3; -1; 7; 100; 1000; -128; 1000000; 2147483647; -2147483648; 2147483648; 9223372036854775807; 9223372036854775808
 0.0; 0.01; 0.1; 0.5; 1.5; -2.50; 1000.0; 3.14159; 0.0000001; 123456789012345678.9; 0.33333333333333333333333333333333333333
-1e0; 0e0; -1.5e0; 1e-1; 1e10; CAST(0.1 AS FLOAT); NULL; true; false; DATE '2024-03-05'; DATE '1970-01-01'
+1L; 1e0; 0e0; -1.5e0; 1e-1; 1e10; CAST(0.1 AS FLOAT); NULL; true; false; DATE '2024-03-05'; DATE '1970-01-01'
 TIMESTAMP '2024-03-05 01:02:03.5'; INTERVAL 1 DAY; INTERVAL 90 MINUTE; INTERVAL 36 HOUR; INTERVAL 1 MONTH; INTERVAL '-1' YEAR
 """
 
@@ -72,6 +72,8 @@ REGRESSIONS = listed("""
 CAST(price / 0.01 AS INT); CAST(0.29 / 0.01 AS INT); to_timestamp(ms / 1000.0); kg > 1.5; '1.54' > 1.5; kg IN (1.5, 2)
 CAST(from_unixtime(ms / 1000) AS STRING); substr(s, 1, length(s) / 2); NOT (substr(s, 1, length(s) / 2) = 'he'); -(kg + 0.5)
 s < NULL; s IN (NULL, 'hello'); m <> 0 AND n % m = 0; m = 0 OR price / m > 1
+'1' || 2 * 3; 1 + 2 || 3; 7 - 2 || 1 * 2 || 5 - 1; small & 6 << 1; 1 << 2 & 12 | 1 + 2 * 3 >> 1; -2 * -3 || 1; 8 / 2 / 2 || 1
+price % '0'; 9223372036854775807 << 2.5; (d - DATE '2024-01-01') * '1.5'; '2024-03-05' - (d - DATE '2024-01-01')
 """)
 # These were compared with DuckDB, or were refused, before Spark's rules were adopted.
 FORMERLY_OTHERWISE = listed("""

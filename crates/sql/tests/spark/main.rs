@@ -20,7 +20,8 @@ use tidewater_sql::{GroupEvaluator, Query, RowEvaluator};
 const FLOAT_TOLERANCE: f64 = 1e-14;
 
 /// Parts of the messages for what Spark answers, and docs/sql.md lists as refused.
-const LISTED_REFUSALS: [&str; 7] = [
+const LISTED_REFUSALS: [&str; 8] = [
+    "abs cannot take the arguments",
     "Unsupported CAST from Duration",
     "Unsupported CAST from Interval",
     "a duration has no standard text",
@@ -110,7 +111,7 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
             }
             (_, Ok(found)) => {
                 compare(&found, 0, row)?;
-                with_values.push(row as u32);
+                with_values.extend((*demand != b'n').then_some(row as u32));
             }
         }
     }

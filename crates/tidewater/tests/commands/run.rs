@@ -188,9 +188,9 @@ fn values_beyond_the_usual_calendar_are_printed_in_every_format_and_as_hot_keys(
             assert!(has_values && !text.contains("ERROR"), "{text}");
         }
     }
+    let texts = run("SELECT max(CAST(ts AS STRING)) AS a, max(concat(d, '')) AS b FROM far", "csv");
+    assert_eq!(texts.succeeded().stdout, "a,b\n+290000-01-02 03:04:05,+5000000-06-07\n");
     for sql in [
-        "SELECT max(CAST(ts AS STRING)) FROM far",
-        "SELECT max(concat(d, '')) FROM far",
         "SELECT max(t || '') FROM far",
         "SELECT max(date_format(ts, 'yyyy')) FROM far",
         "SELECT max(date_format(d, 'yyyy')) FROM far",

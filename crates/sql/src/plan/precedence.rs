@@ -1,0 +1,62 @@
+//! Spark's precedence of the arithmetic, bitwise and string operators.
+//!
+//! The parser binds `||` as tightly as `*`, and `&` more tightly than a shift. Since strings are cast to numbers,
+//! `'1' || 2 * 3` would then be 36 where Spark gives '16'. Parentheses are nodes of their own, so a chain of
+//! operators without any can be taken apart and grouped again.
+
+use std::iter::Peekable;
+use std::vec::IntoIter;
+
+use datafusion_sql::sqlparser::ast::{BinaryOperator, Expr, Value};
+
+/// A higher one binds more tightly. All are left-associative.
+fn precedence(operator: &BinaryOperator) -> Option<u8> {
+    use BinaryOperator::*;
+    Some(match operator {
+        Multiply | Divide | DuckIntegerDivide | Modulo => 5,
+        Plus | Minus | StringConcat => 4,
+        PGBitwiseShiftLeft | PGBitwiseShiftRight => 3,
+        BitwiseAnd => 2,
+        BitwiseOr => 1,
+        _ => return None,
+    })
+}
+
+fn precedence_of(expr: &Expr) -> Option<u8> {
+    if let Expr::BinaryOp { op, .. } = expr { precedence(op) } else { None }
+}
+
+/// Call it for each expression, operands first.
+pub fn regroup(expr: &mut Expr) {
+    let (Some(own), Expr::BinaryOp { left, right, .. }) = (precedence_of(expr), &*expr) else { return };
+    if precedence_of(left).is_some_and(|left| left < own)
+        || precedence_of(right).is_some_and(|right| right <= own)
+    {
+        let mut rest = Vec::new();
+        let first = flatten(std::mem::replace(expr, Expr::value(Value::Null)), &mut rest);
+        *expr = group(first, &mut rest.into_iter().peekable(), 0);
+    }
+}
+
+/// Gives a chain's first operand, and appends each operator with the operand that follows it.
+fn flatten(expr: Expr, rest: &mut Vec<(BinaryOperator, Expr)>) -> Expr {
+    match expr {
+        Expr::BinaryOp { left, op, right } if precedence(&op).is_some() => {
+            let first = flatten(*left, rest);
+            let position = rest.len();
+            rest.push((op, Expr::value(Value::Null)));
+            rest[position].1 = flatten(*right, rest);
+            first
+        }
+        operand => operand,
+    }
+}
+
+/// Precedence climbing: takes the operators that bind more tightly than `floor`.
+fn group(mut left: Expr, rest: &mut Peekable<IntoIter<(BinaryOperator, Expr)>>, floor: u8) -> Expr {
+    while let Some((op, next)) = rest.next_if(|(op, _)| precedence(op) > Some(floor)) {
+        let right = group(next, rest, precedence(&op).expect("only these are in a chain"));
+        left = Expr::BinaryOp { left: left.into(), op, right: right.into() };
+    }
+    left
+}
