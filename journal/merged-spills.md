@@ -27,7 +27,7 @@ is written when it has twice the average length, so a read is `2 Ã— run memory Ã
 A reader holds positions in a log and copies under that bucket's lock, so a slow one pins no memory. Each eviction writes a file of its own,
 because a write that extends a file makes the direct reads of that file wait. That is from knowledge of ext4, and was not timed.
 
-A spill that is more than a quarter of the run memory, and does not fit in what is free, is still written by its task. That covers
+A spill that is more than half of the run memory, and does not fit in what is free, is still written by its task. That covers
 workers of 64 MiB, whose runs have 2 MiB.
 
 ## Measurements

@@ -40,10 +40,13 @@ impl RunBudget {
         (2 * spill).clamp(limit / 64, limit / 8)
     }
 
-    /// Whether a spill is worth evicting other blocks from `limit` bytes. A larger one would gain too little from
-    /// being merged with others, so it is kept only if there is `free` room, and is otherwise written by its task.
+    /// Whether a spill is kept in memory that has `free` of `limit` bytes. If not, its task writes it to disk.
+    ///
+    /// It is worth evicting other blocks for if merging makes its reads at least four times as large, and its
+    /// buckets' partly empty pages waste little.
     pub fn admits(limit: usize, free: usize, spill: usize, buckets: usize) -> bool {
-        spill + buckets * Self::PAGE_BYTES <= free.max(limit / 4)
+        let last_pages = buckets * Self::PAGE_BYTES;
+        spill + last_pages <= free || (spill <= limit / 2 && last_pages <= limit / 4)
     }
 
     /// For the planner: the size of a read of one bucket, on a worker that holds this many spills of this size.
