@@ -203,7 +203,8 @@ impl TaskBudget {
         match has_rows {
             // Short of the whole, since sorting a range again stages a second spill, beside the run's.
             true => Shares {
-                rows: self.buffer_percent(39),
+                // A large task needs less than its tenth for fetching, and larger spans take fewer requests.
+                rows: self.buffer(self.percent(49) - reduce.input),
                 table: self.percent(5),
                 overflow: self.buffer_percent(5),
                 combiner: self.percent(24),
