@@ -28,6 +28,10 @@ const MOST_QUEUED: usize = 128;
 /// Decoded, and copied on its way to the log, a request takes about this many times its size.
 const REQUEST_GROWTH: usize = 8;
 
+// A snapshot has the tables, the open jobs' plans, and under 1 MiB of all else.
+const _: () =
+    assert!(MemoryPlan::MAX_TABLES.0 + MemoryPlan::CLIENT_FRAMES.0 + (1 << 20) <= MAX_MESSAGE as u64);
+
 pub(crate) enum Call {
     /// With the room that it takes until the driver has it.
     Peer(Message, SemaphorePermit<'static>),

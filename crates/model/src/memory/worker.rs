@@ -50,6 +50,9 @@ impl MemoryPlan {
     /// The most that large replies take together while they wait to be read. A larger one takes all of it.
     pub const CLIENT_REPLIES: ByteCount = ByteCount::mib(2);
 
+    /// The catalog must fit one snapshot message, whatever the cap. This is about 1.5 million files.
+    pub const MAX_TABLES: ByteCount = ByteCount::mib(56);
+
     /// A second task is started only when each can have this much.
     const MIN_SHARED_TASK: u64 = 48 << 20;
     /// Past this, a task gains less from more memory than runs do from staying off the disk.
@@ -67,7 +70,7 @@ impl MemoryPlan {
 
     /// What the catalog's tables may take: about 70,000 files at 64 MiB.
     pub fn tables(cap: ByteCount) -> ByteCount {
-        ByteCount(cap.0 / 24)
+        ByteCount(cap.0 / 24).min(Self::MAX_TABLES)
     }
 
     /// The largest plan that a job may have: about 80,000 files at 64 MiB.
