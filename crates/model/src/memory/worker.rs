@@ -144,7 +144,8 @@ impl MemoryPlan {
         // The catalog and the connections grow with the cap.
         let process = (8 << 20) + cap / 48;
         let frames = Self::tables(ByteCount(cap)) + Self::CLIENT_FRAMES + ByteCount::mib(1);
-        let serving = (cap / 32).min(128 << 20);
+        // Four slots read through at most 32 buffers at once.
+        let serving = (cap / 32).min((cap / 128).max(u64::from(cores.max(4)) * (8 << 20))).min(128 << 20);
         let store = (cap / 64).min(64 << 20);
         let shared = cap - process - frames.0 - serving - store;
         // Even the smallest worker keeps its runs' indexes in memory.
