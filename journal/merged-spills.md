@@ -32,6 +32,11 @@ workers of 64 MiB, whose runs have 2 MiB.
 
 ## Measurements
 
+In the scale model, at `d94c141`, which still had the old row format, one clean run took **66.0 s**: 44.0 in the map, 20.1 in the distinct stage
+and 1.6 in the group stage. Each machine read 7.66 GiB in 25,000 reads and wrote 2.52 GiB, which is **1.09 times** the necessary. The targets were
+72 s and 1.2 times, and the aims of 63 s and 1.05 times were missed. The workers peaked at 1,482 MiB of their 1,800. Most of the difference is
+memory that is guaranteed to tasks and to messages but was not touched, and each 125 MiB of it is worth a second.
+
 On one shared machine: 4 workers of 448 MiB with one core each, and 192 million new rows, read from memory. `--task-memory 16MiB` gives about the
 scale model's ratio of (task memory)² to all shuffle data. Three runs of each, alternated, every answer exact. Bytes are from the kernel's counters,
 and include two copies of a 65 MiB result.
@@ -50,12 +55,22 @@ the disk was reading for 95% of the time. That is one run.
 In one profile of a worker of 1,800 MiB, the eviction thread had 1.5% of the samples, and the slots' threads 5.7% against 3.0% before. Over half of
 the latter was the kernel clearing pages, so an empty pool is now kept for up to 20 s for the next job.
 
+Keeping one spill's worth of memory free, in place of two, was tried on that limited disk, three times each. It read 22 MiB less, but the map took
+0.2 s longer, so it gained nothing.
+
+**Very many buckets cost processor time.** 40 TB on 800 workers needs about 100,000. Forcing that many on one worker of 4 GB gave the exact
+answer, but took 56 s of processor time against 33 s, in one run each. Most of that was the map's scatter and the kernel clearing pages. It also
+wrote 480 MiB more, since each bucket has a partly empty page and each block a header.
+
 ## What was not built
 
 The first plan was to grant each kind of task its own amount of memory, and to hold a reducer's input compressed. The logs made both unnecessary,
 since small spans no longer mean small reads. A smaller grant for the map would gain nothing: what counts is the memory that the runs have when the
 reduce starts. Shrinking the tasks of a 16 GB worker to 128 MiB when the cluster is small would save about 7% of its disk bytes, by arithmetic, and
 nothing at 800 workers, where the spans must be large to keep the requests few.
+
+Tasks of 96 MiB in place of 128 would save about a second in the scale model, by arithmetic. But they would need a third more requests, and would
+lower the limits on wide queries and long rows.
 
 One thread evicts at a time. A worker with many cores and a very fast disk may find that a limit, and it has not been measured.
 
