@@ -120,14 +120,18 @@ impl Dispatcher<'_> {
     }
 
     /// Always serving the worker's group with the longest backlog moves tasks from slow groups to fast ones.
+    /// Of equal groups it serves the one where its own queue is longest. Its splits are then even over its
+    /// copysets, so if it dies, each partner has the same share of them to map again.
     fn take_map_or_reduce(&mut self, stage: usize, is_queued: bool) -> Option<TaskId> {
         let execution = &*self.execution;
         if execution.graph[stage].is_merge() {
             return None;
         }
         let backlog = |&membership: &Membership| execution.graph.group(membership).tasks_per_slot();
+        let own = |&it: &Membership| execution.graph.group(it).members[it.member as usize].queue.len();
         let memberships = execution.workers[self.worker].memberships_in(stage);
-        let membership = memberships.max_by(|a, b| backlog(a).total_cmp(&backlog(b)))?;
+        let membership =
+            memberships.max_by(|a, b| backlog(a).total_cmp(&backlog(b)).then(own(a).cmp(&own(b))))?;
         let has_room = match is_queued {
             true => execution.backlog(self.worker, stage) >= MIN_BACKLOG_TO_QUEUE,
             false => !self.has_fair_share(membership),

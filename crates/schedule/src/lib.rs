@@ -392,9 +392,9 @@ impl Schedule {
         let execution = &mut self.execution;
         let mut copies = Vec::new();
         if execution.graph.writes_result(task) {
-            // Each retry gets another copyset, in case the last one was at fault.
-            let serial =
-                u64::from(task.index) + u64::from(task.fragment) + self.retries.failures(task).len() as u64;
+            // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
+            let serial = u64::from(worker) + execution.workers[worker].result_attempts;
+            execution.workers[worker].result_attempts += 1;
             copies = self.result.choose_replicas(&execution.workers, worker, serial);
         }
         let inputs = execution.inputs_of(task);

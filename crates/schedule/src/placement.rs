@@ -127,6 +127,11 @@ impl Placement {
         let differs = |set: &[usize], at: usize| {
             set.iter().all(|&other| self.members[other].domain != self.members[at].domain)
         };
+        // A partner that two layouts shared would have twice as much to read after a death.
+        let has_met = |set: &[usize], at: usize| {
+            let earlier = self.members[at].partners[..layout].as_flattened();
+            set.iter().any(|&other| earlier.contains(&(other as u32)))
+        };
         let mut free: VecDeque<usize> = stretch.iter().copied().collect();
         let mut lenders = stretch.iter().copied().cycle();
         // Each with the number of its members that are not borrowed.
@@ -134,7 +139,8 @@ impl Placement {
         while let Some(first) = free.pop_front() {
             let mut set = vec![first];
             while set.len() < SET_SIZE
-                && let Some(found) = free.iter().position(|&at| differs(&set, at))
+                && let Some(found) = (free.iter().position(|&at| differs(&set, at) && !has_met(&set, at)))
+                    .or_else(|| free.iter().position(|&at| differs(&set, at)))
             {
                 set.extend(free.remove(found));
             }
@@ -213,6 +219,16 @@ mod tests {
             |gone| copysets(&placement((0..800).filter(|&id| id != gone), 800)).difference(&before).count();
         let mean = (0..20).map(changed).sum::<usize>() / 20;
         assert!(mean < before.len() / 12, "{mean}");
+    }
+
+    #[test]
+    fn most_workers_of_a_small_cluster_have_eight_different_partners() {
+        for workers in [30, 47, 100] {
+            let placement = placement(0..workers, workers);
+            let partners = |id| BTreeSet::from_iter(placement.partners(WorkerId(id)).concat()).len();
+            let with_eight = (0..workers).filter(|&id| partners(id) == 8).count() as u64;
+            assert!(10 * with_eight >= 8 * workers, "{with_eight} of {workers}");
+        }
     }
 
     #[test]

@@ -82,6 +82,8 @@ pub struct Worker {
     pub attempts: Vec<(AttemptId, TaskId)>,
     /// How many accepted runs it holds.
     pub runs: u32,
+    /// How many attempts it has been given that write the result.
+    pub result_attempts: u64,
     /// It has a free slot, was refused a task, and has not been woken since.
     pub idle: bool,
     /// When it last asked for a task or was woken.
@@ -170,6 +172,7 @@ impl Workers {
             pinned: VecDeque::new(),
             attempts: Vec::new(),
             runs: 0,
+            result_attempts: 0,
             idle: false,
             seen_at: now,
             spilled: ByteCount(0),
