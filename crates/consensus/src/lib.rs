@@ -288,6 +288,11 @@ impl Consensus {
         self.replica().is_some_and(Replica::is_caught_up)
     }
 
+    /// Whether it has restarted with other memory or cores than the roster says, until the leader corrects that.
+    pub fn has_outdated_resources(&self) -> bool {
+        self.replica().is_some_and(Replica::has_outdated_resources)
+    }
+
     /// Whether it has restarted, and too few have answered for it to know what its disk may have forgotten.
     pub fn is_unproven(&self) -> bool {
         self.replica().is_some_and(Replica::is_unproven)

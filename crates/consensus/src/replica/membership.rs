@@ -191,6 +191,18 @@ impl Replica {
         (self.roster.member(self.id()) != Some(&self.config.me)).then_some(self.knock_at)
     }
 
+    pub fn has_outdated_resources(&self) -> bool {
+        let me = &self.config.me;
+        self.roster.member(me.id).is_some_and(|listed| (listed.memory, listed.cores) != (me.memory, me.cores))
+    }
+
+    /// Spares a worker that is waiting for its correction the next knock at a random address.
+    pub(super) fn correct_roster_at(&mut self, leader: WorkerId) {
+        if let Some(leader) = self.roster.member(leader).filter(|_| self.has_outdated_resources()) {
+            self.hear_challenge(leader.address.clone(), None);
+        }
+    }
+
     pub(super) fn correct_roster(&mut self) {
         if self.knock_timeout().is_some_and(|at| at <= self.now) {
             self.knock_at = self.now + LEASE / 2;

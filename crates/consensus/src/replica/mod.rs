@@ -386,6 +386,7 @@ impl Replica {
         if self.announced != (self.term(), leader) {
             self.announced = (self.term(), leader);
             self.events.push(Event::Leader { term: self.term(), leader });
+            leader.into_iter().for_each(|leader| self.correct_roster_at(leader));
         }
     }
 

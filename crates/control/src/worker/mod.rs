@@ -190,8 +190,11 @@ impl Worker {
         self.crashes.update(cx, self.attempts.suspects());
         cx.actions.extend(starting);
         self.keeper.fetch_next(cx, &self.down);
-        // A worker whose disk hangs falls silent, so that its work is given to others.
-        let is_fit = cx.consensus.is_caught_up() && !cx.consensus.is_disk_stalled(cx.now);
+        // A worker whose disk hangs falls silent, so that its work is given to others. One that came back
+        // with less memory must not be given tasks, or have its failures judged, by what it used to have.
+        let is_fit = cx.consensus.is_caught_up()
+            && !cx.consensus.has_outdated_resources()
+            && !cx.consensus.is_disk_stalled(cx.now);
         let Some(leader) = cx.leader.filter(|_| is_fit) else { return };
         let in_session = self.is_in_session(cx);
         while cx.now >= self.next_report || (in_session && self.channel.has_unsent()) {
