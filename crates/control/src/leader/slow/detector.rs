@@ -68,6 +68,8 @@ struct History {
     /// For each measure, so that an acquittal by one does not hide a fault that another shows.
     acquitted_until: [Duration; Measure::ALL.len()],
     acquittals: u32,
+    /// Whether it has lost a trial of its processor while its present sign has lasted.
+    has_lost_trial: bool,
     relapses: u32,
     cleared_at: Option<Duration>,
 }
@@ -162,6 +164,7 @@ impl SlowWorkers {
             let sign =
                 signs.find(|&measure| now >= history.acquitted_until[measure as usize] && !keeps_up(measure));
             history.sign = sign.map(|measure| (measure, count));
+            history.has_lost_trial &= sign.is_some();
             history.has_new_load = false;
         }
         let signs = self.workers.iter().filter_map(|(&worker, history)| Some((worker, history.sign?)));
@@ -217,7 +220,12 @@ impl SlowWorkers {
             history.acquitted_until[measure as usize] =
                 now + PROBE_INTERVAL * (1 << history.acquittals.min(2));
             history.acquittals += 1;
+            history.has_lost_trial = false;
             self.next_trial = now + PAUSE_AFTER_ACQUITTAL;
+            return;
+        }
+        // Oversubscribed cores starve one process or another for a second or two, so that takes two trials.
+        if measure == Measure::Processor && !std::mem::replace(&mut history.has_lost_trial, true) {
             return;
         }
         let serving_bytes_per_second = match measure {

@@ -70,11 +70,12 @@ fn saturated(measure: Measure, rate: fn(u64) -> u64) -> impl Fn(u64) -> Load {
 }
 
 #[test]
-fn a_tenth_of_any_resource_is_slow_at_the_third_window() {
+fn a_tenth_of_any_resource_is_slow_at_the_third_window_or_for_a_processor_the_fourth() {
     for measure in Measure::ALL {
         for size in [3, 16, 400] {
             let mut cluster = Cluster::new(size, 1, first_has_a_tenth);
-            assert_eq!(cluster.run(2, saturated(measure, first_has_a_tenth)), []);
+            let windows = 2 + u32::from(measure == Measure::Processor);
+            assert_eq!(cluster.run(windows, saturated(measure, first_has_a_tenth)), []);
             assert_eq!(cluster.run(1, saturated(measure, first_has_a_tenth)), [(0, measure)]);
         }
     }
@@ -156,7 +157,7 @@ fn a_worker_that_loses_out_to_others_on_its_machine_is_not_slow() {
 fn all_the_workers_of_a_slow_machine_are_named_together() {
     for measure in [Measure::Processor, Measure::Disk, Measure::Inbound] {
         let share = |id| first_has_a_tenth(id / 4);
-        let named = Cluster::new(16, 4, share).run(3, saturated(measure, share));
+        let named = Cluster::new(16, 4, share).run(4, saturated(measure, share));
         assert_eq!(named, [0, 1, 2, 3].map(|id| (id, measure)));
     }
 }
