@@ -74,6 +74,31 @@ fn a_large_job_gets_its_share_beside_more_small_jobs_than_there_are_slots() {
 }
 
 #[test]
+fn small_jobs_beside_a_large_one_end_within_two_seconds_when_a_worker_is_lost() {
+    for (loss_at_ms, task_ms) in [(1000, 300), (3000, 300), (2000, 3000), (7000, 3000)] {
+        let mut world = World::new(8);
+        world.cancels_at_once = true;
+        let mut rollup = plan(16, task_ms, None);
+        rollup.exchanges[0].ranges = 80;
+        let large = world.submit(rollup);
+        let victim = world.follower();
+        let mut small = Vec::new();
+        for at_ms in (0..loss_at_ms + 5000).step_by(100) {
+            if at_ms == loss_at_ms {
+                world.crash(victim);
+            }
+            small.push(world.submit(plan(1, 5, None)));
+            world.pass(100 * MS);
+        }
+        for job in small {
+            let report = world.finish(job);
+            assert!(report.seconds < 2.0, "{} s, with a loss at {loss_at_ms} ms", report.seconds);
+        }
+        assert_eq!(world.finish(large).state, JobState::Succeeded);
+    }
+}
+
+#[test]
 fn a_new_leader_keeps_the_sealed_work_and_does_not_wait_for_the_dead() {
     let mut world = World::new(5);
     let job = world.submit(plan(100, 100, Some("totals")));
