@@ -78,9 +78,11 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Splitting the scheduler](scheduler-parts.md) | One shared core, and policies that each own their state | `e905172` |
 | [How the leader and its workers talk](sessions.md) | One numbered channel each way | `8d7be58` |
 | [Slow machines](slow-machines.md) | Compare work per busy second, do without the outlier, and probe it until it recovers | `c6f5016` |
+| [Telling a fault from a queue](overload.md) | Ping a silent peer, and probe a suspect together with two controls | `761a0d8` |
+| [One worker state](worker-states.md) | Five ordered states, one rule of preemption, and turns among jobs | `84c3d19` |
 | [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
 | [What losing the leader costs](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
-| [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when waiting costs more | `55cfb5b` |
+| [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when a ready task needs the slot | `55cfb5b` |
 | [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
 | [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker | `29f5685` |
 | [The leader at a thousand workers](a-thousand-workers.md) | Small entries, and patience while it is behind | `bc223c1` |

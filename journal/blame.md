@@ -18,3 +18,5 @@ Attempts report no progress, and one range can honestly be a hundred times anoth
 therefore not killed but raced, after three times the usual time plus a second. Its deadline is far
 later, and allows for all the bytes of its batch. On the model's clean night of about 50,000 tasks,
 fewer than ten were backed up.
+
+Since [worker-states.md](worker-states.md), a worker whose own attempts fail keeps its runs.

@@ -64,3 +64,5 @@ were looked at. Three of these outputs were checked against the reference, and a
   now subtracted, and no later run has named a healthy worker.
 - **That a worker with a slow processor could keep its runs until readers were seen to wait.** Under a quota each request waits less than
   100 ms, so the runs were recomputed only at the end of the stage.
+
+The passive signs above now only make a suspect, which a probe must confirm: see [overload.md](overload.md).
