@@ -353,7 +353,8 @@ fn with_literals<'a>(
     if !codes.contains(&LITERAL) {
         return [lane, Lane::ZERO];
     }
-    [lane, Lane::strings((0..rows).map(|row| if codes[row] == LITERAL { string(row) } else { &[] }))]
+    let literals = codes.iter().enumerate().filter(|(_, code)| **code == LITERAL);
+    [lane, Lane::sparse_strings(rows, literals.map(|(row, _)| (row, string(row))))]
 }
 
 pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: i64) -> Lane {

@@ -23,6 +23,10 @@ const EXTENTS_PER_CHAIN: usize = 12;
 const SHORT_EXTENT_BYTES: usize = 2 << 10;
 /// Layouts after each stream's first may take an eighth as much as the arena, or this.
 const MIN_LAYOUT_BYTES: usize = 256 << 10;
+/// A stream has chains for rows in its preset's layout, for other rows without strings, and for those with.
+const CHAINS_PER_STREAM: usize = 3;
+/// So much of an extent is fetched while the one before it is read.
+const PREFETCH_BYTES: usize = 1 << 10;
 const NONE: u32 = u32::MAX;
 
 /// Rows that lie together and share a layout.
@@ -56,7 +60,7 @@ pub(crate) trait Source {
     fn complete(&mut self, arena: &mut [u8]) -> (usize, usize);
 }
 
-/// A chain for each bucket. A stream has one set for rows in its preset's layout, and one for the others.
+/// A chain for each bucket.
 #[derive(Default)]
 struct Chains {
     /// A position in [`BucketBuffer::layouts`].
@@ -88,7 +92,9 @@ pub struct BucketBuffer {
 }
 
 fn chains_of(stream: StreamId, layout: &Layout) -> usize {
-    2 * stream.index() + usize::from(layout.preset.is_none())
+    CHAINS_PER_STREAM * stream.index()
+        + usize::from(layout.preset.is_none())
+        + usize::from(layout.has_strings())
 }
 
 impl BucketBuffer {
@@ -308,12 +314,15 @@ impl BucketBuffer {
             let first = self.extents.get(chains.ends[at].0 as usize);
             std::iter::successors(first, |extent| self.extents.get(extent.next as usize)).map(move |extent| {
                 let end = self.extents.get(extent.next as usize).map_or(chains.cursors[at].at, |next| {
-                    (0..4).for_each(|line| prefetch(&self.arena, next.start as usize + 64 * line));
+                    let ahead = (extent.end - extent.start) as usize;
+                    (0..ahead.min(PREFETCH_BYTES))
+                        .step_by(64)
+                        .for_each(|at| prefetch(&self.arena, next.start as usize + at));
                     extent.end
                 });
                 let rows = &self.arena[extent.start as usize..end as usize];
                 Block {
-                    stream: StreamId::at(index / 2),
+                    stream: StreamId::at(index / CHAINS_PER_STREAM),
                     bucket,
                     layout: &self.layouts[extent.layout as usize],
                     rows,

@@ -17,6 +17,7 @@ const WINDOW_ROWS_PER_BUCKET: usize = 256;
 /// The classes of a fitted layout are chosen again after this many rows in each bucket, and this many in all.
 const REVIEW_ROWS_PER_BUCKET: usize = 1024;
 const MIN_REVIEW_ROWS: usize = 32 << 10;
+const FEW_STRINGS_DIVISOR: usize = 32;
 /// After most of a batch has missed the preset, this many batches do not try it.
 const BATCHES_WITHOUT_PRESET: u32 = 15;
 
@@ -40,6 +41,7 @@ pub struct Encoder {
     /// The number of buckets in the whole hash space, and in the writer's part of it.
     all_buckets: u32,
     own_buckets: usize,
+    /// Two for each stream: for batches without strings, and for those with.
     fitted: Vec<Option<Box<Fitted>>>,
     /// In the order of the codebook's presets.
     presets: Vec<PresetState>,
@@ -144,6 +146,7 @@ impl Encoder {
         self.encode_fitted(stream, &batch.take(&misfits), &hashes, sink)
     }
 
+    /// Rows with strings take longer and have no classes, so a few of them are parted from the rest.
     fn encode_fitted(
         &mut self,
         stream: StreamId,
@@ -151,9 +154,37 @@ impl Encoder {
         hashes: &[u64],
         sink: Sink,
     ) -> Result<(), TaskError> {
+        let has_strings = batch.lanes.iter().any(|lane| lane.as_strings().is_some());
+        let few =
+            has_strings.then(|| Lane::rows_with_strings(&batch.lanes, batch.rows / FEW_STRINGS_DIVISOR));
+        let Some(few) = few.flatten() else {
+            return self.encode_fitted_except(&[], stream, batch, hashes, sink);
+        };
+        let without_strings =
+            |lane: &Lane| if lane.as_strings().is_some() { Lane::ZERO } else { lane.clone() };
+        let plain = Batch { rows: batch.rows, lanes: batch.lanes.iter().map(without_strings).collect() };
+        self.encode_fitted_except(&few, stream, &plain, hashes, sink)?;
+        let hashes: Vec<_> = few.iter().map(|&row| hashes[row as usize]).collect();
+        if few.is_empty() {
+            Ok(())
+        } else {
+            self.encode_fitted_except(&[], stream, &batch.take(&few), &hashes, sink)
+        }
+    }
+
+    fn encode_fitted_except(
+        &mut self,
+        skipped: &[u32],
+        stream: StreamId,
+        batch: &Batch,
+        hashes: &[u64],
+        sink: Sink,
+    ) -> Result<(), TaskError> {
+        let strings: Vec<_> = batch.lanes.iter().filter_map(Lane::as_strings).collect();
+        let index = 2 * stream.index() + usize::from(!strings.is_empty());
         let uses_classes = self.codebook.uses_classes;
-        self.fitted.resize_with(self.fitted.len().max(stream.index() + 1), || None);
-        let state = self.fitted[stream.index()].get_or_insert_with(|| {
+        self.fitted.resize_with(self.fitted.len().max(index + 1), || None);
+        let state = self.fitted[index].get_or_insert_with(|| {
             let mut fitter = Fitter::default();
             fitter.start(batch, uses_classes);
             Box::new(Fitted { layout: layout_of(&fitter), fitter, rows_since_review: 0 })
@@ -171,7 +202,6 @@ impl Encoder {
             state.rows_since_review = 0;
         }
         state.rows_since_review += batch.rows;
-        let strings: Vec<_> = batch.lanes.iter().filter_map(Lane::as_strings).collect();
         let scratch = &mut self.scratch;
         scratch.find_busy_lanes(&state.layout, batch);
         let mut start = 0;
@@ -183,6 +213,9 @@ impl Encoder {
                 state.layout = layout_of(&state.fitter);
                 scratch.find_busy_lanes(&state.layout, batch);
                 continue;
+            }
+            for row in skipped.iter().map(|&row| row as usize).filter(|row| rows.contains(row)) {
+                scratch.lengths[row - start] = 0;
             }
             let encoded = scratch.rows(stream, &state.layout, &hashes[rows.clone()]);
             sink(EncodedRows { strings: &strings, first_row: start, ..encoded })?;

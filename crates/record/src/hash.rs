@@ -147,12 +147,9 @@ fn add_terms(lane: &Lane, seed: u64, position: usize, hashes: &mut [u64]) {
         return;
     }
     let string_seed = lane_multiplier(seed, position);
-    for (row, hash) in hashes.iter_mut().enumerate() {
-        let string = lane.string(row);
-        if !string.is_empty() {
-            *hash = hash.wrapping_add(xxh3_64_with_seed(string, string_seed));
-        }
-    }
+    lane.for_each_string(|row, string| {
+        hashes[row] = hashes[row].wrapping_add(xxh3_64_with_seed(string, string_seed))
+    });
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Records, a column at a time.
 
 use arrow::array::{Array, BinaryArray};
-use arrow::buffer::{Buffer, ScalarBuffer};
+use arrow::buffer::{Buffer, OffsetBuffer, ScalarBuffer};
 use tidewater_model::TaskError;
 
 /// A batch is cut at about this many rows, so that its lanes stay in the processor's cache...
@@ -72,6 +72,41 @@ impl Lane {
         }
     }
 
+    /// Visits each string that is not empty, with its row. It is quick where there are few.
+    #[inline]
+    pub fn for_each_string(&self, mut visit: impl FnMut(usize, &[u8])) {
+        const SKIP_ROWS: usize = 32;
+        let Self::Bytes(strings) = self else { return };
+        let (offsets, bytes) = (strings.value_offsets(), strings.value_data());
+        for first in (0..strings.len()).step_by(SKIP_ROWS) {
+            let ends = &offsets[first..=strings.len().min(first + SKIP_ROWS)];
+            if ends[0] != ends[ends.len() - 1] {
+                for (row, ends) in (first..).zip(ends.windows(2)).filter(|(_, ends)| ends[0] != ends[1]) {
+                    visit(row, &bytes[ends[0] as usize..ends[1] as usize]);
+                }
+            }
+        }
+    }
+
+    /// The rows in which any of `lanes` has a string, in rising order, unless there are more than `max`.
+    pub fn rows_with_strings(lanes: &[Self], max: usize) -> Option<Vec<u32>> {
+        /// Strings with more than this for each row allowed are taken to be too many, without being counted.
+        const USUAL_BYTES: usize = 32;
+        if lanes.iter().map(Self::string_bytes).sum::<usize>() > max * USUAL_BYTES {
+            return None;
+        }
+        let mut rows = Vec::new();
+        for lane in lanes {
+            lane.for_each_string(|row, _| rows.push(row as u32));
+            rows.sort_unstable();
+            rows.dedup();
+            if rows.len() > max {
+                return None;
+            }
+        }
+        Some(rows)
+    }
+
     /// The total length of its strings.
     pub fn string_bytes(&self) -> usize {
         match self {
@@ -98,6 +133,18 @@ impl Lane {
 
     pub fn strings<'a>(strings: impl ExactSizeIterator<Item = &'a [u8]>) -> Self {
         Self::Bytes(BinaryArray::from_iter_values(strings))
+    }
+
+    /// A lane of empty strings, but for those given with their rows, in rising order.
+    pub fn sparse_strings<'a>(rows: usize, strings: impl Iterator<Item = (usize, &'a [u8])>) -> Self {
+        let mut offsets = Vec::with_capacity(rows + 1);
+        let mut bytes = Vec::new();
+        for (row, string) in strings {
+            offsets.resize(row + 1, bytes.len() as i32);
+            bytes.extend_from_slice(string);
+        }
+        offsets.resize(rows + 1, i32::try_from(bytes.len()).expect("a batch's strings are short"));
+        Self::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
     }
 }
 

@@ -262,6 +262,18 @@ fn outliers_and_strings_cost_only_their_own_rows_whether_or_not_the_sample_has_a
 }
 
 #[test]
+fn a_few_strings_do_not_cost_the_other_rows_their_classes() {
+    let codebook = codebook(&[], true);
+    let [plain, with_strings] = [u64::MAX, 1000].map(|period| {
+        let batches = scans(&SCANS, 0..20, period);
+        let mapped = map(&batches, &codebook, 4, 4 << 20);
+        check(&mapped, &codebook, 4, 2048, &batches);
+        row_bytes(&mapped, &batches)
+    });
+    assert!(with_strings < plain + 0.2, "{with_strings} against {plain}");
+}
+
+#[test]
 fn a_few_large_numbers_do_not_widen_the_small_ones() {
     let skewed =
         |period: i64| (0..1000).map(|row| if row % period == 0 { row << 30 } else { row % 4 }).collect();

@@ -5,12 +5,15 @@ use tidewater_machine::prefetch;
 
 use super::heap::Heap;
 use super::layout::Place;
+use super::shortcut::UNKNOWN;
 use super::{SLOTS_PER_GROUP, Table};
 use crate::{Lane, hash_lanes};
 
 const GROUP_MASK: u32 = (1 << 24) - 1;
 /// A table smaller than this is in the cache already.
 const CACHED_BYTES: usize = 256 << 10;
+/// The shortcut is tried for a batch in which at most this fraction of the keys have strings.
+const SHORTCUT_MISSES_DIVISOR: usize = 32;
 const PREFETCH_DISTANCE: usize = 20;
 
 /// The hash's high bits choose the slot...
@@ -76,31 +79,57 @@ impl Table {
     /// Each record's group, made if need be. Groups are numbered from zero as they are made.
     /// [`Table::make_room`] comes first.
     pub(super) fn find(&mut self, keys: &[Lane], rows: usize) -> Vec<u32> {
-        let (mut buffers, mut strings): (Vec<(usize, ScalarBuffer<i64>)>, Vec<_>) = (Vec::new(), Vec::new());
-        for (place, lane) in self.layout.places().iter().zip(keys) {
-            match *place {
-                Place::Absent => {}
-                Place::Word(at) => buffers.push((at, lane.words(rows))),
-                Place::String(at) => strings.push((at, lane)),
-            }
-        }
+        let buffers = self.key_words(keys, rows);
         let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
-        if words.is_empty() && strings.is_empty() && self.groups == 1 {
+        let is_absent = |place: &Place| matches!(place, Place::Absent);
+        if self.groups == 1 && self.layout.places()[..keys.len()].iter().all(is_absent) {
             return vec![0; rows];
         }
-        let places = (strings.is_empty() && self.groups > 0).then(|| self.shortcut.places(&words)).flatten();
-        if let Some(found) = places.as_ref().and_then(|places| self.shortcut.find(places)) {
+        // The shortcut knows only keys without strings. A dictionary may have missed a few.
+        let max_misses = rows / SHORTCUT_MISSES_DIVISOR;
+        let with_strings = Lane::rows_with_strings(keys, max_misses).filter(|_| self.groups > 0);
+        let Some((with_strings, places)) =
+            with_strings.and_then(|rows| Some((rows, self.shortcut.places(&words)?)))
+        else {
+            return self.find_by_hash(keys, rows);
+        };
+        let mut found = self.shortcut.find(&places);
+        with_strings.iter().for_each(|&row| found[row as usize] = UNKNOWN);
+        if !found.contains(&UNKNOWN) {
             return found;
         }
+        let misses: Vec<_> =
+            (0..).zip(&found).filter(|(_, group)| **group == UNKNOWN).map(|(row, _)| row).collect();
+        let missed_keys: Vec<_> = keys.iter().map(|lane| lane.take(&misses)).collect();
+        for (&row, group) in misses.iter().zip(self.find_by_hash(&missed_keys, misses.len())) {
+            found[row as usize] = group;
+            if with_strings.binary_search(&row).is_err() {
+                self.shortcut.learn(places[row as usize], group);
+            }
+        }
+        found
+    }
+
+    /// The key's lanes that the table holds as words, each with its position in a row.
+    fn key_words(&self, keys: &[Lane], rows: usize) -> Vec<(usize, ScalarBuffer<i64>)> {
+        let words = |(place, lane): (&Place, &Lane)| {
+            if let Place::Word(at) = *place { Some((at, lane.words(rows))) } else { None }
+        };
+        self.layout.places().iter().zip(keys).filter_map(words).collect()
+    }
+
+    fn find_by_hash(&mut self, keys: &[Lane], rows: usize) -> Vec<u32> {
+        let buffers = self.key_words(keys, rows);
+        let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
+        let string = |(place, lane)| if let &Place::String(at) = place { Some((at, lane)) } else { None };
+        let strings: Vec<(usize, &Lane)> = self.layout.places().iter().zip(keys).filter_map(string).collect();
         hash_lanes(keys, rows, self.seed, &mut self.hashes);
-        let found = match words[..] {
+        match words[..] {
             _ if !strings.is_empty() => self.probe(WithStrings(Words(&words), &strings)),
             [a] => self.probe(Words([a])),
             [a, b] => self.probe(Words([a, b])),
             _ => self.probe(Words(&words[..])),
-        };
-        places.inspect(|places| self.shortcut.learn(places, &found));
-        found
+        }
     }
 
     #[inline(never)]

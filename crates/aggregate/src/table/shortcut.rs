@@ -4,6 +4,7 @@
 const MOST_BITS: u32 = 15;
 /// The array is paid for by the records that have come, or a table of a few groups would take 128 KiB.
 const PLACES_PER_RECORD: usize = 4;
+pub const UNKNOWN: u32 = u32::MAX;
 
 /// Remembers the groups that the index has found, in an array by key.
 #[derive(Default)]
@@ -48,13 +49,12 @@ impl Shortcut {
         Some(places)
     }
 
-    /// The records' groups, if all are known.
-    pub fn find(&self, places: &[u32]) -> Option<Vec<u32>> {
-        let found: Vec<_> = places.iter().map(|&place| self.groups[place as usize].wrapping_sub(1)).collect();
-        (!found.contains(&u32::MAX)).then_some(found)
+    /// Each record's group, or [`UNKNOWN`].
+    pub fn find(&self, places: &[u32]) -> Vec<u32> {
+        places.iter().map(|&place| self.groups[place as usize].wrapping_sub(1)).collect()
     }
 
-    pub fn learn(&mut self, places: &[u32], found: &[u32]) {
-        places.iter().zip(found).for_each(|(&place, &group)| self.groups[place as usize] = group + 1);
+    pub fn learn(&mut self, place: u32, group: u32) {
+        self.groups[place as usize] = group + 1;
     }
 }

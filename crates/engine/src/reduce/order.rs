@@ -90,9 +90,13 @@ pub fn run(reduce: Reduce) -> Result<(), TaskError> {
     let query = &reduce.attempt.job.program.query;
     let mut sorter = sorter(reduce, reduce.shares.table);
     let spans = [reduce.input.buckets.clone()];
-    reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| match &rows.lanes[..] {
-        [Lane::Bytes(keys), Lane::Bytes(payloads)] => sorter.push(keys, payloads),
-        _ => unreachable!("rows are sent as two lanes of strings"),
+    reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| {
+        // Strings that are all empty may arrive as a lane of zeros.
+        let strings = |lane: usize| match &rows.lanes[lane] {
+            Lane::Bytes(strings) => strings.clone(),
+            _ => BinaryArray::from_iter_values(std::iter::repeat_n([0u8; 0], rows.rows)),
+        };
+        sorter.push(&strings(0), &strings(1))
     })?;
     let (mut files, mut to_skip) = (ResultFiles::new(reduce), query.offset());
     drain(reduce, sorter, |_, payloads| {
