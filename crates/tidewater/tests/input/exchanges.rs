@@ -90,3 +90,40 @@ fn a_hot_value_that_the_sample_misses_is_split_in_every_topology() {
     }
     check_workers(&cluster);
 }
+
+/// Two columns drift, and most have outliers, in rows that share their values with ordinary ones. The last file's
+/// weights and ids are unlike any that the sample sees.
+const ROWS_WITH_OUTLIERS: &str = "SELECT \
+    CASE WHEN odd = 0 THEN -h WHEN i > 2900000 THEN h ELSE h >> 25 END AS id, \
+    CASE WHEN odd = 1 THEN 'odd ' || i ELSE 'depot ' || hash(i) % 300 END AS depot, \
+    CASE WHEN odd = 2 THEN -i ELSE (hash(floor(pow(9000, h % 1000 / 1000))) >> 24)::BIGINT END AS customer, \
+    CASE WHEN odd = 3 THEN NULL WHEN i > 2950000 THEN i << 20 ELSE 1 << (h % 15) END AS weight, \
+    CASE WHEN odd = 4 THEN 1 ELSE 1700000000000 + 1000 * (i + hash(i) % 500)::BIGINT END AS rising, \
+    CASE WHEN odd = 5 THEN 1 << 40 ELSE -i END AS falling \
+    FROM (SELECT i, (hash(i % 700000) >> 1)::BIGINT AS h, hash(i + 1) % 4000 AS odd";
+
+#[test]
+fn rows_that_miss_the_plans_layout_meet_those_that_fit_it_in_every_topology() {
+    let cluster = Cluster::start(4);
+    let folder = cluster.path("t");
+    std::fs::create_dir(&folder).unwrap();
+    for file in 0..6 {
+        let rows = format!("{ROWS_WITH_OUTLIERS} FROM range({file} * 500000, ({file} + 1) * 500000) t(i))");
+        duckdb(&format!("COPY ({rows}) TO '{folder}/{file}.parquet' (ROW_GROUP_SIZE 500000)"));
+    }
+    let sql = "SELECT depot, customer, count(DISTINCT id), count(weight), sum(weight), min(rising), max(rising), \
+        min(falling), count(DISTINCT id % 1000003) FROM t \
+        GROUP BY GROUPING SETS (depot, customer, (depot, customer)) HAVING count(*) > 50 OR grouping(depot, customer) > 0 \
+        ORDER BY depot NULLS LAST, customer NULLS LAST";
+    let expected =
+        duckdb(&format!("CREATE VIEW t AS FROM '{folder}/*.parquet'; {sql}")).join("\n").replace("None", "");
+    let table = format!("t={folder}");
+    for topology in [["--merge-on-reducers", "false"], ["--merge-on-reducers", "true"], ["--levels", "2"]] {
+        for compresses in ["true", "false"] {
+            let options = ["run", sql, "--table", &table, "--format", "csv", "--compress", compresses];
+            let answer = cluster.run(&[&options[..], &topology].concat()).succeeded();
+            assert!(answer.stdout.lines().skip(1).eq(expected.lines()), "{topology:?}, {compresses}");
+        }
+    }
+    check_workers(&cluster);
+}
