@@ -1,11 +1,11 @@
 //! The reduce that counts each distinct value once for each group.
 //!
-//! A span's rows are sorted again, into *sheaves* of a few thousand that fit the processor's cache.
-//! A sheaf has all the rows of its values, so [`DistinctCounter`] can count them and forget them.
+//! A span's rows are sorted again, into *partitions* of a few thousand that fit the processor's cache.
+//! A partition has all the rows of its values, so [`DistinctCounter`] can count them and forget them.
 //!
-//! After a reduce-side merge the rows are in sheaves already, as sub-buckets, and are only gathered.
+//! After a reduce-side merge the rows are in partitions already, as sub-buckets, and are only gathered.
 //!
-//! A sheaf that turns out too large holds a hot value that the sample missed. Its rows become pairs,
+//! A partition that turns out too large holds a hot value that the sample missed. Its rows become pairs,
 //! which take longer but need no more memory.
 
 use std::ops::Range;
@@ -21,15 +21,15 @@ use crate::input::ExchangeReader;
 use crate::outlet::{Outlet, Spool};
 use crate::services::InputStats;
 
-const SHEAF_ROWS: u64 = 4 << 10;
-const SHEAF_BYTES: u64 = BATCH_BYTES as u64 / 2;
-const LARGEST_SHEAF_ROWS: usize = 16 << 10;
-const LARGEST_SHEAF_BYTES: usize = 6 * BATCH_BYTES;
-/// On average. Sheaves differ in size, and hardly any may pass the largest.
-const MAX_PRESORTED_ROWS: u64 = LARGEST_SHEAF_ROWS as u64 / 4 * 3;
-const MAX_PRESORTED_BYTES: u64 = 3 * SHEAF_BYTES;
-/// A sheaf's share of the buffer. With less, spills would be mostly headers.
-const LEAST_BYTES_PER_SHEAF: usize = 4 << 10;
+const PARTITION_ROWS: u64 = 4 << 10;
+const PARTITION_BYTES: u64 = BATCH_BYTES as u64 / 2;
+const MAX_PARTITION_ROWS: usize = 16 << 10;
+const MAX_PARTITION_BYTES: usize = 6 * BATCH_BYTES;
+/// On average. Partitions differ in size, and hardly any may pass the largest.
+const MAX_PRESORTED_ROWS: u64 = MAX_PARTITION_ROWS as u64 / 4 * 3;
+const MAX_PRESORTED_BYTES: u64 = 3 * PARTITION_BYTES;
+/// A partition's share of the buffer. With less, spills would be mostly headers.
+const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 
 pub fn run(reduce: Reduce) -> Result<(), TaskError> {
     let Reduce { attempt, exchange, shares, .. } = reduce;
@@ -42,16 +42,16 @@ pub fn run(reduce: Reduce) -> Result<(), TaskError> {
         grouping,
         values: DistinctCounter::new(grouping),
         pairs: Completer::new(reduce),
-        decoder: Decoder::new(LARGEST_SHEAF_ROWS, LARGEST_SHEAF_BYTES),
+        decoder: Decoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
         outlet: Outlet::new(attempt, exchange + 1, 0, None, shares)?,
     };
     for span in &spans {
-        let presorted = presorted_sheaves(span, reduce);
-        let sheaves = presorted.clone().unwrap_or_else(|| sheaves_for(span, reduce));
-        rows.restart(sheaves.clone());
+        let presorted = presorted_partitions(span, reduce);
+        let partitions = presorted.clone().unwrap_or_else(|| partitions_for(span, reduce));
+        rows.restart(partitions.clone());
         counter.read_span(&mut reader, span, &mut rows, presorted.is_some())?;
         match rows.take_spilled()? {
-            None => counter.count_sheaves(&rows.partitioner.buffer, sheaves.span)?,
+            None => counter.count_partitions(&rows.partitioner.buffer, partitions.span)?,
             Some(run) => counter.count_spilled(&run, &mut rows.partitioner.buffer)?,
         }
         counter.count_pairs()?;
@@ -68,29 +68,29 @@ fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
     (input.estimated_rows as f64 * bytes as f64 / input.bytes_in(&input.buckets).max(1) as f64) as u64
 }
 
-/// Cuts each of a span's buckets into sheaves, by further bits of the same hash.
-fn sheaves_for(span: &Range<u32>, Reduce { attempt, exchange, input, shares }: Reduce) -> Buckets {
+/// Cuts each of a span's buckets into partitions, by further bits of the same hash.
+fn partitions_for(span: &Range<u32>, Reduce { attempt, exchange, input, shares }: Reduce) -> Buckets {
     let (buckets, _) = attempt.input_buckets(exchange, attempt.job.plan.exchanges[exchange].merges.len());
     let bytes = input.bytes_in(span);
-    let wanted = (estimated_rows(bytes, input) / SHEAF_ROWS).max(bytes / SHEAF_BYTES);
-    let count = wanted.min((shares.rows / LEAST_BYTES_PER_SHEAF) as u64) as u32;
+    let wanted = (estimated_rows(bytes, input) / PARTITION_ROWS).max(bytes / PARTITION_BYTES);
+    let count = wanted.min((shares.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
     let per_bucket = count.div_ceil(span.len() as u32).clamp(1, u32::MAX / buckets.of);
     Buckets { span: span.clone(), ..buckets }.subdivided(per_bucket)
 }
 
 /// A span's sub-buckets, unless it has more rows than the planner expected and they are too large to count.
-fn presorted_sheaves(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
+fn presorted_partitions(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
     let Reduce { attempt, exchange, input, shares } = reduce;
     let level = attempt.job.plan.exchanges[exchange].merges.len();
     let (buckets, sub_buckets) = attempt.input_buckets(exchange, level);
-    let sheaves = Buckets { span: span.clone(), ..buckets }.subdivided(sub_buckets);
-    let count = sheaves.span.len() as u64;
+    let partitions = Buckets { span: span.clone(), ..buckets }.subdivided(sub_buckets);
+    let count = partitions.span.len() as u64;
     let bytes = input.bytes_in(span);
     let are_small =
         estimated_rows(bytes, input) / count <= MAX_PRESORTED_ROWS && bytes / count <= MAX_PRESORTED_BYTES;
     // A block is moved whole, and one block may hold nearly all of its bucket.
     let fits = bytes <= max_span_bytes(shares.rows) as u64;
-    (sub_buckets > 1 && shares.rows > 0 && are_small && fits).then_some(sheaves)
+    (sub_buckets > 1 && shares.rows > 0 && are_small && fits).then_some(partitions)
 }
 
 struct Counter<'a> {
@@ -103,19 +103,19 @@ struct Counter<'a> {
 }
 
 impl Counter<'_> {
-    /// Sorts a span's rows into sheaves, and takes its pairs and partials. Blocks that `are_sheaves` already are
+    /// Sorts a span's rows into partitions, and takes its pairs and partials. Blocks that `are_presorted` already are
     /// moved whole.
     fn read_span(
         &mut self,
         reader: &mut ExchangeReader,
         span: &Range<u32>,
         rows: &mut Spool<RunBuilder>,
-        are_sheaves: bool,
+        are_presorted: bool,
     ) -> Result<(), TaskError> {
         let grouping = self.grouping;
         let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
         let mut add = |rows: &mut Spool<RunBuilder>, id, records: Batch| match grouping.stream(id) {
-            Stream::Rows { .. } if are_sheaves => {
+            Stream::Rows { .. } if are_presorted => {
                 Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
                     .into())
             }
@@ -125,7 +125,7 @@ impl Counter<'_> {
         };
         reader.read_blocks(span, |block| {
             let is_moved = match grouping.stream(block.stream) {
-                Stream::Rows { .. } if are_sheaves => rows.push_block(&block)?,
+                Stream::Rows { .. } if are_presorted => rows.push_block(&block)?,
                 _ => rows.forward(block)?,
             };
             if is_moved { Ok(()) } else { decoder.feed(block, &mut |id, records| add(rows, id, records)) }
@@ -133,13 +133,14 @@ impl Counter<'_> {
         decoder.flush(&mut |id, records| add(rows, id, records))
     }
 
-    fn count_sheaves(&mut self, buffer: &BucketBuffer, sheaves: Range<u32>) -> Result<(), TaskError> {
-        // Sheaves are nearly empty where most records were pairs, and each costs a visit to every set's table.
-        let size = |block: Block| block.size_at_least((SHEAF_BYTES / SHEAF_ROWS) as usize) as u64;
-        let sizes: Vec<u64> = sheaves.clone().map(|sheaf| buffer.blocks(sheaf).map(size).sum()).collect();
-        for joined in tidewater_run::spans(sheaves.start, &sizes, SHEAF_BYTES) {
+    fn count_partitions(&mut self, buffer: &BucketBuffer, partitions: Range<u32>) -> Result<(), TaskError> {
+        // Partitions are nearly empty where most records were pairs, and each costs a visit to every set's table.
+        let size = |block: Block| block.size_at_least((PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
+        let sizes: Vec<u64> =
+            partitions.clone().map(|partition| buffer.blocks(partition).map(size).sum()).collect();
+        for joined in tidewater_run::spans(partitions.start, &sizes, PARTITION_BYTES) {
             self.reduce.attempt.report_progress();
-            let mut blocks: Vec<_> = joined.flat_map(|sheaf| buffer.blocks(sheaf)).collect();
+            let mut blocks: Vec<_> = joined.flat_map(|partition| buffer.blocks(partition)).collect();
             blocks.sort_by_key(|block| block.stream.0);
             let mut blocks = blocks.into_iter().peekable();
             while let Some(id) = blocks.peek().map(|block| block.stream) {
@@ -167,23 +168,23 @@ impl Counter<'_> {
         self.values.count(column, &rows, combiner, &mut |id, partials| spool.push(id, &partials))
     }
 
-    /// Brings the sheaves back from the disk, as many at a time as fit the buffer.
+    /// Brings the partitions back from the disk, as many at a time as fit the buffer.
     fn count_spilled(&mut self, run: &Run, buffer: &mut BucketBuffer) -> Result<(), TaskError> {
         let codebook = self.reduce.attempt.job.codebook();
-        for sheaves in run.spans(buffer.capacity() as u64)? {
+        for partitions in run.spans(buffer.capacity() as u64)? {
             let mut fits = true;
             buffer.clear();
-            run.read(&sheaves, &codebook, |block| {
+            run.read(&partitions, &codebook, |block| {
                 fits = fits && buffer.restore(&block);
                 Ok(())
             })?;
             if fits {
-                self.count_sheaves(buffer, sheaves)?;
+                self.count_partitions(buffer, partitions)?;
                 continue;
             }
-            let mut decoder = Decoder::new(SHEAF_ROWS as usize, BATCH_BYTES);
+            let mut decoder = Decoder::new(PARTITION_ROWS as usize, BATCH_BYTES);
             let mut make_pairs = |id, rows: Batch| self.make_pairs(id, &rows);
-            run.read(&sheaves, &codebook, |block| decoder.feed(block, &mut make_pairs))?;
+            run.read(&partitions, &codebook, |block| decoder.feed(block, &mut make_pairs))?;
             decoder.flush(&mut make_pairs)?;
         }
         Ok(())
@@ -210,7 +211,7 @@ impl Counter<'_> {
 
     fn column_of(&self, id: StreamId) -> usize {
         let Stream::Rows { column } = self.grouping.stream(id) else {
-            unreachable!("only rows are sorted into sheaves")
+            unreachable!("only rows are sorted into partitions")
         };
         column
     }
