@@ -141,20 +141,9 @@ impl Grouping {
         }
     }
 
-    /// The common words of the key that starts at this lane. Partials are combined, so none is common there.
-    pub fn common(&self, id: StreamId, lane: usize) -> Option<&CommonWords> {
-        let key = match self.stream(id) {
-            Stream::Partials { .. } => None,
-            Stream::Rows { .. } => self.key_starts.binary_search(&lane).ok(),
-            Stream::Pairs { set, .. } => {
-                let mut end = 0;
-                self.sets[set].iter().copied().find(|&key| {
-                    end += self.keys[key].lanes();
-                    end == lane + self.keys[key].lanes()
-                })
-            }
-        };
-        self.keys.get(key?)?.common.as_ref()
+    /// The common words of the key that starts at this lane of [`Stream::Rows`].
+    pub fn common(&self, lane: usize) -> Option<&CommonWords> {
+        self.keys.get(self.key_starts.binary_search(&lane).ok()?)?.common.as_ref()
     }
 
     // A record of `Stream::Rows` is: every key, the value, what it adds to a sum, and any measures.

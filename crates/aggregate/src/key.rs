@@ -39,7 +39,7 @@ pub struct Dictionary {
     strings: Vec<Bytes>,
     /// The pattern that most of the other strings match, or nothing.
     pattern: Vec<Position>,
-    /// For a column whose values are single words. These are numbers only in a compressed run.
+    /// For a column whose values are single words. An encoded row names these by their ranks.
     words: Vec<i64>,
 }
 
@@ -122,6 +122,15 @@ impl Dictionary {
             }
         }
         self.words = CommonWords::learn(&words, max_words);
+    }
+
+    pub fn has_words(&self) -> bool {
+        !self.words.is_empty()
+    }
+
+    /// Keeps only so many of its commonest words.
+    pub fn limit_words(&mut self, max_words: usize) {
+        self.words.truncate(max_words);
     }
 
     /// About what it takes on a worker, with the tables that are built from it.

@@ -34,7 +34,7 @@ impl RowEncoding {
             valid.map_or_else(|| rows.clone(), |valid| rows.take(&valid))
         };
         let batches: Vec<_> = sample.iter().map(without_nulls).collect();
-        let common = |lane| grouping.common(stream, lane).cloned();
+        let common = |lane| grouping.common(lane).cloned();
         let preset = PresetFields::learn(&batches, grouping.value_range(column), program.compresses, common);
         let presets = preset.iter().filter_map(|fields| program.preset(grouping, column, fields));
         let codebook =
@@ -62,7 +62,7 @@ impl Program {
     /// Returns `None` if the fields make no sense, as those of a forged plan may not.
     fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
         let stream = grouping.id(Stream::Rows { column });
-        let common = |lane| grouping.common(stream, lane).cloned();
+        let common = |lane| grouping.common(lane).cloned();
         Preset::new(fields, grouping.value_range(column), self.seed(0, 0, stream), common)
     }
 

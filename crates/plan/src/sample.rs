@@ -28,6 +28,8 @@ const MAX_DICTIONARY_BYTES: usize = 2 << 20;
 const MAX_COMMON_WORDS: usize = 24 << 10;
 const MAX_COMMON_WORDS_SENT: usize = 8 << 20;
 const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
+/// More would not stay in the processor's cache.
+const MAX_COMMON_WORDS_PER_KEY: usize = 8 << 10;
 const MANY_KEYS: usize = 1024;
 /// What is taken to pass a filter that none of the sample passed.
 const GUESSED_SHARE: f64 = 0.1;
@@ -255,14 +257,16 @@ fn longest_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -
 
 fn learn_dictionaries(program: &mut Program, sample: &[Rows], workers: u32) {
     let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
-    let max_words = (all_keys / program.query.keys().len().max(1)).max(MIN_COMMON_WORDS_PER_KEY);
     for (at, field) in program.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
         program.key_dictionaries[at] = Dictionary::learn(field, &arrays);
         if program.compresses && program.query.aggregates().iter().any(|aggregate| aggregate.distinct) {
-            program.key_dictionaries[at].learn_words(field, &arrays, max_words);
+            program.key_dictionaries[at].learn_words(field, &arrays, MAX_COMMON_WORDS_PER_KEY);
         }
     }
+    let sharing = program.key_dictionaries.iter().filter(|dictionary| dictionary.has_words()).count();
+    let max_words = (all_keys / sharing.max(1)).max(MIN_COMMON_WORDS_PER_KEY);
+    program.key_dictionaries.iter_mut().for_each(|dictionary| dictionary.limit_words(max_words));
     let fields = program.query.arguments();
     let coded = program.query.aggregates().iter().flat_map(|aggregate| aggregate.coded_arguments(&fields));
     for at in coded.collect::<HashSet<_>>() {

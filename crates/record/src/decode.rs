@@ -5,7 +5,7 @@ use arrow::buffer::OffsetBuffer;
 use tidewater_model::TaskError;
 
 use crate::chunk::Chunk;
-use crate::layout::{Field, Window, mask};
+use crate::layout::{Field, mask};
 use crate::{Batch, Block, Corrupt, Emit, Lane, Layout, Permutation, StreamId, copy_string};
 
 const MIXED_LANE: Corrupt = Corrupt("a lane holds both words and strings");
@@ -117,7 +117,6 @@ impl Decoder {
 
     /// Appends the chunk's rows, which came from the front of `block`, to lanes that will reach `full` rows.
     fn append_chunk(&mut self, block: &Block, full: usize) -> Result<(), Corrupt> {
-        let mut windows = block.layout.placed_windows();
         for index in 0..self.growing.len() {
             let lane = self.growing[index];
             if let (Field::Length(_), _) | (Field::ZERO, Gathering::Bytes { .. }) =
@@ -128,7 +127,7 @@ impl Decoder {
             }
             let mut words = self.take_words(lane)?;
             words.reserve_exact(full - self.rows);
-            self.append_words(lane, block, &mut windows, &mut words)?;
+            self.append_words(lane, block, &mut words)?;
             self.lanes[lane] = Gathering::Words(words);
         }
         Ok(())
@@ -148,14 +147,7 @@ impl Decoder {
         })
     }
 
-    /// `windows` has those of this lane and the later ones.
-    fn append_words(
-        &mut self,
-        lane: usize,
-        block: &Block,
-        windows: &mut impl Iterator<Item = (Window, usize)>,
-        words: &mut Vec<u64>,
-    ) -> Result<(), Corrupt> {
+    fn append_words(&mut self, lane: usize, block: &Block, words: &mut Vec<u64>) -> Result<(), Corrupt> {
         let Self { chunk, numbers, .. } = self;
         let layout = &**block.layout;
         let preset = || layout.preset.as_ref().expect("a layout with such a field has a preset");
@@ -168,11 +160,7 @@ impl Decoder {
                 Gathering::Constant(word) => words.resize(self.rows + chunk.rows, *word as u64),
                 _ => return Err(MIXED_LANE),
             },
-            Field::Fixed(frame) => {
-                let base = frame.early_base();
-                chunk.get(at, frame.width.into(), words, move |_, number| number.wrapping_add(base));
-                frame.scale(&mut words[self.rows..]);
-            }
+            Field::Fixed(_) | Field::Drifting(..) => append_unclassed(chunk, layout, lane, words),
             Field::Classed(frame, [a, b, c]) => {
                 chunk.get_classed::<false>([a, b, c, frame.width], frame.early_base(), words, numbers);
                 frame.scale(&mut words[self.rows..]);
@@ -183,16 +171,6 @@ impl Decoder {
                 let base = (frame.base as u64).wrapping_sub(dictionary.commonest());
                 chunk.get_classed::<true>([a, b, c, frame.width], base, words, numbers);
                 dictionary.add_words(numbers, &mut words[self.rows..]);
-            }
-            Field::Drifting(frame, low_bits) => {
-                let (window, window_at) = windows.next().expect("a window for each drifting lane");
-                let mask = mask(window.width.into());
-                let base = frame.early_base().wrapping_add(window.start << low_bits);
-                let word = move |head: u64, low: u64| {
-                    ((head >> window_at & mask) << low_bits | low).wrapping_add(base)
-                };
-                chunk.get(at, low_bits.into(), words, word);
-                frame.scale(&mut words[self.rows..]);
             }
             Field::Hashed(frame) => {
                 let upper = layout.upper_hash(block.bucket);
@@ -263,5 +241,29 @@ impl Gathering {
             Field::Length(_) => Self::Constant(0),
             _ => Self::Words(Vec::new()),
         }
+    }
+}
+
+/// Appends the words of a lane that is fixed or drifting. Unlike classed ones, it can be read without the others.
+pub fn append_unclassed(chunk: &Chunk, layout: &Layout, lane: usize, words: &mut Vec<u64>) {
+    let (field, at) = layout.body.fields[lane];
+    let at = layout.body_start + at;
+    let filled = words.len();
+    match field {
+        Field::Fixed(frame) => {
+            let base = frame.early_base();
+            chunk.get(at, frame.width.into(), words, move |_, number| number.wrapping_add(base));
+            frame.scale(&mut words[filled..]);
+        }
+        Field::Drifting(frame, low_bits) => {
+            let (window, window_at) = layout.window_of(lane);
+            let mask = mask(window.width.into());
+            let base = frame.early_base().wrapping_add(window.start << low_bits);
+            let word =
+                move |head: u64, low: u64| ((head >> window_at & mask) << low_bits | low).wrapping_add(base);
+            chunk.get(at, low_bits.into(), words, word);
+            frame.scale(&mut words[filled..]);
+        }
+        _ => unreachable!("a field of another kind"),
     }
 }

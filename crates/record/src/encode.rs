@@ -8,15 +8,18 @@ use arrow::array::BinaryArray;
 use tidewater_model::TaskError;
 
 use crate::chunk::Chunk;
-use crate::fit::{Fitter, bulk_of};
+use crate::fit::{Fitter, MIN_ROWS_FOR_CLASSES, bulk_of};
 use crate::layout::{Field, HASH_HALF_BITS, Layout, Window, mask};
 use crate::{Batch, Block, Codebook, Lane, Preset, StreamId};
 
 /// A window should stay put for this many rows in each bucket, since each move starts a new block in all of them.
 const WINDOW_ROWS_PER_BUCKET: usize = 256;
-/// The classes of a fitted layout are chosen again after this many rows in each bucket, and this many in all.
-const REVIEW_ROWS_PER_BUCKET: usize = 1024;
-const MIN_REVIEW_ROWS: usize = 32 << 10;
+/// A fitted layout is compared with a fresh one after this many rows, and later and later while it holds up.
+const REVIEW_ROWS: Range<usize> = 2 << 10..64 << 10;
+/// What a change of layout costs in each bucket: a block's header, and those of the refits that follow.
+const CHANGE_BITS_PER_BUCKET: usize = 2048;
+/// A fresh layout looks better than it is, since it has not yet had to grow.
+const MIN_CHANGE_SAVING_BITS: usize = 4;
 const FEW_STRINGS_DIVISOR: usize = 32;
 /// After most of a batch has missed the preset, this many batches do not try it.
 const BATCHES_WITHOUT_PRESET: u32 = 15;
@@ -52,7 +55,28 @@ pub struct Encoder {
 struct Fitted {
     fitter: Fitter,
     layout: Rc<Layout>,
-    rows_since_review: usize,
+    rows_since_change: usize,
+    /// The layout is next reviewed when `rows_since_change` reaches this.
+    review_at: usize,
+}
+
+impl Fitted {
+    fn new(fitter: Fitter) -> Self {
+        Self { layout: layout_of(&fitter), fitter, rows_since_change: 0, review_at: REVIEW_ROWS.start }
+    }
+
+    /// Starts afresh if the records have changed enough, as partials do from the first of a table to the last. The
+    /// new layout is expected to last as long as this one has.
+    fn review(&mut self, batch: &Batch, buckets: usize) {
+        let rows = self.rows_since_change;
+        let cost = MIN_CHANGE_SAVING_BITS + buckets * CHANGE_BITS_PER_BUCKET / rows;
+        let bits = self.fitter.row_bits(batch);
+        let fresh = (bits > cost).then(|| Fitter::new(batch, true));
+        match fresh.filter(|fresh| fresh.row_bits(batch) + cost < bits) {
+            Some(fresh) => *self = Self::new(fresh),
+            None => self.review_at = rows + rows.min(REVIEW_ROWS.end),
+        }
+    }
 }
 
 struct PresetState {
@@ -184,24 +208,21 @@ impl Encoder {
         let index = 2 * stream.index() + usize::from(!strings.is_empty());
         let uses_classes = self.codebook.uses_classes;
         self.fitted.resize_with(self.fitted.len().max(index + 1), || None);
-        let state = self.fitted[index].get_or_insert_with(|| {
-            let mut fitter = Fitter::default();
-            fitter.start(batch, uses_classes);
-            Box::new(Fitted { layout: layout_of(&fitter), fitter, rows_since_review: 0 })
-        });
+        let state =
+            self.fitted[index].get_or_insert_with(|| Fitted::new(Fitter::new(batch, uses_classes)).into());
         assert_eq!(
             state.fitter.fields.len(),
             batch.lanes.len(),
             "the records of a stream have the same lanes"
         );
         if uses_classes
-            && state.rows_since_review > MIN_REVIEW_ROWS.max(self.own_buckets * REVIEW_ROWS_PER_BUCKET)
+            && strings.is_empty()
+            && batch.rows >= MIN_ROWS_FOR_CLASSES
+            && state.rows_since_change >= state.review_at
         {
-            state.fitter.review(batch);
-            state.layout = layout_of(&state.fitter);
-            state.rows_since_review = 0;
+            state.review(batch, self.own_buckets);
         }
-        state.rows_since_review += batch.rows;
+        state.rows_since_change += batch.rows;
         let scratch = &mut self.scratch;
         scratch.find_busy_lanes(&state.layout, batch);
         let mut start = 0;
@@ -342,7 +363,6 @@ impl Scratch {
     fn fill(&mut self, layout: &Layout, batch: &Batch, rows: Range<usize>, hashes: &[u64]) {
         self.chunk.clear(layout, rows.len());
         self.is_misfit.clear();
-        let mut windows = layout.placed_windows();
         self.misfit_lanes.clear();
         for index in 0..self.busy_lanes.len() {
             let lane = self.busy_lanes[index];
@@ -361,7 +381,7 @@ impl Scratch {
                         &mut self.is_misfit,
                     )
                 }
-                _ => self.put_words(layout, batch, lane, &rows, &hashes[rows.clone()], &mut windows),
+                _ => self.put_words(layout, batch, lane, &rows, &hashes[rows.clone()]),
             };
             if has_misfits {
                 self.misfit_lanes.push(lane);
@@ -376,7 +396,7 @@ impl Scratch {
         }
     }
 
-    /// Returns whether any row did not fit. `windows` has those of this lane and the later ones.
+    /// Returns whether any row did not fit.
     fn put_words(
         &mut self,
         layout: &Layout,
@@ -384,7 +404,6 @@ impl Scratch {
         lane: usize,
         rows: &Range<usize>,
         hashes: &[u64],
-        windows: &mut impl Iterator<Item = (Window, usize)>,
     ) -> bool {
         let Self { chunk, numbers, ranks, repeated: [own, other], is_misfit, .. } = self;
         let preset = || layout.preset.as_ref().expect("a layout with such a field has a preset");
@@ -417,7 +436,7 @@ impl Scratch {
                 mark_wider(union, frame.width, values.iter().copied().map(number), is_misfit)
             }
             Field::Drifting(frame, low_bits) => {
-                let (window, window_at) = windows.next().expect("a window for each drifting lane");
+                let (window, window_at) = layout.window_of(lane);
                 let (values, base) = frame.numbers(own, numbers);
                 let base = base.wrapping_add(window.start << low_bits);
                 let high = move |value: u64| value.wrapping_sub(base) >> low_bits;

@@ -6,11 +6,11 @@ use crate::layout::{
 use crate::{Batch, Lane};
 
 /// Classes must save this many bits a row, to pay for their time.
-pub const MIN_CLASSES_SAVING_BITS: usize = 2;
+pub const MIN_CLASSES_SAVING_BITS: usize = 1;
 /// Fewer rows than this say too little about their widths.
-const MIN_ROWS_FOR_CLASSES: usize = 64;
+pub const MIN_ROWS_FOR_CLASSES: usize = 64;
 /// Few rows are in the last class, so spare bits cost little there.
-const LAST_CLASS_SLACK_BITS: u8 = 3;
+const LAST_CLASS_SLACK_BITS: u8 = 2;
 /// Up to this fraction of a chunk's numbers, at each end, may be outliers that move no window.
 const OUTLIERS_DIVISOR: usize = 32;
 
@@ -71,7 +71,6 @@ impl Range {
 }
 
 /// The fields of a stream's records, which are widened whenever a batch does not fit them.
-#[derive(Default)]
 pub struct Fitter {
     pub fields: Vec<Field>,
     /// What each lane's earlier fields were fitted to. So each refit is wider than the last, and there are few.
@@ -79,10 +78,11 @@ pub struct Fitter {
 }
 
 impl Fitter {
-    pub fn start(&mut self, batch: &Batch, uses_classes: bool) {
-        self.fields = vec![Field::ZERO; batch.lanes.len()];
-        self.seen = vec![None; batch.lanes.len()];
-        self.refit(batch, 0..batch.lanes.len(), uses_classes);
+    pub fn new(batch: &Batch, uses_classes: bool) -> Self {
+        let lanes = batch.lanes.len();
+        let mut fitter = Self { fields: vec![Field::ZERO; lanes], seen: vec![None; lanes] };
+        fitter.refit(batch, 0..lanes, uses_classes);
+        fitter
     }
 
     /// Makes the fields of `lanes` hold all of the batch.
@@ -102,13 +102,21 @@ impl Fitter {
         }
     }
 
-    /// Chooses the classes again, for a stream whose widths may have changed.
-    pub fn review(&mut self, batch: &Batch) {
-        let has_frame = |&lane: &usize| matches!(self.fields[lane], Field::Fixed(_) | Field::Classed(..));
-        let lanes: Vec<_> = (0..self.fields.len()).filter(has_frame).collect();
-        if batch.rows >= MIN_ROWS_FOR_CLASSES {
-            self.refit(batch, lanes.into_iter(), true);
-        }
+    /// About the bits that a row of this batch takes, without strings.
+    pub fn row_bits(&self, batch: &Batch) -> usize {
+        let bits = |(field, lane): (&Field, &Lane)| {
+            let (Field::Classed(frame, _), Some(widths)) = (field, field.class_widths()) else {
+                return field.fixed_width() * batch.rows;
+            };
+            let width =
+                |number| widths.into_iter().find(|&width| width >= width_of(number)).unwrap_or(frame.width);
+            frame
+                .numbers_of(&lane.words(batch.rows))
+                .into_iter()
+                .map(|number| CLASS_BITS + usize::from(width(number)))
+                .sum()
+        };
+        self.fields.iter().zip(&batch.lanes).map(bits).sum::<usize>() / batch.rows
     }
 
     fn fit(&mut self, batch: &Batch, lane: usize, uses_classes: bool) -> Field {
@@ -132,6 +140,9 @@ impl Fitter {
             && words.len() >= MIN_ROWS_FOR_CLASSES
             && let Some(wide) = range.frame(LAST_CLASS_SLACK_BITS, true)
         {
+            // The commonest word is often the least, and then takes no bits. Only a lane that falls needs room below.
+            let is_falling = before.is_some_and(|before| own.min < before.min);
+            let wide = if is_falling { wide } else { Frame { base: range.min, ..wide } };
             let (widths, bits) = choose_classes(wide.numbers_of(words).into_iter(), words.len(), wide.width);
             if bits + MIN_CLASSES_SAVING_BITS * words.len() <= usize::from(frame.width) * words.len() {
                 return Field::Classed(wide, widths);

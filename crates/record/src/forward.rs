@@ -7,6 +7,7 @@ use tidewater_machine::prefetch;
 
 use crate::buffer::{Cursor, Need, Source};
 use crate::chunk::{CUT_SHORT, Chunk, READ_AHEAD_BYTES};
+use crate::decode::append_unclassed;
 use crate::layout::{Field, HASH_HALF_BITS, Layout, mask};
 use crate::scatter::WRONG_RANGE;
 use crate::{Block, Buckets, Corrupt, Lane, hash_lanes};
@@ -198,20 +199,15 @@ pub fn hash_front<'a>(
     let layout = &**whole.layout;
     let preset = layout.preset.as_ref().expect("a block with a preset");
     chunk.load(block, usize::MAX)?;
-    let lane = |&(field, at): &(Field, usize)| match field {
+    let lane = |lane: usize| match layout.body.fields[lane].0 {
         Field::Constant(word) => Lane::Constant(word),
-        Field::Fixed(frame) => {
+        _ => {
             let mut words = Vec::new();
-            let base = frame.early_base();
-            chunk.get(layout.body_start + at, frame.width.into(), &mut words, move |_, it| {
-                it.wrapping_add(base)
-            });
-            frame.scale(&mut words);
+            append_unclassed(chunk, layout, lane, &mut words);
             Lane::from_bits(words)
         }
-        _ => unreachable!("a preset's routing lanes are constant or of fixed width"),
     };
-    let lanes: Vec<_> = layout.body.fields[preset.routing.clone()].iter().map(lane).collect();
+    let lanes: Vec<_> = preset.routing.clone().map(lane).collect();
     hash_lanes(&lanes, chunk.rows, preset.seed, hashes);
     Ok(Block { rows: &whole.rows[..whole.rows.len() - block.rows.len()], ..whole })
 }

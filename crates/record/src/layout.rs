@@ -362,6 +362,12 @@ impl Layout {
         move |head| least.wrapping_add((head.wrapping_shr(start) as u32).wrapping_sub(least) & mask)
     }
 
+    /// The window of a drifting lane, with its first bit.
+    pub(crate) fn window_of(&self, lane: usize) -> (Window, usize) {
+        let index = self.body.drifting().position(|(drifting, _)| drifting == lane);
+        index.and_then(|index| self.placed_windows().nth(index)).expect("a window for each drifting lane")
+    }
+
     /// Each window, with its first bit.
     pub(crate) fn placed_windows(&self) -> impl Iterator<Item = (Window, usize)> {
         self.windows.iter().scan(self.body.class_bits, |at, &window| {

@@ -19,6 +19,8 @@ use crate::{Batch, CommonWords, Lane, Permutation, StreamId, hash_lanes};
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
 /// What a record that does not fit costs in bytes and time, as a number of bits.
 const MISFIT_BITS: usize = 600;
+/// Ranks must save this many bits a row, to pay for their time.
+const MIN_RANKS_SAVING_BITS: usize = 3;
 /// Frames are tried that leave out these fractions of the sample.
 const TRIM_DIVISORS: [usize; 4] = [usize::MAX, 1024, 256, 64];
 /// There is no preset if over this fraction of the sample has strings.
@@ -59,7 +61,7 @@ impl Preset {
         let others = fields.get(routing.clone())?.get(1..)?;
         let is_valid = |(lane, field): (usize, &Field)| match field {
             Field::Hashed(_) => lane == routing.start && others.iter().all(|&other| other == Field::ZERO),
-            Field::Constant(_) | Field::Fixed(_) => true,
+            Field::Constant(_) | Field::Fixed(_) | Field::Drifting(..) => true,
             Field::Length(_) => false,
             Field::Ranked(_, [.., width])
                 if dictionaries[lane].as_ref().is_none_or(|it| it.rank_bits() < *width) =>
@@ -73,7 +75,7 @@ impl Preset {
         let has_room =
             body.drifting().count() <= MAX_WINDOWS && body.class_bits + window_bits <= MAX_SHARED_HEAD_BITS;
         let has_bits =
-            body.fields.iter().any(|(field, _)| matches!(field, Field::Fixed(_) | Field::Hashed(_)));
+            body.fixed_bits + body.class_bits > 0 || matches!(fields[routing.start], Field::Hashed(_));
         (has_room && has_bits).then(|| Self { body: body.into(), routing, seed, dictionaries })
     }
 
@@ -145,11 +147,17 @@ impl PresetFields {
     ) -> Option<Self> {
         let rows: usize = sample.iter().map(|batch| batch.rows).sum();
         let every = rows.div_ceil(MAX_SAMPLE_ROWS).max(1);
-        let picked =
-            || sample.iter().flat_map(|batch| (0..batch.rows).step_by(every).map(move |row| (batch, row)));
+        // A fixed stride would see only some of the values of a lane that repeats with a short period.
+        let scatter = Permutation::new(0, 64);
+        let is_picked =
+            move |row: &usize| ((scatter.apply(*row as u64) >> 32) as usize).is_multiple_of(every);
+        let all = sample.iter().flat_map(|batch| (0..batch.rows).map(move |row| (batch, row)));
+        let picked: Vec<_> = all.enumerate().filter(|(at, _)| is_picked(at)).map(|(_, row)| row).collect();
+        let picked = || picked.iter().copied();
         let has_string =
             |(batch, row): &(&Batch, usize)| batch.lanes.iter().any(|lane| !lane.string(*row).is_empty());
-        if rows == 0 || picked().filter(has_string).count() * STRING_ROWS_DIVISOR > picked().count() {
+        if picked().len() == 0 || picked().filter(has_string).count() * STRING_ROWS_DIVISOR > picked().count()
+        {
             return None;
         }
         let mut fields: Vec<Field> = Vec::new();
@@ -164,11 +172,11 @@ impl PresetFields {
             let classed = fields.iter().filter(|field| field.class_widths().is_some()).count();
             let uses_classes = uses_classes && classed < MAX_CLASSED_FIELDS && !routing.contains(&lane);
             let mut best = best_frame(&words, uses_classes, dictionary(lane).as_ref());
-            if !routing.contains(&lane) {
-                let has_window = fields.iter().filter(is_drifting).count() < MAX_WINDOWS;
-                let drifting = has_window.then(|| drifting(sample, lane, &words)).flatten();
-                let others = drifting.into_iter().chain(twin(&words, &varying));
-                best = others.fold(best, |best, other| if other.bits < best.bits { other } else { best });
+            let has_window = fields.iter().filter(is_drifting).count() < MAX_WINDOWS;
+            let drifting = has_window.then(|| drifting(sample, lane, &words)).flatten();
+            let twin = twin(&words, &varying).filter(|_| !routing.contains(&lane));
+            for other in drifting.into_iter().chain(twin) {
+                best = std::cmp::min_by_key(best, other, |candidate| candidate.bits);
             }
             if !matches!(best.field, Field::Constant(_) | Field::Twin(_)) {
                 varying.push((lane, words));
@@ -196,7 +204,7 @@ fn share_head(fields: &mut [Field]) {
     let share = (MAX_SHARED_HEAD_BITS - class_bits) / fields.iter().filter(is_drifting).count().max(1);
     for field in fields {
         if let Field::Drifting(Frame { width, .. }, low_bits) = field {
-            *low_bits = width.saturating_sub(share as u8);
+            *low_bits = width.saturating_sub(share as u8).max(1);
         }
     }
 }
@@ -254,11 +262,17 @@ fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&CommonWords
         candidates
             .push(Candidate { field: Field::Fixed(frame), bits: misfits + rows * usize::from(frame.width) });
         if uses_classes && misfits < rows * 64 {
-            let surcharge = misfits + rows * MIN_CLASSES_SAVING_BITS;
-            let (widths, bits) = choose_classes(numbers.iter().copied(), rows, frame.width);
-            candidates.push(Candidate { field: Field::Classed(frame, widths), bits: bits + surcharge });
+            // The commonest word is often the least, and then takes no bits.
+            for frame in [frame, Frame { base: range.min, ..frame }] {
+                let numbers = frame.numbers_of(words);
+                let misfits =
+                    MISFIT_BITS * numbers.iter().filter(|&&number| width_of(number) > frame.width).count();
+                let (widths, bits) = choose_classes(numbers.into_iter(), rows, frame.width);
+                let bits = bits + misfits + rows * MIN_CLASSES_SAVING_BITS;
+                candidates.push(Candidate { field: Field::Classed(frame, widths), bits });
+            }
             let (widths, bits) = choose_classes(ranks.iter().copied(), rows, frame.width);
-            let bits = bits + surcharge + rows * MIN_CLASSES_SAVING_BITS;
+            let bits = bits + misfits + rows * MIN_RANKS_SAVING_BITS;
             candidates.extend(
                 (frame.step == 1 && !ranks.is_empty())
                     .then_some(Candidate { field: Field::Ranked(frame, widths), bits }),

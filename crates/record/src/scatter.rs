@@ -11,6 +11,8 @@ use crate::buffer::{Cursor, Need, Source};
 use crate::encode::EncodedRows;
 use crate::{Corrupt, copy_string};
 
+/// With more chains than this, the line in which a chain's last row ended has left the cache by its next row.
+const MAX_CACHED_CHAINS: usize = 16 << 10;
 pub const WRONG_RANGE: Corrupt = Corrupt("a row is of the wrong range");
 
 pub struct Scatter<'a> {
@@ -26,6 +28,7 @@ impl Source for Scatter<'_> {
     fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<Need>, Corrupt> {
         // A row is stored in whole words, which may reach past its end.
         let word_bytes = 8 * self.rows.chunk.row_words as u32;
+        let are_many = cursors.len() > MAX_CACHED_CHAINS;
         let rows = self.targets[self.placed..].iter_mut().zip(&self.rows.lengths[self.placed..]);
         for (row, (target, &length)) in rows.enumerate() {
             let cursor = cursors.get_mut(*target as usize).ok_or(WRONG_RANGE)?;
@@ -36,6 +39,9 @@ impl Source for Scatter<'_> {
             }
             *target = cursor.at;
             cursor.at += length;
+            if are_many {
+                prefetch(arena, *target as usize);
+            }
             prefetch(arena, (*target + reach) as usize);
         }
         self.placed = self.targets.len();

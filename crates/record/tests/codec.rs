@@ -262,6 +262,29 @@ fn outliers_and_strings_cost_only_their_own_rows_whether_or_not_the_sample_has_a
 }
 
 #[test]
+fn a_lane_that_repeats_with_a_short_period_fits_its_preset() {
+    let lanes = vec![
+        (0..1 << 16).map(|row| random(row, 0) as i64).collect(),
+        Lane::ZERO,
+        (0..1 << 16).map(|row| row % 64).collect(),
+        Lane::ZERO,
+    ];
+    let batches = [Batch { rows: 1 << 16, lanes }];
+    let codebook = codebook(&batches, true);
+    assert_eq!(merge(&map(&batches, &codebook, 4, 4 << 20), &codebook, 8, 4 << 20).1, 0);
+}
+
+#[test]
+fn a_fitted_layout_narrows_again_when_its_records_do() {
+    let wide = scans(&[plain(2, 20), plain(0, 0), plain(2, 64)], 0..1, u64::MAX);
+    let batches = [wide, scans(&[plain(2, 20), plain(0, 0), plain(2, 4)], 1..40, u64::MAX)].concat();
+    let codebook = codebook(&[], true);
+    let mapped = map(&batches, &codebook, 4, 4 << 20);
+    check(&mapped, &codebook, 4, 2048, &batches);
+    assert!(row_bytes(&mapped, &batches) < 3.6, "{}", row_bytes(&mapped, &batches));
+}
+
+#[test]
 fn a_few_strings_do_not_cost_the_other_rows_their_classes() {
     let codebook = codebook(&[], true);
     let [plain, with_strings] = [u64::MAX, 1000].map(|period| {

@@ -99,7 +99,7 @@ const ROWS_WITH_OUTLIERS: &str = "SELECT \
     CASE WHEN odd = 2 THEN -i ELSE (hash(floor(pow(9000, h % 1000 / 1000))) >> 24)::BIGINT END AS customer, \
     CASE WHEN odd = 3 THEN NULL WHEN i > 2950000 THEN i << 20 ELSE 1 << (h % 15) END AS weight, \
     CASE WHEN odd = 4 THEN 1 ELSE 1700000000000 + 1000 * (i + hash(i) % 500)::BIGINT END AS rising, \
-    CASE WHEN odd = 5 THEN 1 << 40 ELSE -i END AS falling \
+    CASE WHEN odd = 5 THEN 1099511627776 ELSE -i END AS falling \
     FROM (SELECT i, (hash(i % 700000) >> 1)::BIGINT AS h, hash(i + 1) % 4000 AS odd";
 
 #[test]
