@@ -13,6 +13,7 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [The baseline](baseline.md) | The first commit that ran the rollup, against which later ones are timed | `1f456c8` |
 | [Who sends what to whom](routing-distinct.md) | Each row once, by its distinct value, so the hub is hot nowhere | `5b20dbf` |
 | [What a run looks like](run-format.md) | Rows packed by the bit, in hash buckets | `5b20dbf` |
+| [Encoding each row once](row-format.md) | A row gets its final bytes as the map scatters it, and changes buckets by a new first word | `7e70ae3` |
 | [Sorted runs, columns and pushing](three-alternatives.md) | All three were built and timed, and none won | `f3c86ac` |
 | [Getting the disk's speed in 64 MiB](disk-io.md) | Direct I/O from huge pages, with reads issued together | `cadbefb` |
 | [Writing each row to disk once](merged-spills.md) | Append spills to one log for each bucket, and evict the longest logs | `0b079fe` |

@@ -1,5 +1,7 @@
 # Compressing what is already packed
 
+The format that this describes was later replaced: see [row-format.md](row-format.md).
+
 **The problem.** On separate machines, [bytes on the wire seemed to be half of a night](routing-distinct.md#on-separate-machines),
 and two thirds with a second level. A row of the rollup packs into 24.2 bytes, in which
 [LZ4 and zstd find nothing](run-format.md#bytes).

@@ -1,5 +1,7 @@
 # What a run looks like
 
+The format that this describes was later replaced: see [row-format.md](row-format.md).
+
 **The problem.** Every row is written once, read once and sent once for each level, so its size sets the time: on one
 machine the disk is the limit of the map, and on separate ones the network is expected to be. And a 64 MiB worker has a
 25 MiB buffer, which it must cut into some 700 buckets, each of which a reducer can hold.

@@ -1,5 +1,7 @@
 # Width classes, ranks, and compressing partials
 
+The format that this describes was later replaced: see [row-format.md](row-format.md).
+
 **The problem.** On one-core machines the network and the disk are paid for in processor time: about 16 of the 26 s that
 48 million rows take. A byte on the wire is therefore worth about 15 ns, and a bit about 2 ns. After
 [the first compression](compression.md) a row of the rollup took 19.84 bytes, and its share of the partials 2.44 more.
