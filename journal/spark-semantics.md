@@ -46,6 +46,30 @@ The first seed had 57 differences in 804 expressions. What the test taught:
 **Wrong guesses.** A timestamp was thought to become a decimal through a double, and does so exactly. The first table of common
 types cast a string to the type of NULL, which the old test against DuckDB found before this one did.
 
+Reading found what the test could not, since it puts parentheses around everything: the parser binds `||` as tightly as `*`. With strings now cast
+to numbers, `'1' || 2 * 3` would have been 36 where Spark gives `'16'`, so chains of operators are grouped again by Spark's precedence.
+
+**What had an answer.** 2,125 operators, casts and calls over 17 kinds of operand were planned by the old program and the new. The 19 that only
+the old one accepts make no sense, such as `to_date` of a Boolean and `length` of an interval. That compared planning only, not values.
+
+## The cost
+
+Nanoseconds of an executor's processor time for each of 8 million rows, with reading them. Each range is of three alternating runs, on a machine with a load
+average of several hundred. The new program also has other changes, which the first line shows.
+
+| `count` of | Before | After |
+|---|---|---|
+| A bare column | 8–9 | 6–7 |
+| `p * (1 - q) * (1 + q)`, of decimals | 36–40 | 39–41 |
+| `p / 3` | 26–27 (one reading was lost) | 43–46 |
+| `CAST(t AS DATE)` | 22–25 | 25–31 |
+| `p * x`, with a double | 30–32 | 21–22 |
+| `round(p, 1)` | 45–46 | 22–29 |
+| `d + n` | 96–101 | 13–14 |
+| `CAST(t AS STRING)` | 249–273 | 205–255 |
+
+Dividing decimals exactly costs a 128-bit division in place of a double's.
+
 ## AND and OR
 
 DataFusion skips the right side of AND only for some batches, so `n <> 0 AND m % n = 0` could fail where Spark gives false. Filtering

@@ -165,7 +165,7 @@ def is_still_answered(term, values):
     divides_floats = (" / " in form or " % " in form) and any(operand.is_a("float", "double") for operand in term.operands)
     takes_int = form.startswith("substr") or "<<" in form or ">>" in form or form.startswith("({t}")
     is_beyond_int = any(abs(number) >= 2**31 for number in numbers_among(values))
-    return divides_floats or (takes_int and is_beyond_int) or any(value in LENIENT_TEXTS for value in values)
+    return divides_floats or (takes_int and is_beyond_int) or any(str(value).lower() in map(str.lower, LENIENT_TEXTS) for value in values)
 
 
 def is_rounded_to_34_digits(term, values):
@@ -190,7 +190,8 @@ def is_inexact_in_spark(term, row, values):
     if term.is_a("interval") and any(operand.type == "interval day" and "INTERVAL" not in operand.sql for operand in term.operands):
         return any(operand.is_a("decimal", "float", "double") for operand in term.operands) or " / " in term.form.text
     if term.is_a("date"):
-        return largest >= 2**30
+        # This also keeps dates whose fields cannot be extracted from becoming operands.
+        return largest >= 2**26
     has_many_nines = any(int(float(number)) != int(number) for number in numbers if abs(number) < 2**32)
     if has_many_nines and ("CAST" in term.form.text or "{i}" in term.form.text):
         return not (term.form.text.startswith("CAST") and term.operands[0].type.startswith("decimal(38"))
