@@ -46,6 +46,9 @@ The first seed had 57 differences in 804 expressions. What the test taught:
 **Wrong guesses.** A timestamp was thought to become a decimal through a double, and does so exactly. The first table of common
 types cast a string to the type of NULL, which the old test against DuckDB found before this one did.
 
+The last 60 seeds had 49,740 expressions over 48 rows each. Six differed: two were refused and are now answered, and four were listed differences that the
+test did not yet recognise.
+
 Reading found what the test could not, since it puts parentheses around everything: the parser binds `||` as tightly as `*`. With strings now cast
 to numbers, `'1' || 2 * 3` would have been 36 where Spark gives `'16'`, so chains of operators are grouped again by Spark's precedence.
 

@@ -155,7 +155,9 @@ fn decimal_arithmetic(left: Typed, operator: Operator, right: Typed) -> Result<T
 fn bitwise(left: Typed, operator: Operator, right: Typed) -> Result<Typed> {
     let is_whole =
         |it: &DataType| it.is_integer() || matches!(it, DataType::Null | DataType::Decimal128(_, 0));
-    if matches!(operator, BitwiseShiftLeft | BitwiseShiftRight) && left.held != DataType::UInt64 {
+    let is_shift = matches!(operator, BitwiseShiftLeft | BitwiseShiftRight);
+    let right = if is_shift { argument(right, Parameter::Integer)? } else { right };
+    if is_shift && left.held != DataType::UInt64 {
         let left = match left.nominal.is_integer() {
             true => left,
             false => argument(left, Parameter::Integer)?.with_nominal(DataType::Int32),
@@ -163,7 +165,7 @@ fn bitwise(left: Typed, operator: Operator, right: Typed) -> Result<Typed> {
         // The distance counts modulo the width of the nominal type, which is INT at least.
         let nominal = if left.nominal == DataType::Int64 { DataType::Int64 } else { DataType::Int32 };
         let held = if left.held.primitive_width() > Some(4) { DataType::Int64 } else { nominal.clone() };
-        let distance = argument(right, Parameter::Integer)?.binary(BitwiseAnd, Typed::constant(63i64)?)?;
+        let distance = right.binary(BitwiseAnd, Typed::constant(63i64)?)?;
         let shifted = left.cast(&nominal)?.binary(operator, distance.cast(&nominal)?)?;
         return Ok(shifted.cast(&held)?.with_nominal(nominal));
     }
@@ -189,6 +191,8 @@ fn time_arithmetic(left: Typed, operator: Operator, right: Typed) -> Result<Type
     let left = coerce::at_least_microseconds(left)?;
     let right = coerce::at_least_microseconds(right)?;
     match (&left.held, operator, &right.held) {
+        (Null, Minus, point) if is_point(point) => time_arithmetic(Typed::null(point)?, Minus, right),
+        (point, Minus, Null) if is_point(point) => time_arithmetic(left.clone(), Minus, Typed::null(point)?),
         (Null, _, _) => Typed::null(&coerce::as_duration(right)?.held),
         (_, _, Null) => Typed::null(&coerce::as_duration(left)?.held),
         (length, Plus, Utf8) if is_length_of_time(length) => time_arithmetic(right, Plus, left),

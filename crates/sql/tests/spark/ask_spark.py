@@ -215,7 +215,7 @@ def random_term(random, pool, newest):
         return operands[-1].sql
 
     term = Term(re.sub(r"\{(\w+)\}", fill, form.text), form, operands)
-    shifts_unsigned = re.search("<<|>>", form.text) and "u64" in operands[0].sql
+    shifts_unsigned = re.search("<<|>>", form.text) and re.search("u64|9223372036854775808", operands[0].sql)
     return random_term(random, pool, newest) if shifts_unsigned else term
 
 

@@ -73,7 +73,7 @@ CAST(price / 0.01 AS INT); CAST(0.29 / 0.01 AS INT); to_timestamp(ms / 1000.0); 
 CAST(from_unixtime(ms / 1000) AS STRING); substr(s, 1, length(s) / 2); NOT (substr(s, 1, length(s) / 2) = 'he'); -(kg + 0.5)
 s < NULL; s IN (NULL, 'hello'); m <> 0 AND n % m = 0; m = 0 OR price / m > 1
 '1' || 2 * 3; 1 + 2 || 3; 7 - 2 || 1 * 2 || 5 - 1; small & 6 << 1; 1 << 2 & 12 | 1 + 2 * 3 >> 1; -2 * -3 || 1; 8 / 2 / 2 || 1
-price % '0'; 9223372036854775807 << 2.5; (d - DATE '2024-01-01') * '1.5'; '2024-03-05' - (d - DATE '2024-01-01')
+(ts - NULL) * 2; price % '0'; 9223372036854775807 << 2.5; (d - DATE '2024-01-01') * '1.5'; '2024-03-05' - (d - DATE '2024-01-01')
 """)
 # These were compared with DuckDB, or were refused, before Spark's rules were adopted.
 FORMERLY_OTHERWISE = listed("""
