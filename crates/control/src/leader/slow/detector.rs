@@ -68,7 +68,7 @@ struct History {
     /// For each measure, so that an acquittal by one does not hide a fault that another shows.
     acquitted_until: [Duration; Measure::ALL.len()],
     acquittals: u32,
-    /// Whether it has lost a trial of its processor while its present sign has lasted.
+    /// Whether it has lost a trial while its present sign has lasted.
     has_lost_trial: bool,
     relapses: u32,
     cleared_at: Option<Duration>,
@@ -224,8 +224,9 @@ impl SlowWorkers {
             self.next_trial = now + PAUSE_AFTER_ACQUITTAL;
             return;
         }
-        // Oversubscribed cores starve one process or another for a second or two, so that takes two trials.
-        if measure == Measure::Processor && !std::mem::replace(&mut history.has_lost_trial, true) {
+        // Oversubscribed cores starve one process or another for a second or two, and a link's probe needs a core too.
+        let needs_two_trials = !matches!(measure, Measure::Pauses | Measure::Disk);
+        if needs_two_trials && !std::mem::replace(&mut history.has_lost_trial, true) {
             return;
         }
         let serving_bytes_per_second = match measure {
@@ -267,6 +268,7 @@ impl SlowWorkers {
             {
                 tracing::info!(%worker, "is no longer considered slow");
                 history.cleared_at = Some(now);
+                history.next_probe = now;
                 self.verdicts.remove(&worker);
                 self.orders.push((worker, Order::Slow(None)));
             } else if self.may_probe(worker, measure, now) {

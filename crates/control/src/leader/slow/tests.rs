@@ -70,11 +70,11 @@ fn saturated(measure: Measure, rate: fn(u64) -> u64) -> impl Fn(u64) -> Load {
 }
 
 #[test]
-fn a_tenth_of_any_resource_is_slow_at_the_third_window_or_for_a_processor_the_fourth() {
+fn a_tenth_of_any_resource_is_slow_after_two_windows_and_its_trials() {
     for measure in Measure::ALL {
         for size in [3, 16, 400] {
             let mut cluster = Cluster::new(size, 1, first_has_a_tenth);
-            let windows = 2 + u32::from(measure == Measure::Processor);
+            let windows = 2 + u32::from(!matches!(measure, Measure::Pauses | Measure::Disk));
             assert_eq!(cluster.run(windows, saturated(measure, first_has_a_tenth)), []);
             assert_eq!(cluster.run(1, saturated(measure, first_has_a_tenth)), [(0, measure)]);
         }
@@ -86,7 +86,7 @@ fn a_slow_link_is_found_while_every_processor_and_disk_is_busy() {
     for measure in [Measure::Inbound, Measure::Outbound] {
         let busy = usage(100, 1000);
         let load = |id| Load { processor: busy, disk: busy, ..saturated(measure, first_has_a_tenth)(id) };
-        assert_eq!(Cluster::new(16, 1, first_has_a_tenth).run(3, load), [(0, measure)]);
+        assert_eq!(Cluster::new(16, 1, first_has_a_tenth).run(4, load), [(0, measure)]);
     }
 }
 
@@ -119,14 +119,14 @@ fn a_source_that_sends_as_fast_as_the_last_controls_is_not_probed_again() {
     assert_eq!(cluster.run(50, saturated(Measure::Outbound, |_| 1000)), []);
     assert_eq!(cluster.probes, 3);
     cluster.capacity = first_has_a_tenth;
-    assert_eq!(cluster.run(3, saturated(Measure::Outbound, first_has_a_tenth)), [(0, Measure::Outbound)]);
+    assert_eq!(cluster.run(4, saturated(Measure::Outbound, first_has_a_tenth)), [(0, Measure::Outbound)]);
 }
 
 #[test]
 fn a_link_that_stays_slow_in_either_direction_is_not_cleared() {
     for slow_direction in [Measure::Inbound, Measure::Outbound] {
         let mut cluster = Cluster::new(16, 1, first_has_a_tenth);
-        cluster.run(3, saturated(Measure::Inbound, first_has_a_tenth));
+        assert_eq!(cluster.run(4, saturated(Measure::Inbound, first_has_a_tenth)), [(0, Measure::Inbound)]);
         for _ in 0..100 {
             cluster.now += WINDOW;
             for (worker, order) in cluster.slow.review(cluster.now) {
@@ -183,8 +183,8 @@ fn good_probes_clear_a_worker_and_a_relapse_makes_that_take_longer() {
     assert_eq!(cluster.run(9, idle), []);
 
     cluster.capacity = first_has_a_tenth;
-    assert_eq!(cluster.run(5, saturated(Measure::Disk, first_has_a_tenth)), verdict);
+    assert_eq!(cluster.run(3, saturated(Measure::Disk, first_has_a_tenth)), verdict);
     cluster.capacity = |_| 900;
-    assert_eq!(cluster.run(12, idle), verdict);
-    assert_eq!(cluster.run(4, idle), []);
+    assert_eq!(cluster.run(15, idle), verdict);
+    assert_eq!(cluster.run(1, idle), []);
 }
