@@ -61,7 +61,8 @@ run on separate machines.
   to 5.3 s. Another was convicted inbound, cleared by an inbound probe, and slowed the job again. Recovery now needs both directions.
 - **That a probe should report when its threads end.** On a slow disk they wait in its queue, and that verdict took 3.6 s.
 - **That one trial is enough for a processor.** With 450 runnable threads on 32 cores, one healthy worker got a sixth of its controls' rate, and was
-  named. A processor now takes two trials.
+  named. A processor now takes two trials. So does a link, since a healthy one was named among 200 workers on one loaded machine, and perhaps
+  another on separate machines. That adds about 0.6 s to the times for links above, and was not measured again on those clusters.
 
 ## What is still weak
 

@@ -31,6 +31,12 @@ in a row now count too, once any task of the stage has succeeded.
 A shortage of memory shows as many different errors. They were not marked one by one: any error that would fail the job is a refusal if it comes
 from a worker with less memory than most. The planner now plans for the median worker.
 
+## When most workers fail
+
+On 188 workers whose disks had nearly all filled, a job was still retrying after 190 s and 11,500 failed attempts. By reading, the failures were spread
+over so many tasks that none reached its limit of 24. A job now also fails when, over 20 s, most workers fail and failures outnumber new successes three
+to one. That was tested with scripted workers, and not on those machines.
+
 ## Slots
 
 A free slot went to the job with the fewest attempts, and among equals to the newest. With more jobs than slots, the large job was never the newest.

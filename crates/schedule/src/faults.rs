@@ -77,6 +77,10 @@ impl Schedule {
         while let Some(exclusion) = self.exclusions.review_links(&self.execution.workers, now) {
             self.exclude(exclusion, now);
         }
+        let excluded = self.exclusions.current().map(|(worker, ..)| worker);
+        if let Err(failure) = self.retries.check_progress(&self.execution.workers, excluded, now) {
+            return self.fail(failure);
+        }
         self.end_exclusions(now);
         let slow = speculation::find_slow_attempts(&self.job, &self.execution, &self.retries, now);
         for (task, worker, elapsed) in slow.timed_out {
@@ -129,6 +133,7 @@ impl Schedule {
             }
             TaskError::Crashed(_) | TaskError::Local(_) | TaskError::Oversize { .. } => {
                 self.execution.workers[worker].back_off(now);
+                self.retries.record_local_error(worker, &message, now);
                 self.retry(task, worker, FailureCause::Other, &message, now);
                 self.count_worker_failure(worker, started, &message, now);
             }

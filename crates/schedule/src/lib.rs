@@ -494,6 +494,9 @@ impl Schedule {
         }
         self.exclude_unfit_workers(task, worker, now);
         self.retries.task_succeeded(task);
+        if !is_recomputation {
+            self.retries.record_progress();
+        }
         if self.execution.has_started {
             self.finish_if_complete();
         }

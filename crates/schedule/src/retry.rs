@@ -6,16 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_model::Failure;
+use tidewater_model::{Failure, FailureKind};
 
 use crate::compact::mix;
 use crate::crashes::CrashTracker;
 use crate::execution::Execution;
 use crate::graph::{TaskId, TaskState};
-use crate::workers::{PinnedTask, Worker, WorkerIdx};
+use crate::workers::{PinnedTask, Worker, WorkerIdx, Workers};
 
 /// With the backoff between them, these take about 20 s, which is time for a restart or a repair.
 pub const MAX_TASK_FAILURES: usize = 24;
+/// A job fails if over this time most workers fail, each this many times on average and for each success.
+const FAILURE_WINDOW: Duration = Duration::from_secs(20);
+const HOPELESS_FAILURE_RATIO: usize = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// This many retries stay in the task's locality group. After that every other one may leave it, since
@@ -42,8 +45,21 @@ pub enum FailureCause {
     Other,
 }
 
+/// The local errors of the last while. When most workers' disks are full, failures spread over so many tasks, and
+/// retries wait for so few healthy workers, that no task reaches its own limit.
+#[derive(Debug)]
+struct FailureWindow {
+    since: Duration,
+    workers: BTreeSet<WorkerIdx>,
+    failures: usize,
+    /// Tasks that have succeeded for the first time.
+    successes: usize,
+    last_error: String,
+}
+
 #[derive(Debug, Default)]
 pub struct RetryTracker {
+    window: Option<FailureWindow>,
     failures: BTreeMap<TaskId, Vec<TaskFailure>>,
     /// Held tasks, by the time at which their backoff ends.
     due: BTreeSet<(Duration, TaskId)>,
@@ -77,6 +93,46 @@ impl RetryTracker {
         let failures = self.failures.entry(task).or_default();
         failures.push(failure);
         failures.len()
+    }
+
+    pub fn record_local_error(&mut self, worker: WorkerIdx, error: &str, now: Duration) {
+        let window = self.window.get_or_insert_with(|| FailureWindow {
+            since: now,
+            workers: BTreeSet::new(),
+            failures: 0,
+            successes: 0,
+            last_error: String::new(),
+        });
+        window.workers.insert(worker);
+        window.failures += 1;
+        error.clone_into(&mut window.last_error);
+    }
+
+    pub fn record_progress(&mut self) {
+        self.window.iter_mut().for_each(|window| window.successes += 1);
+    }
+
+    /// Fails if most workers have kept failing, or are `excluded` for it, while the job made little progress.
+    pub fn check_progress(
+        &mut self,
+        workers: &Workers,
+        excluded: impl Iterator<Item = WorkerIdx>,
+        now: Duration,
+    ) -> Result<(), Failure> {
+        let Some(mut window) = self.window.take_if(|window| now >= window.since + FAILURE_WINDOW) else {
+            return Ok(());
+        };
+        let is_persistent =
+            window.failures >= HOPELESS_FAILURE_RATIO * window.successes.max(window.workers.len());
+        window.workers.extend(excluded);
+        let failing = window.workers.len();
+        let members = workers.iter().filter(|worker| worker.label.is_some()).count();
+        if is_persistent && 2 * failing > members {
+            let message =
+                format!("tasks keep failing on {failing} of {members} workers: {}", window.last_error);
+            return Err(Failure::new(FailureKind::Faults, message));
+        }
+        Ok(())
     }
 
     /// Takes a task out of its queue, to be pinned to a worker at the given time.

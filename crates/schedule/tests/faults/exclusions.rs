@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tidewater_model::{ByteCount, Failure, JobReport, Member, Task, TaskError, WorkerId};
+use tidewater_model::{ByteCount, Failure, JobId, JobReport, Member, Task, TaskError, WorkerId};
+use tidewater_schedule::Schedule;
 
-use crate::common::member;
+use crate::common::{exchange, member, plan, table};
 use crate::slow::Script;
 
 fn members(count: u64) -> Vec<Member> {
@@ -120,4 +121,31 @@ fn failures_on_every_worker_exclude_at_most_half() {
         script.pass(Duration::from_millis(100));
         assert!(script.schedule.excluded_workers().count() <= 5);
     }
+}
+
+/// The healthy workers are busy, so retries wait for them, and no task reaches its own limit.
+#[test]
+fn a_job_fails_soon_when_nearly_every_disk_is_full() {
+    let members = members(100);
+    let input = table(&members, 100, 100, ByteCount::mib(1));
+    let plan = plan(input, vec![exchange(100, &[])]);
+    let mut schedule = Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut now = Duration::ZERO;
+    (0..10).for_each(|healthy| _ = schedule.next_task(WorkerId(healthy), false, now));
+    while schedule.outcome().is_none() {
+        for full in (10..100).map(WorkerId) {
+            if let Some(task) = schedule.next_task(full, false, now) {
+                schedule.failed(full, task.attempt, TaskError::Local("no space left".into()), now);
+            }
+        }
+        // A worker that cannot write its log drops its runs, which looks like a restart.
+        let restarted = &members[10 + now.as_millis() as usize / 100 % 90];
+        schedule.worker_lost(restarted.id, now);
+        schedule.worker_up(restarted, now);
+        now += Duration::from_millis(100);
+        schedule.tick(now);
+        assert!(now < Duration::from_secs(25));
+    }
+    let failure = schedule.outcome().unwrap().clone().unwrap_err();
+    assert_eq!(failure.message, "tasks keep failing on 90 of 100 workers: no space left");
 }
