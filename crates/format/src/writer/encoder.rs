@@ -1,10 +1,11 @@
 //! The encoders of column chunks, and how each type is encoded.
 
+use std::collections::HashSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::arrow_writer::{
@@ -35,9 +36,21 @@ impl Encoders {
         Self { schema, root, memory }
     }
 
-    pub fn for_all_columns(&self) -> Result<Vec<ArrowColumnWriter>> {
+    /// Encoders for a row group that starts with these values of each column.
+    pub fn for_all_columns(&self, first_values: &[ArrayRef]) -> Result<Vec<ArrowColumnWriter>> {
         let columns = 0..self.schema.fields().len();
-        self.create(columns.clone(), self.properties(columns))
+        let mut properties = self.properties(columns.clone());
+        for (column, values) in first_values.iter().enumerate() {
+            let Some(sample) = StringSample::of(values) else { continue };
+            if sample.is_nearly_unique() {
+                properties = properties.set_column_dictionary_enabled(self.path(column), false);
+                if !sample.is_compressible() {
+                    properties =
+                        properties.set_column_compression(self.path(column), Compression::UNCOMPRESSED);
+                }
+            }
+        }
+        self.create(columns, properties)
     }
 
     /// An encoder for these values of one column.
@@ -96,6 +109,37 @@ impl Encoders {
             }
             _ => properties,
         })
+    }
+}
+
+/// The first strings of a column chunk. Ids such as UUIDs gain nothing from a dictionary or from Snappy, and
+/// trying both costs several times as much as writing them.
+struct StringSample<'a>(Vec<&'a [u8]>);
+
+impl<'a> StringSample<'a> {
+    const ROWS: usize = 512;
+    const MAX_BYTES: usize = 32 << 10;
+
+    fn of(values: &'a ArrayRef) -> Option<Self> {
+        let strings: Vec<_> = match values.data_type() {
+            DataType::Utf8 => {
+                values.as_string::<i32>().iter().flatten().take(Self::ROWS).map(str::as_bytes).collect()
+            }
+            DataType::Binary => values.as_binary::<i32>().iter().flatten().take(Self::ROWS).collect(),
+            _ => return None,
+        };
+        (strings.len() == Self::ROWS).then_some(Self(strings))
+    }
+
+    /// So few repeats suggest at least 50,000 different strings, which would overflow a dictionary.
+    fn is_nearly_unique(&self) -> bool {
+        self.0.iter().collect::<HashSet<_>>().len() >= Self::ROWS - 2
+    }
+
+    /// Whether Snappy saves an eighth.
+    fn is_compressible(&self) -> bool {
+        let bytes: Vec<_> = self.0.iter().copied().flatten().copied().take(Self::MAX_BYTES).collect();
+        snap::raw::Encoder::new().compress_vec(&bytes).is_ok_and(|packed| packed.len() < bytes.len() / 8 * 7)
     }
 }
 

@@ -125,7 +125,7 @@ impl<W: Write + Send> ResultWriter<W> {
         match &mut self.row_group {
             RowGroup::Encoded(writers) => {
                 if writers.is_empty() {
-                    *writers = self.encoders.for_all_columns()?;
+                    *writers = self.encoders.for_all_columns(batch.columns())?;
                 }
                 let mut columns = writers.iter_mut().zip(self.stored.fields()).zip(batch.columns());
                 columns.try_for_each(|((writer, field), array)| encode(writer, field, array))
