@@ -12,8 +12,9 @@ const PARTIAL_GROWTH: f64 = 1.7;
 const PARTIAL_COMPRESSION_RATIO: f64 = 0.7;
 /// Pairs cost a table lookup for every set at the map, so they must at least halve the bytes.
 const PAIRS_MUST_SAVE: f64 = 2.0;
-/// A large combiner halves the run buffer, so it must leave less than this share of the bytes.
-const COMBINER_MUST_LEAVE: f64 = 0.9;
+/// A large combiner halves the run buffer, so it must leave less than this share of the bytes. A task would give up
+/// on one that left more, after the cost of filling it once.
+const COMBINER_MUST_LEAVE: f64 = 0.8;
 /// Each task that sorts reads from every worker, which pays for a connection from each.
 const MOST_SORTERS: u32 = 64;
 
