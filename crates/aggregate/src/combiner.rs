@@ -92,7 +92,8 @@ impl Combiner {
         emit: Emit,
     ) -> Result<(), TaskError> {
         let classes = duplicates.firsts.len();
-        let needing_room = if self.table(stream.index()).has_growing_states() { batch.rows } else { classes };
+        let needing_room =
+            if self.table(stream.index()).growth_bytes(batch) > 0 { batch.rows } else { classes };
         // Classes cannot be divided into steps, so they may take more memory than one step does.
         if needing_room > 4 * self.max_step_rows(stream, batch) {
             return self.add_in_steps(stream, batch, emit);

@@ -51,6 +51,9 @@ fn only_in_first_rows(lane: &Lane, first_of: &[u16]) -> Lane {
     match lane {
         Lane::Constant(0) => Lane::ZERO,
         Lane::Constant(word) => masks.map(|mask| word & mask).collect(),
-        _ => masks.zip(&lane.words(first_of.len())).map(|(mask, word)| word & mask).collect(),
+        Lane::Words(words) => masks.zip(words).map(|(mask, word)| word & mask).collect(),
+        Lane::Bytes(_) => {
+            Lane::strings(masks.enumerate().map(|(row, mask)| if mask == 0 { &[] } else { lane.string(row) }))
+        }
     }
 }

@@ -280,9 +280,9 @@ impl<'a> Encoder<'a> {
         Self { grouping, recodings, argument_recodings, longest_value: record_bytes / strings.max(1) }
     }
 
-    /// How many of these rows to encode at a time. A sum of doubles of every size takes 45 lanes.
-    pub fn step_rows(&self, arguments: &[ArrayRef]) -> usize {
-        (4 * BATCH_BYTES / (8 * self.grouping.states.sum_lanes(arguments).max(1))).max(16)
+    /// How many rows to encode at a time. Most lanes stay zero, but any may be used.
+    pub fn step_rows(&self) -> usize {
+        (8 * BATCH_BYTES / (8 * self.grouping.states.ops.len())).max(16)
     }
 
     pub fn encode(

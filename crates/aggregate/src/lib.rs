@@ -6,7 +6,7 @@
 //! - **An input row is already a partial aggregate**, of one row. Updating a group and merging two
 //!   partials are the same operation, and passing rows by the combiner needs no conversion.
 //! - **A lane of zeros costs nothing**, in a table, in a hash or in a run. So null flags, carries and
-//!   the 45 limbs of an exact floating-point sum are always there, and are paid for only when used.
+//!   the limbs of an exact floating-point sum are always there, and are paid for only when used.
 //!
 //! [`Grouping`] turns Arrow arrays into records and back. [`Combiner`] adds up records with equal
 //! keys in a fixed amount of memory. [`DistinctCounter`] counts distinct values with no set per group.

@@ -35,8 +35,9 @@ impl Op {
     /// For lanes that count rows, which never wrap.
     const COUNT: Self = Self::Add { carry: 0 };
 
+    /// Whether its states are the input's own strings, whose length only the memory cap limits.
     pub fn holds_strings(self) -> bool {
-        matches!(self, Self::Opaque(_))
+        matches!(self, Self::Opaque(opaque) if opaque.max_bytes == 0)
     }
 
     /// How large merging can make an opaque state.
@@ -247,16 +248,6 @@ impl States {
             let count = column.lanes_of(Part::DistinctCount)?;
             Some((argument, count.start..column.lanes_of(Part::DistinctSum).map_or(count.end, |sum| sum.end)))
         })
-    }
-
-    /// At most how many lanes the sums of these input rows take.
-    pub fn sum_lanes(&self, arguments: &[ArrayRef]) -> usize {
-        let lanes_of = |(at, column): (usize, &Column)| {
-            let sums = column.parts.iter().filter(|(part, _)| matches!(part, Part::Sum | Part::DistinctSum));
-            let sum = Sum::of(column.field.data_type());
-            sums.map(|_| arguments.get(at).map_or(sum.lanes(), |array| sum.lanes_for(array))).sum::<usize>()
-        };
-        self.columns.iter().enumerate().map(lanes_of).sum()
     }
 
     /// The arguments of some rows, followed by the columns that are derived from them.

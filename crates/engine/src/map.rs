@@ -93,7 +93,7 @@ impl<'a> Mapper<'a> {
 
     fn encode(&mut self, rows: &Rows) -> Result<(), TaskError> {
         self.stats.kept_rows += rows.count as u64;
-        let step = self.encoder.step_rows(&rows.arguments);
+        let step = self.encoder.step_rows();
         for start in (0..rows.count).step_by(step) {
             let count = step.min(rows.count - start);
             let [keys, arguments] = [&rows.keys, &rows.arguments]

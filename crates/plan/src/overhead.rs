@@ -9,7 +9,7 @@ use tidewater_format::WRITER_BYTES_PER_COLUMN;
 use tidewater_model::{ByteCount, Failure, TaskBudget};
 use tidewater_sql::Query;
 
-/// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 52.
+/// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 12.
 const LANE_BYTES: usize = 600;
 /// And in each grouping set's table and packer.
 const LANE_BYTES_PER_SET: usize = 75;

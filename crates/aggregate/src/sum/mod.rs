@@ -9,6 +9,7 @@
 //! the forms in which doubles enter it.
 
 mod float;
+mod outliers;
 
 use std::sync::Arc;
 
@@ -57,19 +58,12 @@ impl Sum {
 
     /// How each lane is added: with what it gives to the next when it wraps upwards.
     pub fn ops(self) -> Vec<Op> {
-        let is_short_limb = |lane| self == Self::Float && lane < float::LIMBS;
-        let carry = |lane| if is_short_limb(lane) { 1 << (64 - float::RADIX) } else { 1 };
-        (0..self.lanes()).map(|lane| Op::Add { carry: carry(lane) }).collect()
-    }
-
-    /// At most how many lanes other than zero [`Sum::encode`] makes of these values.
-    pub fn lanes_for(self, array: &dyn Array) -> usize {
-        match array.data_type() {
-            DataType::Float64 => float::limbs_spanned(&ordinal::native::<f64>(array)).count(),
-            // The 277 bits that they span.
-            DataType::Float32 => 8,
-            _ => self.lanes(),
-        }
+        let op = |lane| match (self, lane) {
+            (Self::Float, ..float::SCALED) => Op::Add { carry: 1 << (64 - float::RADIX) },
+            (Self::Float, float::OUTLIERS) => Op::Opaque(&outliers::SUM),
+            _ => Op::Add { carry: 1 },
+        };
+        (0..self.lanes()).map(op).collect()
     }
 
     /// Appends each row's value as a sum of its own.
@@ -107,10 +101,10 @@ impl Sum {
             (Limbs::new(self, lanes, counts.len()), valid_where(counts.len(), |row| counts[row] > 0));
         let (Self::Short { scale } | Self::Long { scale }) = self else {
             let only_scaled =
-                limbs.scaled.as_ref().filter(|_| limbs.limbs.is_empty() && limbs.not_numbers.is_empty());
+                limbs.scaled.as_ref().filter(|_| limbs.limbs.is_empty() && limbs.outliers.is_zero());
             // The conversion rounds to nearest, and multiplying by a power of two then loses nothing.
             let total = |row| match only_scaled.and_then(|scaled| scaled.small(row)) {
-                Some(units) => units as f64 * float::SCALED_LIMB_UNIT,
+                Some(units) => nearest_double(units) * float::SCALED_LIMB_UNIT,
                 None => limbs.float(row, 1),
             };
             let totals = (0..counts.len()).map(total).collect();
@@ -182,7 +176,7 @@ fn long_limbs(values: &[i128]) -> [Lane; 3] {
 struct Limbs {
     radix: usize,
     limbs: Vec<(usize, ScalarBuffer<i64>)>,
-    not_numbers: Vec<(usize, ScalarBuffer<i64>)>,
+    outliers: Lane,
     scaled: Option<Scaled>,
 }
 
@@ -218,14 +212,22 @@ impl Scaled {
 
 impl Limbs {
     fn new(sum: Sum, lanes: &[Lane], rows: usize) -> Self {
-        let (binary, scaled) = lanes.split_at(lanes.len().min(float::SCALED));
-        let used = binary.iter().enumerate().filter(|(_, lane)| !lane.is_zero());
-        let (limbs, not_numbers) =
-            used.map(|(at, lane)| (at, lane.words(rows))).partition(|(at, _)| *at < float::LIMBS);
+        let used = |lanes: &[Lane], first_limb: usize| {
+            let used = (first_limb..).zip(lanes).filter(|(_, lane)| !lane.is_zero());
+            used.map(|(limb, lane)| (limb, lane.words(rows))).collect()
+        };
+        if sum != Sum::Float {
+            return Self { radix: 64, limbs: used(lanes, 0), outliers: Lane::ZERO, scaled: None };
+        }
         let pair = |first: usize| [first, first + 1].map(|at| lanes[at].words(rows));
-        let scaled = (!scaled.iter().all(Lane::is_zero))
-            .then(|| Scaled { integers: pair(float::SCALED), residuals: pair(float::RESIDUAL) });
-        Self { radix: if sum == Sum::Float { float::RADIX } else { 64 }, limbs, not_numbers, scaled }
+        let has_scaled = !lanes[float::SCALED..float::OUTLIERS].iter().all(Lane::is_zero);
+        Self {
+            radix: float::RADIX,
+            limbs: used(&lanes[..float::SCALED], float::LIMBS.start),
+            outliers: lanes[float::OUTLIERS].clone(),
+            scaled: has_scaled
+                .then(|| Scaled { integers: pair(float::SCALED), residuals: pair(float::RESIDUAL) }),
+        }
     }
 
     fn integer(&self, row: usize) -> i256 {
@@ -257,12 +259,11 @@ impl Limbs {
     }
 
     fn float(&self, row: usize, divisor: i64) -> f64 {
-        let seen = |kind| self.not_numbers.iter().any(|(at, counts)| *at == kind && counts[row] > 0);
-        match (seen(float::NAN), seen(float::PLUS_INFINITY), seen(float::MINUS_INFINITY)) {
-            (true, ..) | (_, true, true) => return f64::NAN,
-            (_, true, _) => return f64::INFINITY,
-            (_, _, true) => return f64::NEG_INFINITY,
-            _ => {}
+        if let state @ [_, ..] = self.outliers.string(row) {
+            return match outliers::total(state) {
+                Ok(units) => divide(units + self.big(row, 0), BigUint::from(divisor as u64), float::UNIT),
+                Err(not_finite) => not_finite,
+            };
         }
         let scaled = self.scaled.as_ref().map(|_| float::SCALED_LIMB);
         let lowest = self.limbs.first().map(|(at, _)| *at).into_iter().chain(scaled).min().unwrap_or(0);
@@ -287,6 +288,16 @@ impl Limbs {
         let power = BigUint::from(10u8).pow(scale.unsigned_abs().into());
         if scale < 0 { divide(sum * BigInt::from(power), count, 0) } else { divide(sum, count * power, 0) }
     }
+}
+
+/// As `integer as f64`, which calls a function with many branches.
+#[inline]
+fn nearest_double(integer: i128) -> f64 {
+    let shift = integer.unsigned_abs().leading_zeros() % u128::BITS;
+    let shifted = integer.unsigned_abs() << shift;
+    // The last of these 63 bits stands for all the rest.
+    let top = (shifted >> 65) as i64 | i64::from(shifted << 63 != 0);
+    (top as f64 * float::power_of_two(65 - i64::from(shift))).copysign((integer >> 64) as i64 as f64)
 }
 
 /// The double nearest to `dividend / divisor * 2^exponent`.
@@ -343,40 +354,74 @@ mod tests {
 
     use super::*;
 
-    /// Adds every row of every batch to one sum, as a table does.
-    fn add_up(batches: &[Vec<f64>], encode: fn(&[f64]) -> Vec<Lane>) -> Vec<Lane> {
+    /// Adds every row of a batch to one sum, as a table does.
+    fn add_batch(sums: &mut [i64], held: &mut Vec<u8>, lanes: &[Lane], rows: usize) {
         let ops = Sum::Float.ops();
-        let mut sums = vec![0i64; float::LANES];
-        for values in batches {
-            for (first, lane) in encode(values).iter().enumerate() {
-                for &word in lane.words(values.len()).iter() {
-                    let mut owed = (first, word);
-                    while let (sum, true) = sums[owed.0].overflowing_add(owed.1) {
-                        let Op::Add { carry } = ops[owed.0] else { unreachable!("limbs are added") };
-                        sums[owed.0] = sum;
-                        owed = (owed.0 + 1, owed.1.signum() * carry);
-                    }
-                    sums[owed.0] += owed.1;
+        for (first, lane) in lanes[..float::OUTLIERS].iter().enumerate() {
+            for &word in lane.words(rows).iter() {
+                let mut owed = (first, word);
+                while let (sum, true) = sums[owed.0].overflowing_add(owed.1) {
+                    let Op::Add { carry } = ops[owed.0] else { unreachable!("limbs are added") };
+                    sums[owed.0] = sum;
+                    owed = (owed.0 + 1, owed.1.signum() * carry);
                 }
+                sums[owed.0] += owed.1;
             }
         }
-        sums.into_iter().map(Lane::Constant).collect()
+        // The batch's outliers meet each other first, so that merged states meet too.
+        let mut partial = Vec::new();
+        (0..rows).for_each(|row| merge(&mut partial, lanes[float::OUTLIERS].string(row)));
+        merge(held, &partial);
     }
 
-    /// Compares the sum and the mean with those of the canonical form, in arbitrary precision.
+    fn merge(held: &mut Vec<u8>, other: &[u8]) {
+        let mut replacement = Vec::new();
+        if held.is_empty() {
+            replacement = other.to_vec();
+        } else if !other.is_empty() {
+            (outliers::SUM.merge)(held, other, &mut replacement);
+        }
+        if !replacement.is_empty() {
+            *held = replacement;
+        }
+    }
+
+    fn add_up(batches: &[Vec<f64>], encode: fn(&[f64]) -> Vec<Lane>) -> Vec<Lane> {
+        let mut sums = vec![0i64; float::OUTLIERS];
+        let mut outliers = Vec::new();
+        batches.iter().for_each(|values| add_batch(&mut sums, &mut outliers, &encode(values), values.len()));
+        let outliers =
+            if outliers.is_empty() { Lane::ZERO } else { Lane::strings([&outliers[..]].into_iter()) };
+        sums.into_iter().map(Lane::Constant).chain([outliers]).collect()
+    }
+
+    fn in_smallest_units(value: &f64) -> BigInt {
+        let exponent = value.to_bits() >> 52 & 0x7ff;
+        let fraction = value.to_bits() & ((1 << 52) - 1);
+        let magnitude = if exponent == 0 {
+            BigInt::from(fraction)
+        } else {
+            BigInt::from(fraction | 1 << 52) << (exponent - 1)
+        };
+        if value.is_sign_negative() { -magnitude } else { magnitude }
+    }
+
+    /// Compares the sum and the mean of each form with those of the values, in arbitrary precision.
     fn check(batches: &[Vec<f64>]) {
         let count = batches.iter().map(Vec::len).sum::<usize>() as i64;
-        let exact = Limbs::new(Sum::Float, &add_up(batches, float::canonical), 1).big(0, 0);
-        let lanes = add_up(batches, float::encode);
+        let exact: BigInt = batches.iter().flatten().map(in_smallest_units).sum();
         let first = |array: ArrayRef| array.as_primitive::<Float64Type>().value(0).to_bits();
         let expected = |divisor: i64| divide(exact.clone(), (divisor as u64).into(), float::UNIT).to_bits();
-        assert_eq!(Limbs::new(Sum::Float, &lanes, 1).big(0, 0), exact);
-        assert_eq!(first(Sum::Float.total("sum", &lanes, &[count]).unwrap()), expected(1));
-        assert_eq!(first(Sum::Float.mean(&lanes, &[count])), expected(count));
+        for lanes in [add_up(batches, float::encode), add_up(batches, float::canonical)] {
+            let outliers = outliers::total(lanes[float::OUTLIERS].string(0)).unwrap();
+            assert_eq!(Limbs::new(Sum::Float, &lanes, 1).big(0, 0) + outliers, exact);
+            assert_eq!(first(Sum::Float.total("sum", &lanes, &[count]).unwrap()), expected(1));
+            assert_eq!(first(Sum::Float.mean(&lanes, &[count])), expected(count));
+        }
     }
 
     fn batch() -> impl Strategy<Value = Vec<f64>> {
-        let of = |value: BoxedStrategy<f64>| prop::collection::vec(value, 1..20);
+        let of = |value: BoxedStrategy<f64>| prop::collection::vec(value, 1..40);
         let decimal = (any::<i64>(), 16..64, 0..6, -2i64..3).prop_map(|(digits, shift, places, error)| {
             let nearest = (digits >> shift) as f64 / 10f64.powi(places);
             f64::from_bits(nearest.to_bits().wrapping_add_signed(if nearest == 0.0 { 0 } else { error }))
@@ -390,7 +435,7 @@ mod tests {
         prop_oneof![
             of((-1_000_000..1_000_000).prop_map(|cents| f64::from(cents) / 100.0).boxed()),
             decimal.prop_map(|value| vec![value]),
-            prop_oneof![Just(0), 900..1100u64, 0..0x7ffu64].prop_flat_map(near),
+            prop_oneof![Just(0), 850..1150u64, 0..0x7ffu64].prop_flat_map(near),
         ]
     }
 
@@ -400,6 +445,12 @@ mod tests {
         fn every_form_adds_up_to_the_same_exact_sum(batches in prop::collection::vec(batch(), 1..4)) {
             check(&batches);
         }
+
+        #[test]
+        fn a_long_integer_rounds_as_a_cast_does(integer: i128, shift in 0..128u32, zeros in 0..128u32) {
+            let integer = integer >> shift >> zeros << zeros;
+            prop_assert_eq!(nearest_double(integer).to_bits(), (integer as f64).to_bits());
+        }
     }
 
     #[test]
@@ -408,6 +459,14 @@ mod tests {
         let lanes = add_up(&batches, float::encode);
         assert!(!lanes[float::SCALED + 1].is_zero() && !lanes[float::RESIDUAL + 1].is_zero());
         check(&batches);
+    }
+
+    #[test]
+    fn the_limbs_at_both_ends_and_those_of_outliers_carry() {
+        for exponent in [-900, -111, -110, -109, 125, 126, 127, 1000] {
+            let just_below = float::power_of_two(exponent).next_down();
+            check(&[vec![just_below; 200_000], vec![-3.0 * just_below; 100]]);
+        }
     }
 
     #[test]
@@ -422,6 +481,8 @@ mod tests {
     fn money_packs_into_two_lanes_and_a_distinct_sum_does_not_depend_on_its_batch() {
         let used = |lanes: Vec<Lane>| Vec::from_iter((0..float::LANES).filter(|&at| !lanes[at].is_zero()));
         assert_eq!(used(float::encode(&[0.01, 0.0, -49.99])), [float::SCALED, float::RESIDUAL]);
+        let with_outliers = float::encode(&[0.01, f64::NAN, 1e250, -49.99]);
+        assert_eq!(used(with_outliers), [float::SCALED, float::RESIDUAL, float::OUTLIERS]);
 
         let first_row = |values: Vec<f64>| {
             let mut lanes = Vec::new();

@@ -55,8 +55,6 @@ pub struct Table {
     index: Pages,
     shortcut: Shortcut,
     heap: Heap,
-    /// The most that merging one record's opaque states adds to the heap, beyond the size of those states.
-    growth_bytes: usize,
     groups: usize,
     capacity: usize,
     hashes: Vec<u64>,
@@ -73,7 +71,6 @@ impl Table {
             index: Pages::empty(),
             shortcut: Shortcut::default(),
             heap: Heap::new(),
-            growth_bytes: shape.ops.iter().map(|op| op.max_bytes()).sum(),
             groups: 0,
             capacity: 0,
             hashes: Vec::new(),
@@ -103,12 +100,13 @@ impl Table {
 
     /// The room that each of these records needs, apart from its own strings.
     pub fn bytes_per_record(&self, batch: &Batch) -> usize {
-        self.group_bytes(self.layout.missing(&batch.lanes).count()) + self.growth_bytes
+        self.group_bytes(self.layout.missing(&batch.lanes).count()) + self.growth_bytes(batch)
     }
 
-    /// Whether a record may need room in the heap even if its group exists.
-    pub fn has_growing_states(&self) -> bool {
-        self.growth_bytes > 0
+    /// The most that merging one of these records adds to the heap, beyond the size of its own states.
+    pub fn growth_bytes(&self, batch: &Batch) -> usize {
+        let states = self.shape.ops.iter().zip(&batch.lanes[self.shape.keys..]);
+        states.filter(|(_, lane)| !lane.is_zero()).map(|(op, _)| op.max_bytes()).sum()
     }
 
     fn group_bytes(&self, new_lanes: usize) -> usize {
@@ -139,7 +137,7 @@ impl Table {
     /// An empty table grows whatever the limit, since nothing else would help.
     pub fn make_room(&mut self, batch: &Batch, new_groups: usize, limit: usize) -> bool {
         // Merging grows the heap as it needs to, so a table may pass its limit by one step.
-        if self.has_growing_states() && self.groups > 0 && self.bytes() > limit.min(MAX_BYTES) {
+        if self.groups > 0 && self.bytes() > limit.min(MAX_BYTES) && self.growth_bytes(batch) > 0 {
             return false;
         }
         let mut new_lanes: Vec<_> = self.layout.missing(&batch.lanes).collect();

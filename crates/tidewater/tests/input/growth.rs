@@ -35,15 +35,16 @@ fn strings_that_grow_stay_within_the_cap() {
     check_workers(&cluster);
 }
 
-/// Sums 16 columns of doubles, each `value` of its row `i` and its column `j`. Each `key` has two rows.
-fn check_sums(rows: usize, key: &str, value: &str) {
+/// Sums `columns` doubles, each `value` of its row `i` and its column `j`, beside the `other` aggregates. Each `key`
+/// has two rows.
+fn check_sums(rows: usize, columns: usize, key: &str, value: &str, other: &str) {
     let cluster = Cluster::start(1);
     let (path, output) = (cluster.path("t.parquet"), cluster.path("output"));
-    let list = |item: &dyn Fn(usize) -> String| (0..16).map(item).collect::<Vec<_>>().join(", ");
+    let list = |item: &dyn Fn(usize) -> String| (0..columns).map(item).collect::<Vec<_>>().join(", ");
     let columns = list(&|j| format!("({})::DOUBLE AS f{j}", value.replace('j', &j.to_string())));
-    let table = format!("SELECT {key} AS k, {columns} FROM range({rows}) t(i)");
+    let table = format!("SELECT {key} AS k, i // 3 AS v, {columns} FROM range({rows}) t(i)");
     duckdb(&format!("COPY ({table}) TO '{path}' (ROW_GROUP_SIZE {rows})"));
-    let sql = format!("SELECT k, {} FROM t GROUP BY k", list(&|j| format!("sum(f{j})")));
+    let sql = format!("SELECT k, {other}, {} FROM t GROUP BY k", list(&|j| format!("sum(f{j})")));
     cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--output", &output]).succeeded();
     check_workers(&cluster);
     // One addition is rounded once in DuckDB too.
@@ -53,15 +54,30 @@ fn check_sums(rows: usize, key: &str, value: &str) {
 
 #[test]
 fn sums_of_doubles_of_every_size_stay_within_the_cap() {
-    check_sums(100_000, "i % 50000", "hash(i, j) * pow(10, (hash(i * 31 + j) % 560)::INT - 290)");
+    let value = "hash(i, j) * pow(10, (hash(i * 31 + j) % 560)::INT - 290)";
+    check_sums(100_000, 16, "i % 50000", value, "count(*)");
 }
 
 #[test]
 fn groups_that_widen_late_stay_within_the_cap() {
-    check_sums(600_000, "i // 2", "if(i < 300000, 0, pow(10, (hash(i * 31 + j) % 40)::INT))");
+    let value = "if(i < 300000, 0, pow(10, (hash(i * 31 + j) % 40)::INT))";
+    check_sums(600_000, 16, "i // 2", value, "count(*)");
 }
 
-/// Each batch brings values for sums that had none, so each needs a new layout, of 17,000 lanes.
+#[test]
+fn many_sums_with_a_rare_nan_beside_a_distinct_count_stay_within_the_cap() {
+    let value = "if(i = 77777 OR hash(i, j) % 100000 = 0, 'NaN'::DOUBLE, hash(i, j, 1) % 9999 / 100)";
+    check_sums(100_000, 200, "i % 50000", value, "count(DISTINCT v)");
+}
+
+#[test]
+fn sums_with_some_extreme_values_beside_a_distinct_count_stay_within_the_cap() {
+    let value =
+        "if(hash(i, j) % 10 = 0, pow(10, (hash(i * 31 + j) % 500)::INT - 250), hash(i, j, 1) % 9999 / 100)";
+    check_sums(400_000, 16, "i % 200000", value, "count(DISTINCT v)");
+}
+
+/// Each batch brings values for sums that had none, so each needs a new layout, of 4,700 lanes.
 #[test]
 fn a_pivot_of_a_year_stays_within_the_cap_and_a_far_wider_one_is_refused() {
     let cluster = Cluster::start(1);
@@ -74,7 +90,7 @@ fn a_pivot_of_a_year_stays_within_the_cap_and_a_far_wider_one_is_refused() {
         format!("SELECT k, {} FROM t GROUP BY k", sums.join(", "))
     };
     let run = |sql: &str| cluster.run(&["run", sql, "--table", &format!("t={path}"), "--output", &output]);
-    run(&pivot(1000)).ended_with(2, "too many aggregates for the memory cap");
+    run(&pivot(2000)).ended_with(2, "too many aggregates for the memory cap");
     run(&pivot(365)).succeeded();
     check_workers(&cluster);
     let missing = format!("SELECT count(*) FROM (({}) EXCEPT FROM '{output}/*.parquet')", pivot(365));
