@@ -35,6 +35,8 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Ten million string groups](many-string-groups.md) | Pass the combiner by unless one key is hot | `87cf28f` |
 | [Compressing what is already packed](compression.md) | Sort each block and code its common keys. It pays where the disk is the limit | `3300562` |
 | [Width classes, ranks, and compressing partials](width-classes.md) | Two bits choose the width of each number, and the second exchange is compressed too | `eaf25c0` |
+| [Counting and updating groups](updating-groups.md) | Vectors of sums and maxima in an exact table; sorting and stamps were prototyped and left | `4d219b2` |
+| [One file for an aggregate function](aggregate-functions.md) | A function declares its states, and only finishes them | `e566a4d` |
 | [One lookup for each value and key](duplicate-rows.md) | Find duplicates in a direct-mapped array, and look up one row of each class | `c240844` |
 | [Planning from a sample](planning-from-a-sample.md) | Fix the routes first, so that a wrong guess costs only time | `01ac276` |
 | [Estimating groups and bytes](estimating-groups.md) | Fit a finite Zipf law, count pairs rather than rows, and measure compression | `9361bd1` |

@@ -31,3 +31,5 @@ pass, took them from about 15.5 to about 14 ns a row, in profiles on a loaded ma
 Two other ways were only reasoned about. Adding up each class before it meets the table saves no updates, since every row
 must still be added to something. Combining rows that agree in all keys first would leave 47% of them, but costs one more
 round of matching and updating, which is about what it saves.
+
+The two passes have since become one: see [updating-groups.md](updating-groups.md).

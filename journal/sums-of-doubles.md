@@ -25,3 +25,19 @@ same day, against DuckDB's 14.2 to 16.3. A mean no longer needs arbitrary precis
 
 **A wrong guess** was that adding would dominate. Finding the limbs that a batch touches took a tenth of the pivot's time, until it
 was written so that it vectorises, and slicing 400 mostly empty lanes for every 1,024 rows took 5%.
+
+## Outliers in one lane
+
+**The problem.** A sum had a lane for each of its 45 limbs. One NaN sent its whole batch to the limbs. With a tenth of the values
+between 1e-250 and 1e250, 16 sums took 3.7 KB a row, and an audit saw such jobs run out of memory. Even while they were zero, the 52 lanes
+were charged 35 KB of a task's memory, so 550 sums took nearly half of it.
+
+| Option | Outcome |
+|---|---|
+| Only size each step by the table's width | Built first, and kept. The rows stay as wide, and the job below took 7.0 s |
+| Choose the limbs from the sample | On paper: the sample misses just the values that matter |
+| **Lanes for six fixed limbs, and one opaque lane for every other value** | Chosen. A sum has 12 lanes |
+
+The opaque state lists up to 32 doubles, and then becomes all 45 limbs. A NaN absorbs it. Sixteen such sums over 400,000 rows took
+2.9 s against 10.3 s on two workers of 64 MiB, and 6.3 s against 19.7 s beside a distinct count, in one run each on a very busy machine.
+A column that lies wholly beyond 1e-33 to 1e38 now takes the scalar merge for every value. That was not timed.
