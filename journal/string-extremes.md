@@ -15,3 +15,6 @@ These dictionaries share the plan's limit with those of the keys, which come fir
 
 With [UUIDs as integers](string-templates.md), the workload went from 62 to 21.5 bytes a row, and from 34.5 to 22.0 CPU seconds.
 The two changes were not timed apart.
+
+They were timed apart later, on 48 million rows with both builds running at once. Without codes for the extremes, the workload took
+627 ns of a core for each row against 369, and shuffled twice the bytes. So the codes stay.

@@ -32,3 +32,19 @@ The wall times are noisy, so the CPU seconds in brackets are the better guide. E
   They now have names and domains of several lengths, so that this workload measures general strings.
 
 Sums of doubles are compared with DuckDB's to 12 digits, since its sums are not exact. The differential test checks exactness.
+
+## After the new row format
+
+The old binary (`120d17b`) and the new ran at the same time, on 48 million rows in memory with 8 workers of 64 MiB. The machine was
+overloaded, so only the ratios of processor time mean much. Over three or four such pairs, sums of doubles took 0.76 to 0.80, one row
+per shipment 0.84 to 0.87, and the top 1,000 strings 0.90 to 0.96. **The last misses its target of 0.85.**
+
+| Tried | Outcome |
+|---|---|
+| No dictionary and no Snappy for a result's unique strings | Kept. Snappy had been 17 of the 365 ns of one row per shipment |
+| A large combiner at the map only if it should remove a fifth, which is what a task demands of it | Kept. Sums of doubles fell by 8 to 9%, and one row per shipment by 4 to 7% |
+| A hash for strings of 16 to 64 bytes with no branch on the length | Removed. The compiler vectorised it badly: 23 ns a row against 18 |
+| Dropping a top K's losers before encoding them, and reusing a table's strings as the result's | Removed. With that hash they changed nothing, and a profile showed about 2 ns |
+| Four times the buckets, so that the last stage's table fits the cache | Removed. Sums of doubles took 226 ns against 195 |
+
+A sixth of the top 1,000's time is cache misses in that table: a slot, a row and a string for each record.
