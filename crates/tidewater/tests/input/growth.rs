@@ -1,7 +1,9 @@
 //! Expressions and aggregates whose values are far larger than the rows that they are made from.
 
+use std::hash::{BuildHasher, RandomState};
+
 use crate::check_workers;
-use crate::common::{Cluster, duckdb, scratch};
+use crate::common::{Cluster, duckdb, eventually, scratch};
 
 /// Each makes 20 kB or more of a row, which is 80 MB of a batch.
 const GROWING: [&str; 7] = [
@@ -75,6 +77,41 @@ fn sums_with_some_extreme_values_beside_a_distinct_count_stay_within_the_cap() {
     let value =
         "if(hash(i, j) % 10 = 0, pow(10, (hash(i * 31 + j) % 500)::INT - 250), hash(i, j, 1) % 9999 / 100)";
     check_sums(400_000, 16, "i % 200000", value, "count(DISTINCT v)");
+}
+
+/// A worker holds the plans of all running jobs, and a long one takes memory from every job's tasks.
+#[test]
+fn many_sums_succeed_beside_jobs_with_long_file_lists() {
+    let cluster = Cluster::start(1);
+    let path = cluster.path("t.parquet");
+    duckdb(&format!(
+        "COPY (SELECT i % 10000 AS k, hash(i) % 9999 / 100 AS v FROM range(20000) t(i)) TO '{path}'"
+    ));
+    let folder = cluster.path("many");
+    std::fs::create_dir(&folder).unwrap();
+    let random = RandomState::new();
+    for file in 0..17_500 {
+        // Two lists of such names are nearly as long as a worker accepts.
+        let name = format!("{:020}{:020}", random.hash_one(file), random.hash_one(!file));
+        std::fs::hard_link(&path, format!("{folder}/{name}.parquet")).unwrap();
+    }
+    let slow = "SELECT max(regexp_replace(repeat(v::VARCHAR, 5), '(.)(.)', '\\2\\1', 'g')) FROM t";
+    // A long plan is accepted only between tasks, so they are short.
+    let arguments = ["run", slow, "--table", &format!("t={folder}"), "--split-size", "1MiB"];
+    let mut others = [(); 2].map(|()| cluster.spawn(&arguments));
+    eventually("two running jobs", || {
+        let jobs = cluster.ask(&["job", "list"]);
+        (jobs.as_array()?.iter().filter(|job| job["state"] == "running").count() == 2).then_some(())
+    });
+
+    let sums: Vec<_> = (1..=550).map(|more| format!("sum(v + {more})")).collect();
+    let sql = format!("SELECT k, {} FROM t WHERE k < 2000 GROUP BY k", sums.join(", "));
+    let output = cluster.path("output");
+    cluster.run(&["run", &sql, "--table", &format!("t={path}"), "--output", &output]).succeeded();
+    assert!(others.iter_mut().all(|other| !other.has_ended()));
+    check_workers(&cluster);
+    let missing = format!("SELECT count(*) FROM (({sql}) EXCEPT FROM '{output}/*.parquet')");
+    assert_eq!(duckdb(&format!("CREATE VIEW t AS FROM '{path}'; {missing}")), ["0"]);
 }
 
 /// Each batch brings values for sums that had none, so each needs a new layout, of 4,700 lanes.
