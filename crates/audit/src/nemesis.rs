@@ -310,7 +310,7 @@ impl<'a> Nemesis<'a> {
             match fault {
                 Pause => self.rig.signal(machine, Signal::CONT)?,
                 SlowLink => self.rig.need_sandbox()?.restore_link(machine)?,
-                PowerLoss => self.rig.disk(machine)?.lose_power()?,
+                PowerLoss => self.rig.lose_power(machine)?,
                 EmptyDisk => self.rig.wipe(machine)?,
                 OldDisk => self.rig.restore(machine)?,
                 CorruptLog => _ = Flip::make(self.rig.log(machine), &mut self.random),

@@ -33,7 +33,7 @@ impl Disk<'_> {
     }
 
     /// Forgets whatever was not fsynced. Nothing may be using the disk.
-    pub fn lose_power(&self) -> io::Result<()> {
+    pub(super) fn lose_power(&self) -> io::Result<()> {
         let root = File::open(self.sandbox.outside(self.mount))?;
         // SAFETY: the descriptor is open, and this request only reads the one `u32` that it is given.
         if unsafe { libc::ioctl(root.as_raw_fd(), EXT4_IOC_SHUTDOWN, &EXT4_GOING_FLAGS_NOLOGFLUSH) } != 0 {

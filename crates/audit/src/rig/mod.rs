@@ -18,6 +18,7 @@ use std::time::Duration;
 
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process, kill_process_group};
+use tempfile::TempDir;
 
 pub use self::cgroup::Cgroup;
 pub use self::disk::Disk;
@@ -29,7 +30,6 @@ use crate::history::{Recorder, Sight};
 use crate::within;
 use crate::workload::{BUCKET, Services, Target};
 
-const CAP_BYTES: u64 = 64 << 20;
 const PORT: u16 = 7440;
 /// For the children of a worker to end after SIGKILL.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -41,6 +41,9 @@ pub struct Layout {
     pub program: PathBuf,
     #[arg(long, default_value_t = 5)]
     pub workers: usize,
+    /// Each worker's cap
+    #[arg(long, default_value_t = 64)]
+    pub memory_mib: u64,
     /// Put each worker in a cgroup of exactly its cap
     #[arg(long)]
     pub cgroups: bool,
@@ -66,6 +69,9 @@ pub struct Rig {
     /// The founders, and then one spare.
     machines: Vec<Machine>,
     pub sandbox: Option<Sandbox>,
+    cap_bytes: u64,
+    /// Holds each machine's `--runtime-dir`, which outlives its worker but not a power loss.
+    tmpfs: TempDir,
     /// Where workers find the clients' machine.
     client_ip: String,
     services: Services,
@@ -87,10 +93,11 @@ impl Rig {
         let ip =
             |host| sandbox.as_ref().map_or(format!("127.{high}.{low}.{}", host + 1), |_| Sandbox::ip(host));
         let client_ip = ip(mounts.len());
+        let cap_bytes = layout.memory_mib << 20;
         let machine = |(number, mount)| {
             let address = format!("{}:{PORT}", ip(number));
             let name = format!("tidewater-audit-{high}-{low}-{number}");
-            let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, CAP_BYTES))).flatten();
+            let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, cap_bytes))).flatten();
             Machine { address, mount, process: None, memory: None, cgroup, searched_log_bytes: 0 }
         };
         let machines = mounts.into_iter().enumerate().map(machine).collect();
@@ -98,6 +105,8 @@ impl Rig {
             program: layout.program.canonicalize()?,
             machines,
             sandbox,
+            cap_bytes,
+            tmpfs: tempfile::tempdir_in("/dev/shm")?,
             client_ip,
             services: layout.services.clone(),
             history: Recorder::open(history)?,
@@ -148,11 +157,22 @@ impl Rig {
         self.sandbox.as_ref().map_or(data.clone(), |sandbox| sandbox.outside(&data))
     }
 
+    fn runtime_dir(&self, machine: usize) -> PathBuf {
+        self.tmpfs.path().join(machine.to_string())
+    }
+
+    /// The machine forgets what is in its memory, and whatever was not fsynced. Its worker must have been killed.
+    pub fn lose_power(&self, machine: usize) -> io::Result<()> {
+        shell(&[], &format!("rm -rf '{}'", self.runtime_dir(machine).display()))?;
+        self.disk(machine)?.lose_power()
+    }
+
     /// Does nothing if it is running. The worker ends with the thread that starts it, at the latest.
     pub fn start(&mut self, machine: usize) -> io::Result<()> {
         let Machine { address, mount, process: None, cgroup, .. } = &self.machines[machine] else {
             return Ok(());
         };
+        fs::create_dir_all(self.runtime_dir(machine))?;
         let mut words: Vec<String> = cgroup.iter().flat_map(Cgroup::enter).collect();
         words.extend(self.sandbox.iter().flat_map(|sandbox| sandbox.on(machine)));
         words.push(self.program.to_string_lossy().into());
@@ -160,9 +180,11 @@ impl Rig {
             .args(&words[1..])
             .args(["node", "--listen", address, "--peers", &self.target().addresses.join(",")])
             .args(["--label", &format!("machine-{machine}"), "--cores", "1"])
-            .args(["--memory", &CAP_BYTES.to_string(), "--die-with", &std::process::id().to_string()])
+            .args(["--memory", &self.cap_bytes.to_string(), "--die-with", &std::process::id().to_string()])
             .arg("--data")
             .arg(mount.join("data"))
+            .arg("--runtime-dir")
+            .arg(self.runtime_dir(machine))
             // Credentials win over the first, if there are any.
             .envs([("TIDEWATER_OPEN", "true"), ("TIDEWATER_ALLOW_PATH", &format!("/,s3://{BUCKET}"))])
             .envs(self.services.environment(&self.client_ip)?)
@@ -239,7 +261,7 @@ impl Rig {
         if let Some(count @ 1..) = cgroup.as_ref().map(Cgroup::oom_kills).transpose()? {
             self.history.saw(Sight::OomKills { worker: address.clone(), count })?;
         }
-        self.history.saw(Sight::PeakMemory { worker: address.clone(), bytes, cap: CAP_BYTES })
+        self.history.saw(Sight::PeakMemory { worker: address.clone(), bytes, cap: self.cap_bytes })
     }
 
     /// Whether its process is gone. One that ended by itself, with an error, is recorded as a crash.

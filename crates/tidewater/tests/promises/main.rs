@@ -26,6 +26,7 @@ fn layout(workers: usize) -> Layout {
     Layout {
         program: env!("CARGO_BIN_EXE_tidewater").into(),
         workers,
+        memory_mib: 64,
         cgroups: false,
         services: Default::default(),
     }

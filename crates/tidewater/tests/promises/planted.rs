@@ -43,7 +43,7 @@ fn power_cut(mut trial: Trial) -> Option<Verdict> {
     trial.rig.sandbox.as_ref()?;
     trial.workload.save_two(0).unwrap();
     kill(&mut trial, Fault::PowerLoss, &[0, 1, 2]);
-    (0..3).for_each(|machine| trial.rig.disk(machine).unwrap().lose_power().unwrap());
+    (0..3).for_each(|machine| trial.rig.lose_power(machine).unwrap());
     restart(&mut trial, &[0, 1, 2]);
     await_whole(&mut trial.rig, &trial.workload.caller).unwrap();
     trial.workload.read_all().unwrap();
