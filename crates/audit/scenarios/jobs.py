@@ -1,0 +1,200 @@
+"""Jobs that meet a fault at a chosen point: while runs are evicted, while a task is split, or at random."""
+
+import json
+import os
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import inputs
+from cluster import RECOVERY_TIMEOUT_S, Cluster, children, repeating, within
+
+PLANS = {
+    "direct": ["--levels", "1", "--merge-on-reducers", "false"],
+    "grid": ["--levels", "2"],
+    "reduce-side merge": ["--merge-on-reducers", "true"],
+}
+LOSSES = ["kill", "kill the leader", "restart", "restart the leader", "pause", "pause the leader", "kill executors"]
+DISK_FAULTS = ["flip bits", "delete runs", "truncate runs", "swap pages", "fill the disk"]
+PAGE_BYTES = 4096
+
+
+def damage(path, fault, random):
+    with open(path, "r+b") as file:
+        size = os.fstat(file.fileno()).st_size
+        if fault == "delete runs":
+            path.unlink()
+        elif size < 2 * PAGE_BYTES:
+            return
+        elif fault == "truncate runs":
+            file.truncate(random.randrange(size))
+        elif fault == "swap pages":
+            offsets = [page * PAGE_BYTES for page in random.sample(range(size // PAGE_BYTES), 2)]
+            pages = [os.pread(file.fileno(), PAGE_BYTES, offset) for offset in offsets]
+            for page, offset in zip(pages, reversed(offsets)):
+                os.pwrite(file.fileno(), page, offset)
+        else:
+            offset = random.randrange(size)
+            byte = os.pread(file.fileno(), 1, offset) or b"\0"
+            os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << random.randrange(8)]), offset)
+
+
+def strike(cluster, fault, victim, random):
+    if fault in ("kill", "kill the leader", "restart", "restart the leader"):
+        cluster.kill(victim)
+        if fault.startswith("restart"):
+            cluster.start(victim)
+    elif fault.startswith("pause"):
+        cluster.signal(victim, signal.SIGSTOP)
+    elif fault == "kill executors":
+        for executor in children(cluster.processes[victim].pid):
+            try:
+                os.kill(executor, signal.SIGKILL)
+            except ProcessLookupError:
+                pass
+    elif fault == "fill the disk":
+        cluster.fill(victim)
+    else:
+        for path in cluster.files(victim, "runs"):
+            try:
+                damage(path, fault, random)
+            except FileNotFoundError:
+                pass
+
+
+def heal(cluster):
+    for worker in range(cluster.founders):
+        cluster.start(worker)
+        cluster.signal(worker, signal.SIGCONT)
+        cluster.make_room(worker)
+    cluster.await_whole()
+
+
+def run_and_check(client, table, sql, flags, output):
+    """Compares the job's answer with DuckDB's, and returns its report."""
+    report = output.with_suffix(".json")
+    report.unlink(missing_ok=True)
+    result = client.call("run", sql, "--table", f"t={table.folder}", "--output", output, "--report", report, *flags)
+    if result.returncode != 0:
+        client.history.violation("Available", f"{sql} {flags}: {result.returncode}, {result.stderr[-700:]}")
+    elif inputs.fingerprint_of_folder(output) == table.answer(sql):
+        client.history.record("exact answers")
+    else:
+        evidence = shutil.copytree(output, output.with_name(f"wrong-{time.time_ns()}"))
+        shutil.copytree(table.folder, evidence / "input")
+        client.history.violation("Exact", f"{sql} {flags}: see {evidence}")
+    shutil.rmtree(output, ignore_errors=True)
+    return json.loads(report.read_text()) if report.exists() else {}
+
+
+def run_with_faults(cluster, table, sql, flags, faults, is_due, random):
+    """Each fault strikes once `is_due` holds for the job's report, and lasts until the job has ended."""
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(run_and_check, cluster, table, sql, flags, cluster.options.folder / "output")
+
+        def has_come():
+            running = [it["id"] for it in cluster.ask("job", "list") or [] if it["state"] == "running"]
+            report = running and cluster.ask("job", "show", running[0])
+            return job.done() or (report and is_due(report))
+
+        healthy = set(range(cluster.founders))
+        for fault in faults:
+            leader = cluster.leader()
+            while not has_come():
+                time.sleep(0.05)
+            if job.done():
+                break
+            victim = leader if "leader" in fault and leader in healthy else random.choice(sorted(healthy))
+            healthy.remove(victim)
+            strike(cluster, fault, victim, random)
+            cluster.history.record(f"fault: {fault}", worker=victim)
+            time.sleep(random.random() * 2)
+        report = job.result()
+    cluster.history.record("reports", flags=flags, faults=faults, report=report)
+    if any(stage.get("split") for stage in report.get("stages", [])):
+        cluster.history.record("jobs that reported a split task")
+    if report.get("redone", {}).get("input_bytes"):
+        cluster.history.record("jobs that read input again")
+    heal(cluster)
+
+
+def check_runs_are_removed(cluster):
+    def left():
+        return [path for worker in cluster.processes for path in cluster.files(worker, "runs")]
+
+    if not within(RECOVERY_TIMEOUT_S, lambda: not left()):
+        cluster.history.violation("Tidy", f"runs were left: {left()[:5]}")
+
+
+def draw_plan(history, random):
+    name = random.choice(list(PLANS))
+    history.record(f"plan: {name}")
+    return PLANS[name] + [f"--compress={random.choice(['true', 'false'])}"]
+
+
+def splits(options, history, random, rounds):
+    table, queries = inputs.hot_values(options.folder / "input", options.seed)
+    with Cluster(options, history, "abcdef") as cluster:
+        for _ in rounds:
+            def is_split(report):
+                return any(stage.get("split") for stage in report.get("stages", []))
+
+            faults = random.choices(LOSSES + ["flip bits", "delete runs"], k=random.randint(1, 2))
+            run_with_faults(cluster, table, random.choice(queries), draw_plan(history, random), faults, is_split, random)
+        check_runs_are_removed(cluster)
+
+
+def evictions(options, history, random, rounds):
+    table, [sql] = inputs.large_runs(options.folder / "input", options.seed, width=options.memory_mib * 3 // 8)
+    with Cluster(options, history, "abc") as cluster:
+        for _ in rounds:
+            progress = random.random() * 0.8
+
+            def has_evicted(report):
+                names = [path.name for worker in range(3) for path in cluster.files(worker, "runs")]
+                return report["progress"] >= progress and sum("evicted" in name for name in names) >= 3
+
+            faults = [random.choice(2 * DISK_FAULTS + LOSSES)]
+            flags = draw_plan(history, random) + ["--copies", "2", "--split-size", "2MiB"]
+            flags += random.choice([[], ["--task-memory", "16MiB"]])
+            run_with_faults(cluster, table, sql, flags, faults, has_evicted, random)
+        check_runs_are_removed(cluster)
+
+
+def crowding(options, history, random, rounds):
+    """Jobs that evict and jobs that split share the workers' memory, while one fault follows another."""
+    large = inputs.large_runs(options.folder / "input", options.seed, width=options.memory_mib // 4)
+    hot = inputs.hot_values(options.folder / "hot-input", options.seed)
+    with Cluster(options, history, "abc") as cluster:
+
+        def client(name, table, queries):
+            def step():
+                flags = draw_plan(history, random) + ["--copies", "2"]
+                run_and_check(cluster, table, random.choice(queries), flags, options.folder / name)
+
+            return step
+
+        with repeating(client("first", *large), client("second", *hot), client("third", *hot)):
+            for _ in rounds:
+                time.sleep(random.uniform(2, 10))
+                fault = random.choice(DISK_FAULTS + LOSSES)
+                leader = cluster.leader() if "leader" in fault else None
+                victim = random.randrange(3) if leader is None else leader
+                strike(cluster, fault, victim, random)
+                history.record(f"fault: {fault}", worker=victim)
+                time.sleep(random.uniform(0, 8))
+                heal(cluster)
+        check_runs_are_removed(cluster)
+
+
+def outliers(options, history, random, rounds):
+    with Cluster(options, history, "abcd") as cluster:
+        for _ in rounds:
+            table, queries = inputs.outliers(options.folder / "input", random)
+            history.record("inputs", columns=table.columns)
+            for sql in queries:
+                progress = random.random() * 0.7
+                faults = [random.choice(["restart", "restart the leader", "kill executors"])] * (random.random() < 0.3)
+                flags = draw_plan(history, random)
+                run_with_faults(cluster, table, sql, flags, faults, lambda it: it["progress"] >= progress, random)
