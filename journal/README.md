@@ -86,6 +86,9 @@ and decode its input. A *target* or *must* was set before the work began, and an
 | [Recovering before a death is certain](suspicion.md) | Redo after 1 s, and take the runs back if the worker wakes | `08c4e78` |
 | [What losing the leader costs](losing-the-leader.md) | Elect after 1 s while jobs are open, wait for no dead worker, and keep the result's files | |
 | [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when a ready task needs the slot | `55cfb5b` |
+| [Letting readers keep their progress](redirecting-readers.md) | Redirect them to the recomputed runs, and preempt them when waiting costs more | `55cfb5b` |
+| [Splitting a task during the job](splitting-tasks.md) | An oversize task hands itself back, and is repartitioned and reduced by many. So is one that would leave most slots idle | `c4758dc` |
+| [Giving slow owners smaller parts](unequal-parts.md) | Size a reduce-side merge's parts by each owner's speed, and steal nothing afterwards | `498cda3` |
 | [Whom to blame for a failed attempt](blame.md) | Both the task and the workers, until evidence decides | `004f5c2` |
 | [A task that crashes its workers](crashing-tasks.md) | Count only real crashes, by one rule, and let the launcher restart the worker | `29f5685` |
 | [The leader at a thousand workers](a-thousand-workers.md) | Small entries, and patience while it is behind | `bc223c1` |

@@ -61,7 +61,8 @@ against these runs, but has not been run on 400 workers.
   direct exchange lets a fast machine take a third more than the median, and here the slowest machine keeps a full part.
 - **That idle workers could even this out by taking a slow owner's tasks.** On these VMs, sending a row costs its owner about
   as much as reducing it, so stealing moved 10 to 25% more bytes and saved no time. It is now kept for an owner that is more than
-  a wave of merges behind, or that has over half of its reduce tasks left when another has finished.
+  a wave of merges behind, or that has over half of its reduce tasks left when another has finished. It was
+  later removed, when [parts became unequal](unequal-parts.md).
 - **That the order of a task's sources could be left to the worker.** A fault test with 20 unreachable workers then took 350 s in
   place of under 60, because its readers all met the same silent source first. The leader names each task's first source again.
 - **That a merge's block always fits the reducer's buffer.** All copies of a DISTINCT value land in one block, so strings of a megabyte

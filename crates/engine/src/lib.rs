@@ -8,6 +8,8 @@
 //! order     all runs -> sorted ------------------------------> result
 //! ```
 //!
+//! A reduce task that has been split first has its range sorted into new buckets, by `repartition`.
+//!
 //! Each task runs on one thread, in the memory that the plan gives it, and shares nothing with others. It
 //! reaches the rest of the cluster only through [`WorkerServices`].
 

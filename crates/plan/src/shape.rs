@@ -66,7 +66,8 @@ const LISTING_S: f64 = 100e-9;
 const STAGE_S: f64 = 0.1;
 /// Slots fall idle one by one at the end of a stage, which so ends this many tasks later than an even split would.
 const TAIL_TASKS: f64 = 0.7;
-/// In a reduce-side merge a slow worker keeps most of its share, so its stages take this much longer.
+/// In a reduce-side merge an owner keeps its part, which only roughly fits its speed, so its stages take
+/// this much longer.
 const FIXED_SHARE_SLOWDOWN: f64 = 1.15;
 
 /// Stages that run at the same time: a map or a reduce, and the merges that read its runs.
