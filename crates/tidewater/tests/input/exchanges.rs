@@ -63,28 +63,14 @@ const ROWS_WITH_A_HIDDEN_HOT_VALUE: &str = "SELECT hash(i) % 5000 AS k, 'name ' 
 #[test]
 fn a_hot_value_that_the_sample_misses_is_split_in_every_topology() {
     let cluster = Cluster::start(4);
-    let folder = cluster.path("t");
-    let report = cluster.path("report.json");
-    std::fs::create_dir(&folder).unwrap();
-    for file in 0..12 {
-        let rows =
-            format!("{ROWS_WITH_A_HIDDEN_HOT_VALUE} FROM range({file} * 500000, ({file} + 1) * 500000) t(i)");
-        duckdb(&format!("COPY ({rows}) TO '{folder}/{file}.parquet' (ROW_GROUP_SIZE 500000)"));
-    }
+    let folder = write_files(&cluster, ROWS_WITH_A_HIDDEN_HOT_VALUE, 12);
     let sql = "SELECT s, k, count(*), sum(n), count(DISTINCT v), sum(DISTINCT v), count(DISTINCT n) FROM t \
         GROUP BY ROLLUP (s, k) ORDER BY s NULLS LAST, k NULLS LAST";
-    let expected =
-        duckdb(&format!("CREATE VIEW t AS FROM '{folder}/*.parquet'; {sql}")).join("\n").replace("None", "");
     for topology in [["--merge-on-reducers", "false"], ["--merge-on-reducers", "true"], ["--levels", "2"]] {
-        let table = format!("t={folder}");
-        let options = ["run", sql, "--table", &table, "--format", "csv", "--report", &report];
-        let answer = cluster.run(&[&options[..], &topology].concat()).succeeded();
-        assert!(answer.stdout.lines().skip(1).eq(expected.lines()), "{topology:?}");
-        let report = read_json(&report);
-        let stages = report["stages"].as_array().unwrap();
-        let distinct = stages.iter().find(|stage| stage["name"] == "distinct").unwrap();
+        let report = check(&cluster, &folder, sql, &topology);
+        let distinct = stage(&report, "distinct");
         assert!(
-            distinct["split"] == 1 && distinct["fragments"].as_u64() > Some(4),
+            distinct["split"].as_u64() >= Some(1) && distinct["fragments"].as_u64() > Some(4),
             "{topology:?}: {distinct}"
         );
     }
@@ -126,4 +112,56 @@ fn rows_that_miss_the_plans_layout_meet_those_that_fit_it_in_every_topology() {
         }
     }
     check_workers(&cluster);
+}
+
+/// Runs a query over the Parquet files in `folder`, compares its answer with DuckDB's, and gives its report.
+fn check(cluster: &Cluster, folder: &str, sql: &str, options: &[&str]) -> Value {
+    let expected =
+        duckdb(&format!("CREATE VIEW t AS FROM '{folder}/*.parquet'; {sql}")).join("\n").replace("None", "");
+    let table = format!("t={folder}");
+    let report = cluster.path("report.json");
+    let answer = cluster
+        .run(&[&["run", sql, "--table", &table, "--format", "csv", "--report", &report], options].concat());
+    assert!(answer.succeeded().stdout.lines().skip(1).eq(expected.lines()), "{options:?}");
+    read_json(&report)
+}
+
+/// Writes files of one row group each. `columns` is a SELECT list over the row's number `i`.
+fn write_files(cluster: &Cluster, columns: &str, files: u32) -> String {
+    let folder = cluster.path("t");
+    std::fs::create_dir(&folder).unwrap();
+    for file in 0..files {
+        let rows = format!("{columns} FROM range({file} * 500000, ({file} + 1) * 500000) t(i)");
+        duckdb(&format!("COPY ({rows}) TO '{folder}/{file}.parquet' (ROW_GROUP_SIZE 500000)"));
+    }
+    folder
+}
+
+fn stage<'a>(report: &'a Value, name: &str) -> &'a Value {
+    report["stages"].as_array().unwrap().iter().find(|stage| stage["name"] == name).unwrap()
+}
+
+/// The filter passes a tenth of the rows that the sample reads, and all the others.
+#[test]
+fn ranges_that_were_planned_too_large_are_split() {
+    let cluster = Cluster::start(8);
+    let columns = "SELECT i % 1000 AS k, (hash(i // 2) >> 1)::BIGINT AS v, (hash(i) >> 30)::BIGINT AS n, \
+        i % 500000 > 20000 OR i % 10 = 0 AS is_kept";
+    let folder = write_files(&cluster, columns, 24);
+    let sql = "SELECT k, count(DISTINCT v), sum(n) FROM t WHERE is_kept GROUP BY k ORDER BY k";
+    let report = check(&cluster, &folder, sql, &["--merge-on-reducers", "false", "--levels", "1"]);
+    let distinct = stage(&report, "distinct");
+    assert!(distinct["tasks"].as_u64() > Some(1) && distinct["split"] == distinct["tasks"], "{distinct}");
+    check_workers(&cluster);
+}
+
+#[test]
+fn a_reduce_side_merge_with_unequal_parts_is_exact() {
+    let cluster = Cluster::start(3);
+    cluster.run(&["cluster", "up", "--workers", "4", "--memory", "1GiB", "--cores", "4"]).succeeded();
+    let folder = write_files(&cluster, "SELECT i % 1000 AS k, (hash(i // 2) >> 1)::BIGINT AS v", 12);
+    let sql = "SELECT k, count(DISTINCT v) FROM t GROUP BY k ORDER BY k";
+    let report = check(&cluster, &folder, sql, &["--merge-on-reducers", "true", "--task-memory", "4MiB"]);
+    // The parts can then be cut into quarters, and the worker with four slots gets more of those than the others.
+    assert!(stage(&report, "distinct")["tasks"].as_u64().unwrap().is_multiple_of(4 * 4), "{report}");
 }
