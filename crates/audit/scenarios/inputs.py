@@ -55,6 +55,10 @@ def hot_values(folder, seed):
         "SELECT s, k, count(*), sum(n), count(DISTINCT v), sum(DISTINCT v), count(DISTINCT n) FROM t GROUP BY ROLLUP (s, k)",
         "SELECT s, k, n, count(*), sum(n), max(k), count(DISTINCT v) FROM t GROUP BY GROUPING SETS ((s), (k), (n))",
         "SELECT s, n, count(*), min(s), count(DISTINCT 'id-' || CAST(v AS VARCHAR)) FROM t GROUP BY GROUPING SETS ((s), (n), ())",
+        "SELECT count(DISTINCT v), sum(DISTINCT v), count(*), sum(n) FROM t",
+        "SELECT k, count(DISTINCT v) FILTER (WHERE n % 2 = 0), count(DISTINCT v + k % 2), max(s) FROM t GROUP BY k",
+        "SELECT n, count(DISTINCT v) AS d, sum(k) FROM t GROUP BY n HAVING count(*) > 55 ORDER BY d DESC, n LIMIT 5000",
+        "SELECT v, count(*), count(DISTINCT k), count(DISTINCT s) FROM t GROUP BY v",
     ]
     return Input(folder, columns, 12, 500_000), queries
 

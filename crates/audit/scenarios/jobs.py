@@ -137,8 +137,11 @@ def splits(options, history, random, rounds):
     table, queries = inputs.hot_values(options.folder / "input", options.seed)
     with Cluster(options, history, "abcdef") as cluster:
         for _ in rounds:
+            # A late loss has the redone tasks split among idle slots.
+            progress = random.choice([0, 0, 0.7, 0.85])
+
             def is_split(report):
-                return any(stage.get("split") for stage in report.get("stages", []))
+                return report["progress"] >= progress and any(it["split"] for it in report.get("stages", []))
 
             faults = random.choices(LOSSES + ["flip bits", "delete runs"], k=random.randint(1, 2))
             run_with_faults(cluster, table, random.choice(queries), draw_plan(history, random), faults, is_split, random)
