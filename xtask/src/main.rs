@@ -41,7 +41,8 @@ fn main() -> ExitCode {
 
 fn test(arguments: &[&str]) -> Outcome {
     setup()?;
-    run("cargo", &[&["test", "--profile=checked", "--workspace", "--no-fail-fast"], arguments].concat())
+    let test = ["test", "--release", "--config=.cargo/checks.toml", "--workspace", "--no-fail-fast"];
+    run("cargo", &[&test, arguments].concat())
 }
 
 /// Paths among the arguments are relative to where the command was typed.

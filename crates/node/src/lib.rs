@@ -87,7 +87,6 @@ pub fn run(config: Config) -> Result<(), NodeError> {
     let memory = MemoryPlan::divide(config.memory, config.cores);
     process::configure_allocator(memory.slots.div_ceil(SLOTS_PER_DATA_THREAD), RETAINED_HEAP_BYTES);
     process::raise_open_file_limit();
-    abort_on_panic();
 
     let folder = once_free(|| DataFolder::take(&config.data))?;
     let unbound = |source| NodeError::Listen { address: config.listen, source };
@@ -126,15 +125,6 @@ fn once_free<T>(take: impl Fn() -> Result<T, NodeError>) -> Result<T, NodeError>
             outcome => return outcome,
         }
     }
-}
-
-/// A panic means a broken invariant, whichever thread it is on and whichever way this was built.
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
 }
 
 fn data_runtime(slots: u32) -> io::Result<Runtime> {

@@ -28,6 +28,7 @@ const CLIENT_SPARE_PAGES: usize = 8 << 20;
 static ALLOCATOR: tidewater_executor::Allocator = tidewater_executor::Allocator;
 
 fn main() -> ExitCode {
+    abort_on_panic();
     if std::env::args_os().skip(1).eq([tidewater_executor::ARGUMENT]) {
         return tidewater_executor::main();
     }
@@ -38,6 +39,17 @@ fn main() -> ExitCode {
     }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
     outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
+}
+
+/// A panic means a broken invariant, so it ends the process, whichever thread it is on.
+///
+/// The `panic = "abort"` setting would do the same, but tests cannot use it, so every dependency would be built twice.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
 }
 
 fn execute(command: Command) -> Result<()> {
