@@ -6,6 +6,7 @@ COPY Cargo.toml Cargo.lock ./
 COPY .cargo .cargo
 COPY xtask xtask
 COPY crates crates
+COPY tools tools
 RUN cargo build --release --locked --bin tidewater
 
 FROM debian:bookworm-slim

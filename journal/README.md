@@ -3,7 +3,7 @@
 One file for each decision: the problem and how it showed, the options with their numbers, and the wrong guesses. A file
 says when an option was only reasoned about or modelled. The commit is where the choice was made or measured.
 
-*The rollup* is the [nightly query](../crates/scans/src/rollup.sql), and *the floor* is the time that it takes just to read
+*The rollup* is the [nightly query](../tools/datagen/src/rollup.sql), and *the floor* is the time that it takes just to read
 and decode its input. A *target* or *must* was set before the work began, and an *aim* is a harder one.
 
 ## Start here

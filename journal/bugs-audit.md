@@ -1,13 +1,13 @@
 # Bugs that the audit found
 
-The tests are in `crates/tidewater/tests/promises`, unless another place is given.
+The tests are in `crates/programs/cli/tests/promises`, unless another place is given.
 
 | Found by | What happened | Cause | Test |
 |---|---|---|---|
 | A soak that paused all five workers | A client with 20 s of patience was still waiting after 28 s. A reader in the same place ended with exit code 1, "no copy could be read", where 4 is promised | Transfers had only their own 15 s deadlines, and the client's patience began after those. A transfer now gives up when the renewal of its lease finds no majority, and holds its own fault back until a renewal has told which it was | `a_reader_that_loses_the_majority_half_way_says_so` |
 | Flipped bits in every copy on one worker | Two copies that nobody read were still corrupt after 120 s | The scrub was held back twice: to 4 MiB/s, and by a rest of ten passes. A worker with 150 GB would have been read once in 4.5 days. It now rests for as long as a pass takes, which makes that 20 hours | `bits_flip_in_runs_and_tables` |
-| A soak on a saturated disk | Damage was found within 27 s, but replacing 18 small copies took 130 s | While jobs run, repair rested nine times as long as its last fetch had taken. A small fetch on a busy disk is nearly all waiting, so repair was slowest on the machines under most strain. The rest is now also bounded by the file's size | `small_files_are_not_repaired_at_a_crawl_on_a_busy_disk`, in `crates/control` |
-| A soak that drained the leader while two workers were dead | 7.7 s after they fell silent, and 4.7 s after they were declared dead, both were shown as joining | A new leader began with nobody dead, told every worker so, and declared the same deaths again a second later. It now holds to the last leader's word until the worker speaks | `a_new_leader_does_not_raise_the_dead`, in `crates/control` |
-| A soak in which killed clients came back 80 to 110 s later | A retry of a job that had succeeded said "turned 0 rows into 0 rows" and "Saved as audit_0, in 0 copies", and its JSON agreed. The data was sound | Only the last 256 reports are kept, and an older job's was made up of zeros. The output's figures are now kept with the outcome, and the report says that the rest is `forgotten` | `a_job_whose_report_is_forgotten_still_says_what_it_saved`, in `crates/control` |
-| Flipped bits in every copy on a worker that was keeping many exports | Eight copies were still corrupt after 120 s | A pass of the scrub had just found dozens of bad copies, and then rested for 50 s as if nothing were wrong. Copies that are newer than a pass wait for the next, which the stated bound of two passes had overlooked. A disk that shows damage is now read four times as fast, with no rest, until a pass finds none | `damage_that_a_reader_meets_ends_the_scrubs_rest`, in `crates/store` |
+| A soak on a saturated disk | Damage was found within 27 s, but replacing 18 small copies took 130 s | While jobs run, repair rested nine times as long as its last fetch had taken. A small fetch on a busy disk is nearly all waiting, so repair was slowest on the machines under most strain. The rest is now also bounded by the file's size | `small_files_are_not_repaired_at_a_crawl_on_a_busy_disk`, in `crates/control/control` |
+| A soak that drained the leader while two workers were dead | 7.7 s after they fell silent, and 4.7 s after they were declared dead, both were shown as joining | A new leader began with nobody dead, told every worker so, and declared the same deaths again a second later. It now holds to the last leader's word until the worker speaks | `a_new_leader_does_not_raise_the_dead`, in `crates/control/control` |
+| A soak in which killed clients came back 80 to 110 s later | A retry of a job that had succeeded said "turned 0 rows into 0 rows" and "Saved as audit_0, in 0 copies", and its JSON agreed. The data was sound | Only the last 256 reports are kept, and an older job's was made up of zeros. The output's figures are now kept with the outcome, and the report says that the rest is `forgotten` | `a_job_whose_report_is_forgotten_still_says_what_it_saved`, in `crates/control/control` |
+| Flipped bits in every copy on a worker that was keeping many exports | Eight copies were still corrupt after 120 s | A pass of the scrub had just found dozens of bad copies, and then rested for 50 s as if nothing were wrong. Copies that are newer than a pass wait for the next, which the stated bound of two passes had overlooked. A disk that shows damage is now read four times as fast, with no rest, until a pass finds none | `damage_that_a_reader_meets_ends_the_scrubs_rest`, in `crates/data/storage` |
 | A soak that killed all seven workers during a download by Flight SQL | The result's three copies were still there 120 s after the end | The gateway tried to release a result, or to cancel an abandoned job, only for its patience. After a longer outage the result stayed 10 minutes, and the job would run to its end for nobody. It now gives up the query's place, and goes on trying | `a_job_that_is_abandoned_without_a_majority_is_cancelled_once_there_is_one`, in `tests/flight` |

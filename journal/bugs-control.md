@@ -1,6 +1,6 @@
 # Bugs in the control plane
 
-Each has a test in `crates/control/tests/scenarios`.
+Each has a test in `crates/control/control/tests/scenarios`.
 
 | Found by | What happened | Cause | Test |
 |---|---|---|---|
@@ -9,7 +9,7 @@ Each has a test in `crates/control/tests/scenarios`.
 | Reading the code | A table could be confirmed as saved when two of a file's three holders had died in the last 3 s | The leader trusted every holder that it had not yet declared dead, and for an upload even those that it had. It now calls the roll of the holders first, and a job whose result has lost its copies goes back to work | `a_result_is_not_saved_on_holders_that_have_just_died`, `an_upload_is_not_saved_on_holders_that_have_just_died` |
 | The simulator | The copies of workers that died together with the leader were never repaired | The new leader had no session with them to lose, so nothing started a survey | `the_copies_of_a_leader_that_died_are_replaced` |
 | Reading the code | A local cluster admitted jobs of N times its free disk | Each worker reported the same file system. Disks are now told apart by host and device | `a_disk_that_workers_share_is_counted_once` |
-| Review | Workers that all had one label saved **one copy**, with only a warning | Two copies were required only where there were two labels. Such a save is now refused, and so is a drain that would lead there. A lone worker still saves, and says that it has one copy | `workers_that_share_a_label_refuse_to_save`, in `crates/tidewater/tests/commands` |
+| Review | Workers that all had one label saved **one copy**, with only a warning | Two copies were required only where there were two labels. Such a save is now refused, and so is a drain that would lead there. A lone worker still saves, and says that it has one copy | `workers_that_share_a_label_refuse_to_save`, in `crates/programs/cli/tests/commands` |
 | Review | After an election, a job's report forgot the workers that it had lost, and `job list` showed no progress for a moment | Losses were the leader's alone, and waiting requests were served before the first tick. A job that has lost a worker now puts its tally in the log, at most every 2 s, and a new leader adds those that died with the last. The input that the dead leader itself had mapped was still missing from `redone`: see below | `a_new_leader_reports_earlier_losses_and_the_progress_so_far` |
 | The simulator | A drain never ended if every copy of one of the worker's files was corrupt | It waited for a repair that had no source. It no longer waits for a file that every holder has failed to fetch | `a_drain_does_not_wait_for_a_file_whose_every_copy_is_corrupt` |
 

@@ -1,6 +1,6 @@
 # Bugs in the schedule
 
-Found by the two models in `crates/schedule/tests`. Times are the models'.
+Found by the two models in `crates/control/scheduler/tests`. Times are the models'.
 
 | Bug | How it showed | Fix | Test |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 Seeds are as of the commit before each fix. What a seed does drifts as the code changes, so each bug
 also has a test of its own where one could be scripted.
 
-## The log alone (`crates/consensus/tests/log/chaos.rs`)
+## The log alone (`crates/control/consensus/tests/log/chaos.rs`)
 
 | Found by | Bug | Guarded by |
 |---|---|---|
@@ -12,7 +12,7 @@ also has a test of its own where one could be scripted.
 | 24 of 8,000 seeds with removals | A worker elected after its own removal was proposed went on leading once it was applied, and `raft-rs` panicked. It now stands down. | `seeds_that_once_failed` |
 | A scripted test | Raft clears its "recently active" flags every 2 s, so a live worker could look silent and be removed while the majority needed it. | `a_worker_that_the_majority_needs_is_not_removed` |
 
-## Whole clusters (`crates/sim`)
+## Whole clusters (`tools/sim`)
 
 | Found by | Bug | Guarded by |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The replicated log: elections, joining, and the disk
 
-Until the last section, times are virtual, from `crates/consensus/tests/log`, with 10 ms for a message and for a write.
+Until the last section, times are virtual, from `crates/control/consensus/tests/log`, with 10 ms for a message and for a write.
 They show what the protocol costs, and nothing of CPUs or sockets. Restarts are in [old-disks.md](old-disks.md).
 
 ## Elections

@@ -19,4 +19,4 @@ glibc 2.36. A second binary for workers would still carry the scalar functions, 
 things to install.
 
 **The price** is that the program's own address is not randomised. The heap, the stacks and libc still are. The flag is
-given in `crates/tidewater/build.rs`, so it touches only the final link.
+given in `crates/programs/cli/build.rs`, so it touches only the final link.

@@ -34,7 +34,7 @@ files. Keeping the footer on disk would cure that, but the `parquet` crate write
   expression tells how many arrays it holds at once, so the evaluator takes fewer rows when that number is large.
 - **LIKE.** A short constant is left to Arrow. Any other pattern is matched by a greedy loop that allocates nothing.
 - **Regular expressions.** DataFusion offers no way to set the library's size limits. A pattern's size is estimated
-  from its syntax, and `crates/sql/tests/memory.rs` checks the estimate with a counting allocator: a Unicode `\w{100}` takes
+  from its syntax, and `crates/query/sql/tests/memory.rs` checks the estimate with a counting allocator: a Unicode `\w{100}` takes
   22 MB to compile, and is estimated at 25 MB. The old guess was 64 KiB for any pattern. Patterns from the data are
   grouped, and compiled one at a time.
 - **Panics.** Calling every function, operator and cast with every combination of extreme values found three causes:

@@ -1,7 +1,7 @@
 # Splitting the scheduler
 
 `Schedule` had 32 fields and 12 `impl` blocks, and any of them could change any field. It now has 11 fields and two blocks,
-which pass events to the parts that [`lib.rs`](../crates/schedule/src/lib.rs) lists.
+which pass events to the parts that [`lib.rs`](../crates/control/scheduler/src/lib.rs) lists.
 
 | Option | Verdict |
 |---|---|

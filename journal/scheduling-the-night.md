@@ -1,7 +1,7 @@
 # Scheduling the night
 
 **Every figure here is modelled, not measured.** The real schedule runs against a model of one-core
-machines (`crates/schedule/tests/night`): speeds spread evenly over a factor of two, 48 million rows a
+machines (`crates/control/scheduler/tests/night`): speeds spread evenly over a factor of two, 48 million rows a
 worker, 70, 25 and 100 ns a row to map, merge and reduce, and 24 bytes a row on the wire at 5 ns a
 byte at each end. The second exchange is a tenth of the first. A death is noticed after 3 s. The costs
 of a request (200 µs) and of reading a piece of a run (40 µs) are guesses. There is no disk or fsync.

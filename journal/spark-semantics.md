@@ -29,7 +29,7 @@ room. The same pair lets the difference of two dates be a duration in a result, 
 
 ## The test
 
-`crates/sql/tests/spark` builds random expressions in three rounds, each from the results of the one before, over 25 columns and
+`crates/query/sql/tests/spark` builds random expressions in three rounds, each from the results of the one before, over 25 columns and
 about 50 constants. A failure in one row would fail a whole Spark query, so each expression is wrapped in Catalyst's `TryEval`
 around a struct, which tells a failure from a NULL row by row. The rows are a local relation, so Spark runs no job for them. Our side
 plans and evaluates in the test's own process.

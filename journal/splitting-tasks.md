@@ -57,7 +57,7 @@ Every answer equalled DuckDB's, as did four more with a worker or the leader kil
 | The ROLLUP with more measures, 40 workers | 2.16, 1.92 | 1.73, 1.51 |
 
 **The last two rows miss the target of 1.3.** They ran with three ranges for each worker at a load of 200 to 300 on 32 cores, where a job with no skew gave 1.38. The second
-column also has a new row format, which raised the median. The target is for equal machines, and those were only modelled, in `crates/schedule/tests/night`:
+column also has a new row format, which raised the median. The target is for equal machines, and those were only modelled, in `crates/control/scheduler/tests/night`:
 
 | Share of the rows in one missed value | 0.2% | 1% | 5% | 30% |
 |---|---|---|---|---|

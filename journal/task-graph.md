@@ -28,7 +28,7 @@ job that changes leader can use more pairs than its report says.
 
 ## Size
 
-Measured in `crates/schedule/tests/scale.rs`: 1,000 workers, 320,000 splits in 40,000 files, 361,881
+Measured in `crates/control/scheduler/tests/scale.rs`: 1,000 workers, 320,000 splits in 40,000 files, 361,881
 tasks. The peak is **9.5 MiB** of heap, without the plan, and the whole job took 3.8 s of one thread
 on a busy machine, the test's own work included. The aim was 8 MiB, and is missed. Of that, 5.1 MB is
 16 bytes for each split. Packing them would save perhaps 1.5 MB, and was not thought worth the obscurity.

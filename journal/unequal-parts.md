@@ -3,7 +3,7 @@
 **The problem.** On 800 workers with a [reduce-side merge](reduce-side-merge.md), the average worker was busy for 28 to 34 of 41 s, and an early loss delayed
 the last merge by about 10 s.
 
-Every figure below is from the timing model in `crates/schedule/tests/night`, and none from separate machines. With costs fitted to those nights, and machines that differ twofold, it gives 47.0 s, of which
+Every figure below is from the timing model in `crates/control/scheduler/tests/night`, and none from separate machines. With costs fitted to those nights, and machines that differ twofold, it gives 47.0 s, of which
 a worker is busy for 38.4. On equal machines it gives 39.9 s. The second column has less than half the cost of merging and reducing, and a cheaper map, as expected of a faster engine.
 
 | Mean seconds of three seeds | Fitted costs | Cheaper rows |

@@ -10,7 +10,7 @@ Usage: cargo xtask CHORE
   test [ARGS]   Install what the tests need, and run them all. ARGS go to `cargo test`
   bench [ARGS]  Time Tidewater against DuckDB, Spark and other peers. See `cargo xtask bench --help`
   fuzz TARGET [ARGS]
-                Fuzz a target of crates/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
+                Fuzz a target of tools/fuzz for five minutes, guided by coverage. ARGS go to libFuzzer
   setup         Only install what the tests need: Python packages, Java, an S3 server, systemd, Chromium
                 and Prometheus
   lint          Check the formatting, and run clippy";

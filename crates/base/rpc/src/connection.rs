@@ -1,0 +1,412 @@
+//! One connection: frames, messages, and unframed bytes for those who cannot wait with a buffer in hand.
+
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_sys::Pages;
+use tidewater_types::WorkerId;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::crowd::{Activity, outstayed};
+use crate::dialer::Pinger;
+use crate::directory::{Directory, death};
+use crate::pace::Meter;
+use crate::socket::Stream;
+use crate::{NetError, Service, Trouble};
+
+/// How long a call waits for progress, unless told otherwise. A dead worker is declared so sooner,
+/// so this runs out only for a link that is cut between two living workers.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A data connection may be silent only because its peer has a long queue. So the peer is pinged this long
+/// before the deadline, and an answer counts as progress.
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Pings do not prove that the connection itself works, so they extend a wait only up to this long.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(300);
+
+/// How long a server keeps a connection on which nothing is asked.
+pub(crate) const IDLE: Duration = Duration::from_secs(120);
+
+/// Less than this is not progress, or a peer could hold on for ever by sending a byte at a time.
+const PROGRESS_BYTES: usize = 16 << 10;
+
+/// Enough that a length and a small message after it take one system call.
+const AHEAD_BYTES: usize = 128;
+
+/// A larger frame gets pages of its own. They count only as its bytes really arrive, and go when it does,
+/// where the allocator would keep them beside the next frame's.
+const HEAP_FRAME_BYTES: usize = 32 << 10;
+
+/// Frames this small never wait for room, so that heartbeats get past large ones.
+pub const SMALL_FRAME_BYTES: usize = 2 << 10;
+
+#[derive(Debug)]
+pub struct Connection {
+    stream: Stream,
+    service: Service,
+    watchdog: Watchdog,
+    sent: Meter,
+    received: Meter,
+    ahead: [u8; AHEAD_BYTES],
+    unread: Range<usize>,
+    /// Set while a frame is part way through, and left set if its call fails or is dropped.
+    torn: bool,
+}
+
+struct Mapped(Pages);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// Ends a wait when the peer dies or stops making progress.
+#[derive(Debug)]
+struct Watchdog {
+    peer: WorkerId,
+    directory: Option<watch::Receiver<Directory>>,
+    /// Only data connections have one.
+    pinger: Option<Pinger>,
+    patience: Duration,
+    deadline: Instant,
+    /// Until then a ping may extend the deadline.
+    queue_deadline: Instant,
+    moved: usize,
+    activity: Activity,
+}
+
+impl Watchdog {
+    fn rewind(&mut self) {
+        let now = Instant::now();
+        self.deadline = now + self.patience;
+        // A caller that has asked for a short timeout has somewhere else to turn.
+        self.queue_deadline = if self.patience < PATIENCE { now } else { now + MAX_QUEUE_TIME };
+        self.moved = 0;
+        self.activity.note();
+    }
+
+    fn note(&mut self, moved: usize) {
+        self.moved += moved;
+        if self.moved >= PROGRESS_BYTES {
+            self.rewind();
+        }
+    }
+
+    async fn guard<T>(&mut self, io: impl Future<Output = io::Result<T>>) -> Result<T, NetError> {
+        let silence = async {
+            while let Some(pinger) = self.pinger.as_ref().filter(|_| self.deadline < self.queue_deadline) {
+                sleep_until(self.deadline - PING_TIMEOUT).await;
+                if timeout_at(self.deadline, pinger.ping(self.peer)).await.is_err() {
+                    break;
+                }
+                self.deadline = Instant::now() + self.patience;
+                self.activity.note();
+            }
+            sleep_until(self.deadline).await;
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = io => outcome.map_err(Trouble::from),
+            () = death(&mut self.directory, self.peer) => Err(Trouble::Dead),
+            () = silence => Err(Trouble::Silent(self.patience)),
+        };
+        outcome.map_err(|trouble| trouble.with(self.peer))
+    }
+
+    /// Guards one read or write, which moves at least a byte unless the peer has hung up.
+    async fn step(
+        &mut self,
+        meter: &mut Meter,
+        io: impl Future<Output = io::Result<usize>>,
+    ) -> Result<usize, NetError> {
+        let moved = self.guard(io).await?;
+        meter.spend(moved);
+        self.note(moved);
+        if moved == 0 { Err(Trouble::Closed.with(self.peer)) } else { Ok(moved) }
+    }
+
+    /// Time spent keeping to our own rate is not held against the peer.
+    async fn allow(&mut self, meter: &mut Meter, wanted: usize) -> usize {
+        let (allowed, waited) = meter.allow(wanted).await;
+        self.deadline += waited;
+        allowed
+    }
+}
+
+impl Connection {
+    pub(crate) fn new(
+        stream: Stream,
+        service: Service,
+        peer: WorkerId,
+        directory: Option<watch::Receiver<Directory>>,
+        pinger: Option<Pinger>,
+        [sent, received]: [Meter; 2],
+    ) -> Self {
+        let (deadline, activity) = (Instant::now(), Activity::default());
+        activity.note();
+        let watchdog = Watchdog {
+            peer,
+            directory,
+            pinger,
+            patience: PATIENCE,
+            deadline,
+            queue_deadline: deadline,
+            moved: 0,
+            activity,
+        };
+        let ahead = [0; AHEAD_BYTES];
+        Self { stream, service, watchdog, sent, received, ahead, unread: 0..0, torn: false }
+    }
+
+    /// The worker at the other end, or [`crate::NOBODY`] for a client.
+    pub fn peer(&self) -> WorkerId {
+        self.watchdog.peer
+    }
+
+    pub fn service(&self) -> Service {
+        self.service
+    }
+
+    /// Sets how long each later call waits for progress.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.watchdog.patience = patience;
+    }
+
+    /// Whether it stands between frames, with nothing unread.
+    pub(crate) fn is_clean(&self) -> bool {
+        !self.torn && self.unread.is_empty() && self.stream.is_reusable()
+    }
+
+    pub(crate) fn activity(&self) -> Activity {
+        self.watchdog.activity.clone()
+    }
+
+    /// While this is on, only full packets leave, unless one has waited for a fifth of a second.
+    pub fn gather_packets(&self, is_on: bool) {
+        // Only a broken socket refuses, and the next call says so.
+        let _ = socket2::SockRef::from(&self.stream.tcp).set_tcp_cork(is_on);
+    }
+
+    /// Sends the parts as one frame.
+    pub async fn send(&mut self, parts: &[&[u8]]) -> Result<(), NetError> {
+        let size: usize = parts.iter().map(|part| part.len()).sum();
+        let oversize = |_| Trouble::Oversize { size, limit: u32::MAX as usize }.with(self.peer());
+        let length = u32::try_from(size).map_err(oversize)?.to_le_bytes();
+        let framed: Vec<_> = [&length[..]].into_iter().chain(parts.iter().copied()).collect();
+        self.torn = true;
+        self.watchdog.rewind();
+        self.write_all(&framed, &mut 0).await?;
+        self.torn = false;
+        Ok(())
+    }
+
+    /// Counts the bytes that the stream has taken in `sent`, whether or not it takes them all.
+    async fn write_all(&mut self, parts: &[&[u8]], sent: &mut usize) -> Result<(), NetError> {
+        let size: usize = parts.iter().map(|part| part.len()).sum();
+        let mut slices: Vec<_> =
+            parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut slices = &mut slices[..];
+        while *sent < size {
+            let allowed = self.watchdog.allow(&mut self.sent, size - *sent).await;
+            let moved = if allowed == size - *sent {
+                self.watchdog.step(&mut self.sent, self.stream.write(slices)).await?
+            } else {
+                let first = [IoSlice::new(&slices[0][..allowed.min(slices[0].len())])];
+                self.watchdog.step(&mut self.sent, self.stream.write(&first)).await?
+            };
+            IoSlice::advance_slices(&mut slices, moved);
+            *sent += moved;
+        }
+        self.watchdog.guard(self.stream.flush()).await
+    }
+
+    pub async fn send_message<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), NetError> {
+        let bytes = postcard::to_stdvec(message).map_err(|error| Trouble::from(error).with(self.peer()))?;
+        self.send(&[&bytes]).await
+    }
+
+    /// Receives one frame of at most `limit` bytes.
+    pub async fn receive(&mut self, limit: usize) -> Result<Bytes, NetError> {
+        let size = self.receive_length(limit).await?;
+        self.receive_rest(size).await
+    }
+
+    async fn receive_rest(&mut self, size: usize) -> Result<Bytes, NetError> {
+        let frame = if size <= HEAP_FRAME_BYTES {
+            let mut frame = Vec::with_capacity(size);
+            self.fill(&mut (&mut frame).limit(size)).await?;
+            frame.into()
+        } else {
+            let mut pages = Pages::sparse(size);
+            self.fill(&mut &mut pages[..size]).await?;
+            Bytes::from_owner(Mapped(pages)).slice(..size)
+        };
+        self.torn = false;
+        Ok(frame)
+    }
+
+    pub async fn receive_message<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, NetError> {
+        let frame = self.receive(limit).await?;
+        postcard::from_bytes(&frame).map_err(|error| Trouble::from(error).with(self.peer()))
+    }
+
+    /// For a server: the next request, or none once the caller has gone or has long been idle.
+    ///
+    /// `room` has a permit for each byte that large requests may take together, over all callers, and
+    /// at least `limit` of them.
+    pub async fn next_request<T: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        room: &Semaphore,
+    ) -> Result<Option<T>, NetError> {
+        let Some(size) = self.next_length(limit).await? else { return Ok(None) };
+        let _taken = self.take_room(room, size).await?;
+        let frame = self.receive_holding(size, &[room]).await?;
+        postcard::from_bytes(&frame).map(Some).map_err(|error| Trouble::from(error).with(self.peer()))
+    }
+
+    /// The first step of [`Connection::next_request`], for a server that makes room in its own way.
+    pub async fn next_length(&mut self, limit: usize) -> Result<Option<usize>, NetError> {
+        self.watchdog.deadline = Instant::now() + IDLE;
+        self.watchdog.queue_deadline = self.watchdog.deadline;
+        if self.read_ahead().await.is_err() {
+            return Ok(None);
+        }
+        self.receive_length(limit).await.map(Some)
+    }
+
+    /// The second step, which may be repeated with other rooms.
+    pub async fn take_room<'a>(
+        &mut self,
+        room: &'a Semaphore,
+        size: usize,
+    ) -> Result<SemaphorePermit<'a>, NetError> {
+        let permits = if size > SMALL_FRAME_BYTES { size as u32 } else { 0 };
+        self.watchdog.guard(async { room.acquire_many(permits).await.map_err(io::Error::other) }).await
+    }
+
+    /// The last step. A slow sender loses the room that it holds once others are waiting for it.
+    pub async fn receive_holding(&mut self, size: usize, rooms: &[&Semaphore]) -> Result<Bytes, NetError> {
+        self.watchdog.rewind();
+        if size <= SMALL_FRAME_BYTES {
+            return self.receive_rest(size).await;
+        }
+        let peer = self.peer();
+        // Boxed, so that the thousands of connections that wait for a small frame do not pay for it.
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                frame = self.receive_rest(size) => frame,
+                () = outstayed(rooms) => Err(Trouble::Slow.with(peer)),
+            }
+        })
+        .await
+    }
+
+    /// Ends when the peer hangs up or says anything, and has no deadline: use it beside another
+    /// wait, on a connection where nothing is due. It can be dropped without harm.
+    pub async fn hung_up(&mut self) {
+        if self.unread.is_empty() {
+            self.stream.stirred().await;
+        }
+    }
+
+    /// Waits until something has arrived.
+    pub async fn readable(&mut self) -> Result<(), NetError> {
+        self.watchdog.rewind();
+        self.read_ahead().await
+    }
+
+    /// Waits until the socket has room.
+    pub async fn writable(&mut self) -> Result<(), NetError> {
+        self.watchdog.rewind();
+        self.watchdog.guard(self.stream.writable()).await
+    }
+
+    /// Sends unframed bytes until they are gone or the peer stalls for `stall`, and says how many went.
+    /// After a stall, the last of those may leave only with the next call that sends or waits to.
+    pub async fn send_some(&mut self, bytes: &[u8], stall: Duration) -> Result<usize, NetError> {
+        self.send_some_vectored(&[bytes], stall).await
+    }
+
+    /// As [`Connection::send_some`], for bytes that are in several parts.
+    pub async fn send_some_vectored(&mut self, parts: &[&[u8]], stall: Duration) -> Result<usize, NetError> {
+        let mut sent = 0;
+        let patience = self.hurry(stall);
+        let outcome = self.write_all(parts, &mut sent).await;
+        self.relax(patience, outcome).map(|()| sent)
+    }
+
+    /// Receives unframed bytes until the buffer is full or the peer stalls for `stall`, and says how
+    /// many came.
+    pub async fn receive_some(&mut self, mut buffer: &mut [u8], stall: Duration) -> Result<usize, NetError> {
+        let size = buffer.len();
+        let patience = self.hurry(stall);
+        let outcome = self.fill(&mut buffer).await;
+        self.relax(patience, outcome).map(|()| size - buffer.len())
+    }
+
+    fn hurry(&mut self, stall: Duration) -> Duration {
+        let patience = std::mem::replace(&mut self.watchdog.patience, stall);
+        self.watchdog.rewind();
+        self.torn = true;
+        patience
+    }
+
+    fn relax(&mut self, patience: Duration, outcome: Result<(), NetError>) -> Result<(), NetError> {
+        match outcome {
+            Ok(()) | Err(NetError { trouble: Trouble::Silent(_), .. }) => {
+                (self.watchdog.patience, self.torn) = (patience, false);
+                Ok(())
+            }
+            failed => failed,
+        }
+    }
+
+    async fn receive_length(&mut self, limit: usize) -> Result<usize, NetError> {
+        let mut length = [0; 4];
+        self.torn = true;
+        self.watchdog.rewind();
+        self.read_ahead().await?;
+        self.fill(&mut &mut length[..]).await?;
+        match u32::from_le_bytes(length) as usize {
+            size if size > limit => Err(Trouble::Oversize { size, limit }.with(self.peer())),
+            size => Ok(size),
+        }
+    }
+
+    async fn fill(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
+        while buffer.has_remaining_mut() {
+            self.read(buffer).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads at least a byte: from those that were read ahead, or else straight from the socket.
+    async fn read(&mut self, buffer: &mut impl BufMut) -> Result<(), NetError> {
+        if self.unread.is_empty() {
+            let allowed = self.watchdog.allow(&mut self.received, buffer.remaining_mut()).await;
+            self.watchdog.step(&mut self.received, self.stream.read(buffer.limit(allowed))).await?;
+        } else {
+            let count = self.unread.len().min(buffer.remaining_mut());
+            buffer.put_slice(&self.ahead[self.unread.start..][..count]);
+            self.unread.start += count;
+        }
+        Ok(())
+    }
+
+    async fn read_ahead(&mut self) -> Result<(), NetError> {
+        if self.unread.is_empty() {
+            let allowed = self.watchdog.allow(&mut self.received, AHEAD_BYTES).await;
+            let reading = self.stream.read(&mut self.ahead[..allowed]);
+            self.unread = 0..self.watchdog.step(&mut self.received, reading).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Making a cluster's credentials.
+//!
+//! The authority's key signs three certificates and is never written down, so there is no secret from
+//! which more could be made. Nothing expires: a night's job must not fail on a date that nobody watched.
+
+use std::fs::{DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::ServerName;
+use tidewater_types::Failure;
+
+use super::{AUTHORITY_FILE, CLIENT_FILE, GATEWAY_FILE, NODE_FILE, TOKEN_FILE, WORKER, unusable};
+
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+/// Fills a new or empty folder. `hosts` are the names and IP addresses by which the gateway is reached.
+pub fn make(folder: &Path, hosts: &[String]) -> Result<(), Failure> {
+    // The gateway must not be able to pass for a worker, by name or by wildcard.
+    let is_host = |host: &str| {
+        ServerName::try_from(host).is_ok() && !host.trim_end_matches('.').eq_ignore_ascii_case(WORKER)
+    };
+    if let Some(host) = hosts.iter().find(|host| !is_host(host)) {
+        return Err(Failure::invalid(format!("'{host}' is not the name or the IP address of a host")));
+    }
+    let files = draw(hosts).map_err(|error| Failure::internal(format!("could not make keys: {error}")))?;
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder).and_then(|()| folder.read_dir());
+    if made.map_err(|error| unusable(folder, error))?.next().is_some() {
+        return Err(unusable(folder, "it is not empty, and credentials are never overwritten"));
+    }
+    for (name, mode, text) in files {
+        let path = folder.join(name);
+        let file = File::options().write(true).create_new(true).mode(mode).open(&path);
+        file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+            .map_err(|error| unusable(&path, error))?;
+    }
+    Ok(())
+}
+
+/// Each file's name, mode and text.
+fn draw(hosts: &[String]) -> Result<[(&'static str, u32, String); 5], rcgen::Error> {
+    // Each authority has a name of its own, so that two can be trusted while one replaces the other.
+    let mut authority = named(&format!("Tidewater authority {}", random_hex::<4>()?), Vec::new())?;
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let key = new_key()?;
+    let public = authority.self_signed(&key)?.pem();
+    let issuer = Issuer::new(authority, key);
+    let issue = |role: &str, names: Vec<String>, uses: &[ExtendedKeyUsagePurpose]| {
+        let (mut holder, key) = (named(&format!("Tidewater {role}"), names)?, new_key()?);
+        holder.extended_key_usages = uses.into();
+        holder.use_authority_key_identifier_extension = true;
+        Ok::<_, rcgen::Error>(holder.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())
+    };
+    Ok([
+        (AUTHORITY_FILE, PUBLIC, public),
+        (NODE_FILE, SECRET, issue("worker", vec![WORKER.into()], &[ServerAuth, ClientAuth])?),
+        (CLIENT_FILE, SECRET, issue("client", vec!["client.tidewater.invalid".into()], &[ClientAuth])?),
+        (GATEWAY_FILE, SECRET, issue("gateway", hosts.into(), &[ServerAuth])?),
+        (TOKEN_FILE, SECRET, random_hex::<32>()? + "\n"),
+    ])
+}
+
+/// A new leader shakes hands twice with every worker, and P-384 would take it several times as long.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+}
+
+fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    Ok(params)
+}
+
+fn random_hex<const BYTES: usize>() -> Result<String, rcgen::Error> {
+    let mut bytes = [0; BYTES];
+    aws_lc_rs::default_provider()
+        .secure_random
+        .fill(&mut bytes)
+        .map_err(|_| rcgen::Error::RingUnspecified)?;
+    Ok(bytes.iter().map(|byte| format!("{byte:02x}")).collect())
+}

@@ -1,0 +1,175 @@
+//! A folder of credentials, and the TLS settings that come of it.
+//!
+//! | File          | Holds                                     | Lets its holder                     |
+//! |---------------|-------------------------------------------|-------------------------------------|
+//! | `ca.pem`      | the authorities to trust; no secret       | check the other end                 |
+//! | `node.pem`    | a key, and a certificate for [`WORKER`]   | be a worker, or a client            |
+//! | `client.pem`  | a key, and a certificate for anything else| run jobs, and read and write tables |
+//! | `gateway.pem` | a key, and a certificate for some hosts   | serve Flight SQL and the web page   |
+//! | `token`       | a random secret                           | use the gateway                     |
+//!
+//! A certificate names a role and not a machine, so workers come and go with no new ones. Whoever is
+//! called must prove to be a worker, and a caller is a worker only if it proves the same.
+
+mod make;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
+use tidewater_types::Failure;
+
+pub use make::make;
+
+/// The name in a worker's certificate. No host can have it.
+pub const WORKER: &str = "worker.tidewater.invalid";
+
+pub const AUTHORITY_FILE: &str = "ca.pem";
+pub const NODE_FILE: &str = "node.pem";
+pub const CLIENT_FILE: &str = "client.pem";
+pub const GATEWAY_FILE: &str = "gateway.pem";
+pub const TOKEN_FILE: &str = "token";
+
+const MOST_FILE_BYTES: u64 = 1 << 20;
+
+/// What one process proves itself with, and whom it trusts. Clones share everything.
+#[derive(Clone)]
+pub struct Credentials(Arc<Loaded>);
+
+struct Loaded {
+    folder: PathBuf,
+    calling: Arc<ClientConfig>,
+    listening: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    pub fn of_worker(folder: &Path) -> Result<Self, Failure> {
+        let (chain, key) = read_identity(&folder.join(NODE_FILE))?;
+        if !is_worker(&chain) {
+            return Err(unusable(&folder.join(NODE_FILE), format!("its certificate is not for {WORKER}")));
+        }
+        Self::new(folder, NODE_FILE, chain, key)
+    }
+
+    /// On a worker's machine, that worker's key will do.
+    pub fn of_client(folder: &Path) -> Result<Self, Failure> {
+        let has = |name| folder.join(name).exists();
+        let name = if has(NODE_FILE) && !has(CLIENT_FILE) { NODE_FILE } else { CLIENT_FILE };
+        let (chain, key) = read_identity(&folder.join(name))?;
+        Self::new(folder, name, chain, key)
+    }
+
+    fn new(folder: &Path, name: &str, chain: Chain, key: PrivateKeyDer<'static>) -> Result<Self, Failure> {
+        let roots = Arc::new(read_authorities(&folder.join(AUTHORITY_FILE))?);
+        // Both ends are this program, so there is nothing to negotiate.
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![aws_lc_rs::kx_group::X25519],
+            ..aws_lc_rs::default_provider()
+        });
+        let configure = || -> Result<_, Box<dyn std::error::Error>> {
+            let mut calling = ClientConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(&[&TLS13])?
+                .with_root_certificates(roots.clone())
+                .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+            let mut listening = ServerConfig::builder_with_provider(provider)
+                .with_protocol_versions(&[&TLS13])?
+                .with_client_cert_verifier(callers)
+                .with_single_cert(chain, key)?;
+            // A ticket from one worker is of no use with the next.
+            (calling.resumption, listening.send_tls13_tickets) = (Resumption::disabled(), 0);
+            (calling.enable_secret_extraction, listening.enable_secret_extraction) = (true, true);
+            Ok(Loaded { folder: folder.into(), calling: calling.into(), listening: listening.into() })
+        };
+        configure().map(|loaded| Self(loaded.into())).map_err(|error| unusable(&folder.join(name), error))
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.0.folder
+    }
+
+    pub(crate) fn call(&self) -> io::Result<Box<Connection>> {
+        let tls = ClientConnection::new(self.0.calling.clone(), worker_name());
+        Ok(Box::new(tls.map_err(io::Error::other)?.into()))
+    }
+
+    pub(crate) fn answer(&self) -> io::Result<Box<Connection>> {
+        Ok(Box::new(ServerConnection::new(self.0.listening.clone()).map_err(io::Error::other)?.into()))
+    }
+}
+
+/// Shows no key.
+impl std::fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the credentials in {}", self.0.folder.display())
+    }
+}
+
+/// The gateway's callers are browsers and drivers, which show a token and no certificate.
+pub fn of_gateway(folder: &Path) -> Result<ServerConfig, Failure> {
+    let path = folder.join(GATEWAY_FILE);
+    let (chain, key) = read_identity(&path)?;
+    ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_protocol_versions(&[&TLS13])
+        .and_then(|config| config.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| unusable(&path, error))
+}
+
+/// Reads a file that holds a secret, unless every user of the machine could do the same.
+pub fn read_secret(path: &Path) -> Result<Vec<u8>, Failure> {
+    let (bytes, mode) = read(path)?;
+    if mode & 0o006 != 0 {
+        return Err(unusable(path, "it holds a secret, and is open to every user: run `chmod 600` on it"));
+    }
+    Ok(bytes)
+}
+
+type Chain = Vec<CertificateDer<'static>>;
+
+/// The chain must have been verified, or be our own.
+pub(crate) fn is_worker(chain: &[CertificateDer]) -> bool {
+    let parsed = chain.first().and_then(|certificate| ParsedCertificate::try_from(certificate).ok());
+    parsed.is_some_and(|certificate| verify_server_name(&certificate, &worker_name()).is_ok())
+}
+
+fn worker_name() -> ServerName<'static> {
+    WORKER.try_into().expect("a well-formed name")
+}
+
+/// The parser's own errors are not passed on, because they can quote the file.
+fn read_identity(path: &Path) -> Result<(Chain, PrivateKeyDer<'static>), Failure> {
+    let text = read_secret(path)?;
+    match (CertificateDer::pem_slice_iter(&text).collect(), PrivateKeyDer::from_pem_slice(&text)) {
+        (Ok(chain), Ok(key)) => Ok((chain, key)),
+        _ => Err(unusable(path, "it must hold a certificate and its private key, in PEM")),
+    }
+}
+
+fn read_authorities(path: &Path) -> Result<RootCertStore, Failure> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&read(path)?.0).map_while(Result::ok));
+    if roots.is_empty() { Err(unusable(path, "it holds no certificate")) } else { Ok(roots) }
+}
+
+/// A file's bytes and its mode.
+fn read(path: &Path) -> Result<(Vec<u8>, u32), Failure> {
+    let reading = File::open(path).and_then(|file| {
+        let (mut bytes, mode) = (Vec::new(), file.metadata()?.mode());
+        file.take(MOST_FILE_BYTES).read_to_end(&mut bytes).map(|_| (bytes, mode))
+    });
+    reading.map_err(|error| unusable(path, error))
+}
+
+fn unusable(path: &Path, why: impl std::fmt::Display) -> Failure {
+    Failure::invalid(format!("cannot use {}: {why}", path.display()))
+}

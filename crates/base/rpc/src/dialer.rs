@@ -1,0 +1,232 @@
+//! Making connections, and keeping some for the next call.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidewater_types::{ByteCount, WorkerId};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::connection::IDLE;
+use crate::directory::{Directory, death};
+use crate::hello::Hello;
+use crate::pace::{Meter, Pace};
+use crate::socket::Stream;
+use crate::{Connection, Credentials, Identity, NOBODY, NetError, PATIENCE, Service, Trouble};
+
+/// Room for a connection to every other worker of the largest cluster. Readers visit their sources in turn,
+/// so with any less, each connection would be evicted just before it was needed again.
+const POOLED: usize = 1280;
+
+/// Shorter than a server's wait, so that a pooled connection is seldom found closed.
+const POOLED_FOR: Duration = Duration::from_secs(IDLE.as_secs() / 2);
+
+const PING_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// This process's end of the network. Clones share everything.
+///
+/// A connection belongs to the runtime that made it, so [`Dialer::call`] and [`Dialer::release`]
+/// must all be used from one.
+#[derive(Clone, Debug)]
+pub struct Dialer(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    directory: watch::Sender<Directory>,
+    /// Oldest first.
+    pool: Mutex<VecDeque<(Instant, Box<Connection>)>>,
+    /// Out, then in.
+    paces: [Option<Arc<Pace>>; 2],
+    /// The bytes that data connections have moved, in the same order.
+    totals: [Arc<AtomicU64>; 2],
+    credentials: Option<Credentials>,
+}
+
+impl Dialer {
+    /// `rate` limits the bytes of data a second, each way. A client is [`Identity::UNKNOWN`].
+    pub fn new(me: Identity, rate: Option<ByteCount>) -> Self {
+        Self::secured(me, rate, None)
+    }
+
+    /// With credentials, every connection that it makes or takes is authenticated and encrypted.
+    pub fn secured(me: Identity, rate: Option<ByteCount>, credentials: Option<Credentials>) -> Self {
+        let directory = watch::Sender::new(Directory { me, addresses: HashMap::new(), dead: HashSet::new() });
+        Self(Arc::new(Shared {
+            directory,
+            pool: Mutex::default(),
+            paces: [(); 2].map(|()| rate.map(Pace::new)),
+            totals: Default::default(),
+            credentials,
+        }))
+    }
+
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.0.credentials.as_ref()
+    }
+
+    /// The total over all data connections so far, as is [`Dialer::received_bytes`].
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.totals[0].load(Ordering::Relaxed)
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.0.totals[1].load(Ordering::Relaxed)
+    }
+
+    pub fn me(&self) -> WorkerId {
+        self.identity().worker
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.0.directory.borrow().me
+    }
+
+    pub fn set_identity(&self, me: Identity) {
+        self.0.directory.send_modify(|directory| directory.me = me);
+        self.0.pool.lock().clear();
+    }
+
+    pub fn address(&self, worker: WorkerId) -> Option<String> {
+        self.0.directory.borrow().addresses.get(&worker).map(|address| address.to_string())
+    }
+
+    pub fn set_address(&self, worker: WorkerId, address: &str) {
+        // Nobody waits for an address, so nobody is woken.
+        self.0.directory.send_if_modified(|directory| {
+            directory.addresses.insert(worker, address.into());
+            false
+        });
+    }
+
+    pub fn is_dead(&self, worker: WorkerId) -> bool {
+        self.0.directory.borrow().dead.contains(&worker)
+    }
+
+    /// While a worker is dead, every data call to or from it fails at once, those under way included.
+    pub fn set_dead(&self, worker: WorkerId, dead: bool) {
+        let died = self.0.directory.send_if_modified(|directory| {
+            if !dead {
+                directory.dead.remove(&worker);
+            }
+            dead && directory.dead.insert(worker)
+        });
+        if died {
+            self.0.pool.lock().retain(|(_, connection)| connection.peer() != worker);
+        }
+    }
+
+    /// Sends a request on a pooled connection, or a new one, and waits until the answer begins.
+    ///
+    /// A pooled connection may have been closed unnoticed. The request is then sent again on a new
+    /// one, so it must be safe to repeat. Read the whole answer, and then [`Dialer::release`].
+    pub async fn call<T: Serialize + ?Sized>(
+        &self,
+        peer: WorkerId,
+        service: Service,
+        request: &T,
+    ) -> Result<Connection, NetError> {
+        let request = postcard::to_stdvec(request).map_err(|error| Trouble::from(error).with(peer))?;
+        if let Some(pooled) = self.take_pooled(peer, service) {
+            match ask(pooled, &request).await {
+                Err(NetError { trouble: Trouble::Closed | Trouble::Io(_), .. }) => {}
+                outcome => return outcome,
+            }
+        }
+        ask(self.connect(peer, service).await?, &request).await
+    }
+
+    /// Keeps a connection for a later call, unless it was left in the middle of a frame.
+    pub fn release(&self, mut connection: Connection) {
+        if connection.is_clean() {
+            connection.set_patience(PATIENCE);
+            let mut pool = self.0.pool.lock();
+            if pool.len() == POOLED {
+                pool.pop_front();
+            }
+            pool.push_back((Instant::now(), Box::new(connection)));
+        }
+    }
+
+    fn take_pooled(&self, peer: WorkerId, service: Service) -> Option<Connection> {
+        let mut pool = self.0.pool.lock();
+        while pool.pop_front_if(|(since, _)| since.elapsed() > POOLED_FOR).is_some() {}
+        let at = pool.iter().rposition(|(_, pooled)| (pooled.peer(), pooled.service()) == (peer, service))?;
+        pool.remove(at).map(|(_, connection)| *connection)
+    }
+
+    /// Makes a new connection to a worker in the directory.
+    pub async fn connect(&self, peer: WorkerId, service: Service) -> Result<Connection, NetError> {
+        let address = self.address(peer).ok_or(Trouble::Unknown.with(peer))?;
+        Ok(self.dial(&address, Hello { service, from: self.identity(), to: peer }).await?.0)
+    }
+
+    /// Makes a new connection to whichever worker listens at `host:port`.
+    pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, NetError> {
+        Ok(self.dial(address, Hello { service, from: self.identity(), to: NOBODY }).await?.0)
+    }
+
+    /// Connects as a client to a worker of any cluster, and returns who answered, for the caller to check.
+    pub async fn connect_to_any_cluster(&self, address: &str) -> Result<(Connection, Identity), NetError> {
+        self.dial(address, Hello { service: Service::Client, from: Identity::UNKNOWN, to: NOBODY }).await
+    }
+
+    async fn dial(&self, address: &str, hello: Hello) -> Result<(Connection, Identity), NetError> {
+        let Hello { service, to, .. } = hello;
+        let greeting = async {
+            let mut stream = Stream::plain(TcpStream::connect(address).await?)?;
+            let listener = hello.say(&mut stream, self.credentials()).await?;
+            Ok((self.wrap(stream, service, listener.worker), listener))
+        };
+        let mut directory = self.watch_for(service);
+        let outcome = tokio::select! {
+            biased;
+            () = death(&mut directory, to) => Err(Trouble::Dead),
+            greeted = greeting => greeted,
+            () = sleep(PATIENCE) => Err(Trouble::Silent(PATIENCE)),
+        };
+        outcome.map_err(|trouble| trouble.with(to))
+    }
+
+    pub(crate) fn wrap(&self, stream: Stream, service: Service, peer: WorkerId) -> Connection {
+        let meters = [0, 1].map(|direction| match service.is_data() {
+            true => Meter::new(self.0.paces[direction].clone(), Some(self.0.totals[direction].clone())),
+            false => Meter::new(None, None),
+        });
+        let pinger = (service.is_data() && peer != NOBODY).then(|| Pinger(Arc::downgrade(&self.0), service));
+        Connection::new(stream, service, peer, self.watch_for(service), pinger, meters)
+    }
+
+    /// Control traffic still goes to the dead, because that is how they come back.
+    fn watch_for(&self, service: Service) -> Option<watch::Receiver<Directory>> {
+        service.is_data().then(|| self.0.directory.subscribe())
+    }
+}
+
+/// Tells a busy peer from an unreachable one. It is weak because the dialer's pool holds connections.
+#[derive(Debug)]
+pub(crate) struct Pinger(Weak<Shared>, Service);
+
+impl Pinger {
+    /// Ends once the peer has answered the greeting on a new connection, which waits for no buffer, disk or
+    /// rate limit. It is boxed, so that connections do not carry its state.
+    pub fn ping(&self, peer: WorkerId) -> Pin<Box<dyn Future<Output = ()> + Send + '_>> {
+        Box::pin(async move {
+            let Some(dialer) = self.0.upgrade().map(Dialer) else { return std::future::pending().await };
+            while dialer.connect(peer, self.1).await.is_err() {
+                sleep(PING_RETRY_DELAY).await;
+            }
+        })
+    }
+}
+
+async fn ask(mut connection: Connection, request: &[u8]) -> Result<Connection, NetError> {
+    connection.send(&[request]).await?;
+    connection.readable().await?;
+    Ok(connection)
+}

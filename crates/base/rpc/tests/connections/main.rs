@@ -1,0 +1,253 @@
+//! Connections over loopback, with callers that behave and callers that do not.
+
+mod secured;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use tidewater_rpc::{
+    ClusterId, Connection, Dialer, Identity, Listener, NetError, PATIENCE, Seats, Service, Trouble,
+};
+use tidewater_types::{ByteCount, WorkerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+
+const SERVER: WorkerId = WorkerId(1);
+const LIMIT: usize = 8 << 20;
+
+fn dialer(cluster: u64, worker: u64, rate: Option<ByteCount>) -> Dialer {
+    Dialer::new(Identity { cluster: ClusterId(cluster), worker: WorkerId(worker) }, rate)
+}
+
+/// Starts a server, and gives a dialer that knows it.
+fn start<F>(server: Dialer, serve: impl Fn(Connection) -> F + Send + Sync + 'static) -> (Dialer, SocketAddr)
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = listener.address().unwrap();
+    tokio::spawn(listener.serve(server, move |arrival| drop(tokio::spawn(serve(arrival.open().unwrap())))));
+    let caller = dialer(7, 2, None);
+    caller.set_address(SERVER, &address.to_string());
+    (caller, address)
+}
+
+async fn echo(mut connection: Connection) {
+    while let Ok(frame) = connection.receive(LIMIT).await {
+        let (head, tail) = frame.split_at(frame.len() / 3);
+        connection.send(&[head, &[], tail]).await.unwrap();
+    }
+}
+
+async fn say_nothing(_connection: Connection) {
+    std::future::pending().await
+}
+
+fn trouble<T>(outcome: Result<T, NetError>) -> Trouble {
+    outcome.err().expect("a failure").trouble
+}
+
+#[tokio::test]
+async fn frames_of_any_size_arrive_whole() {
+    let (caller, _) = start(dialer(7, 1, None), echo);
+    check_frames(caller.connect(SERVER, Service::Shuffle).await.unwrap()).await;
+}
+
+async fn check_frames(mut connection: Connection) {
+    for size in [0, 1, 123, 124, 125, 2044, 2045, 4096, 16_380, 16_381, 300_000, 5_000_000] {
+        let frame: Vec<u8> = (0..size).map(|n| (n % 251) as u8).collect();
+        connection.send(&[&frame]).await.unwrap();
+        assert_eq!(connection.receive(size + 10).await.unwrap(), frame);
+    }
+    for number in 0..100u32 {
+        connection.send_message(&number).await.unwrap();
+    }
+    for number in 0..100u32 {
+        assert_eq!(connection.receive_message::<u32>(5).await.unwrap(), number);
+    }
+}
+
+#[tokio::test]
+async fn an_oversize_frame_is_refused_by_its_length() {
+    let (caller, _) = start(dialer(7, 1, None), echo);
+    let mut connection = caller.call(SERVER, Service::Client, &vec![0u8; 1000]).await.unwrap();
+    assert!(matches!(trouble(connection.receive(999).await), Trouble::Oversize { limit: 999, .. }));
+}
+
+#[tokio::test]
+async fn only_the_worker_that_was_meant_answers() {
+    let (caller, address) = start(dialer(7, 1, None), echo);
+    let address = address.to_string();
+    caller.set_address(WorkerId(9), &address);
+    assert!(matches!(trouble(caller.connect(WorkerId(9), Service::Store).await), Trouble::OtherWorker));
+    assert!(matches!(trouble(caller.connect(WorkerId(3), Service::Store).await), Trouble::Unknown));
+    let foreigner = dialer(8, 2, None);
+    assert!(matches!(trouble(foreigner.connect_to(&address, Service::Store).await), Trouble::OtherCluster));
+    let client = Dialer::new(Identity::UNKNOWN, None);
+    assert_eq!(client.connect_to(&address, Service::Client).await.unwrap().peer(), SERVER);
+}
+
+#[tokio::test]
+async fn garbage_and_silence_keep_nobody_else_out() {
+    let (caller, address) = start(dialer(7, 1, None), echo);
+    let mut silent = Vec::new();
+    for _ in 0..100 {
+        silent.push(TcpStream::connect(address).await.unwrap());
+    }
+    let mut stranger = TcpStream::connect(address).await.unwrap();
+    stranger.write_all(b"GET / HTTP/1.1\r\n").await.unwrap();
+    assert_eq!(stranger.read(&mut [0; 64]).await.unwrap_or(0), 0);
+    let mut connection = caller.call(SERVER, Service::Client, "hello").await.unwrap();
+    assert_eq!(connection.receive_message::<String>(100).await.unwrap(), "hello");
+}
+
+#[tokio::test]
+async fn another_version_is_told_ours_and_is_named() {
+    let (caller, address) = start(dialer(7, 1, None), echo);
+    let mut newer = TcpStream::connect(address).await.unwrap();
+    newer.write_all(b"TIDEWR\xff\x7f").await.unwrap();
+    let mut answer = Vec::new();
+    newer.read_to_end(&mut answer).await.unwrap();
+    assert!(answer.starts_with(b"TIDEWR"));
+
+    let newer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = newer.local_addr().unwrap().to_string();
+    let (refusal, _stream) = tokio::join!(caller.connect_to(&address, Service::Client), async {
+        let (mut stream, _) = newer.accept().await.unwrap();
+        stream.write_all(b"TIDEWR\xff\x7f").await.unwrap();
+        stream
+    });
+    assert!(matches!(trouble(refusal), Trouble::Version { theirs: 0x7fff, .. }));
+}
+
+#[tokio::test]
+async fn a_byte_at_a_time_is_not_progress() {
+    let (caller, _) = start(dialer(7, 1, None), async |mut connection: Connection| {
+        let mut bytes = 1_000_000u32.to_le_bytes().to_vec();
+        while connection.send_some(&bytes, Duration::from_secs(1)).await.is_ok() {
+            bytes = vec![0];
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    let mut connection = caller.connect(SERVER, Service::Client).await.unwrap();
+    connection.set_patience(Duration::from_millis(200));
+    assert!(matches!(trouble(connection.receive(LIMIT).await), Trouble::Silent(_)));
+}
+
+#[tokio::test]
+async fn a_silent_peer_is_waited_for_only_while_it_answers_pings() {
+    let answer_late = async |mut connection: Connection| {
+        if connection.receive(LIMIT).await.is_ok() {
+            tokio::time::sleep(PATIENCE + Duration::from_secs(2)).await;
+            let _ = connection.send(&[]).await;
+        }
+    };
+    let wait = async |answers_pings: bool| {
+        let (caller, _) = start(dialer(7, 1, None), answer_late);
+        let mut connection = caller.connect(SERVER, Service::Shuffle).await.unwrap();
+        let unanswered = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        if !answers_pings {
+            caller.set_address(SERVER, &unanswered.local_addr().unwrap().to_string());
+        }
+        connection.send(&[]).await.unwrap();
+        connection.receive(0).await
+    };
+    let (busy, unreachable) = tokio::join!(wait(true), wait(false));
+    busy.unwrap();
+    assert!(matches!(trouble(unreachable), Trouble::Silent(_)));
+}
+
+#[tokio::test]
+async fn a_slow_sender_loses_its_room_to_one_who_waits() {
+    static ROOM: Semaphore = Semaphore::const_new(100_000);
+    let (caller, _) = start(dialer(7, 1, None), async |mut connection: Connection| {
+        connection.set_patience(Duration::from_secs(3600));
+        if let Ok(Some(_)) = connection.next_request::<Vec<u8>>(100_000, &ROOM).await {
+            connection.send(&[]).await.unwrap();
+        }
+    });
+    let mut slow = caller.connect(SERVER, Service::Client).await.unwrap();
+    slow.send_some(&90_000u32.to_le_bytes(), Duration::from_secs(10)).await.unwrap();
+    while ROOM.available_permits() > 10_000 {
+        tokio::task::yield_now().await;
+    }
+    caller.call(SERVER, Service::Client, &vec![0u8; 50_000]).await.unwrap();
+    assert!(matches!(trouble(slow.receive(0).await), Trouble::Closed));
+}
+
+#[tokio::test]
+async fn the_quietest_caller_gives_up_its_seat() {
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let (caller, seats) = (dialer(7, 2, None), Seats::new(2));
+    caller.set_address(SERVER, &listener.address().unwrap().to_string());
+    let admit = move |arrival| seats.admit(arrival, &tokio::runtime::Handle::current(), echo);
+    tokio::spawn(listener.serve(dialer(7, 1, None), admit));
+    let mut busy = caller.connect(SERVER, Service::Client).await.unwrap();
+    let mut quiet = caller.connect(SERVER, Service::Client).await.unwrap();
+    for _ in 0..10 {
+        busy.send(&[]).await.unwrap();
+        busy.receive(0).await.unwrap();
+        let newcomer = caller.connect(SERVER, Service::Client).await.unwrap();
+        assert!(matches!(trouble(quiet.receive(0).await), Trouble::Closed));
+        quiet = newcomer;
+    }
+}
+
+#[tokio::test]
+async fn a_death_ends_data_calls_and_leaves_control_alone() {
+    let (caller, _) = start(dialer(7, 1, None), say_nothing);
+    let mut connection = caller.connect(SERVER, Service::Shuffle).await.unwrap();
+    let (outcome, ()) = tokio::join!(connection.receive(LIMIT), async { caller.set_dead(SERVER, true) });
+    assert!(matches!(trouble(outcome), Trouble::Dead));
+    assert!(matches!(trouble(caller.connect(SERVER, Service::Store).await), Trouble::Dead));
+    caller.connect(SERVER, Service::Control).await.unwrap();
+    caller.set_dead(SERVER, false);
+    caller.connect(SERVER, Service::Store).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_pooled_connection_is_reused_and_a_stale_one_fails_no_call() {
+    let accepted = Arc::new(AtomicUsize::new(0));
+    let count = accepted.clone();
+    let (caller, _) = start(dialer(7, 1, None), move |mut connection| {
+        count.fetch_add(1, Ordering::Relaxed);
+        async move {
+            for _ in 0..3 {
+                let number: u32 = connection.next_request(5, &Semaphore::new(5)).await.unwrap().unwrap();
+                connection.send_message(&number).await.unwrap();
+            }
+        }
+    });
+    for number in 0..9u32 {
+        let mut connection = caller.call(SERVER, Service::Store, &number).await.unwrap();
+        assert_eq!(connection.receive_message::<u32>(5).await.unwrap(), number);
+        caller.release(connection);
+    }
+    assert_eq!(accepted.load(Ordering::Relaxed), 3);
+}
+
+/// Four connections move 1 MiB in all, to or from a worker that is limited to 2 MiB a second.
+async fn check_rate(server_sends: bool) {
+    async fn half(mut connection: Connection, sends: bool) {
+        if sends {
+            connection.send(&[&[0; 256 << 10]]).await.unwrap();
+            connection.receive(0).await.unwrap();
+        } else {
+            connection.receive(LIMIT).await.unwrap();
+            connection.send(&[]).await.unwrap();
+        }
+    }
+    let (caller, _) = start(dialer(7, 1, Some(ByteCount::mib(2))), move |served| half(served, server_sends));
+    let started = Instant::now();
+    let one = async || half(caller.connect(SERVER, Service::Shuffle).await.unwrap(), !server_sends).await;
+    tokio::join!(one(), one(), one(), one());
+    assert!(started.elapsed() > Duration::from_millis(470), "{:?}", started.elapsed());
+}
+
+#[tokio::test]
+async fn the_rate_is_kept_each_way_over_all_connections() {
+    tokio::join!(check_rate(true), check_rate(false));
+}

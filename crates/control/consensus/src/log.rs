@@ -1,0 +1,146 @@
+//! The log as Raft reads it: all in memory, and kept short by snapshots.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use raft::eraftpb::{self, HardState};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use tidewater_types::WorkerId;
+
+use crate::Roster;
+use crate::saved::{Ballot, Entry, Position, Snapshot};
+
+/// What an entry costs in memory beside its data.
+const ENTRY_OVERHEAD: usize = 128;
+
+pub(crate) struct Log {
+    /// As it was at the start. Raft reads it only then.
+    ballot: Ballot,
+    snapshot: Snapshot,
+    snapshot_roster: Arc<Roster>,
+    /// Set when a joiner is waiting for a snapshot that has its seat in it.
+    snapshot_lacks_joiner: Cell<bool>,
+    /// The place just before `entries`. It trails the snapshot, for peers that are a little behind.
+    base: Position,
+    entries: VecDeque<Entry>,
+}
+
+pub(crate) fn weight(entry: &Entry) -> usize {
+    entry.data.len() + ENTRY_OVERHEAD
+}
+
+/// Leaves the voters out: the receiver reads them from the roster inside.
+pub(crate) fn for_raft(snapshot: &Snapshot) -> eraftpb::Snapshot {
+    let mut result = eraftpb::Snapshot { data: snapshot.data.clone(), ..Default::default() };
+    result.mut_metadata().index = snapshot.at.index;
+    result.mut_metadata().term = snapshot.at.term;
+    result
+}
+
+impl Log {
+    pub fn new(ballot: Ballot, snapshot: Snapshot, roster: Arc<Roster>, entries: Vec<Entry>) -> Self {
+        Self {
+            ballot,
+            base: snapshot.at,
+            snapshot,
+            snapshot_roster: roster,
+            snapshot_lacks_joiner: Cell::new(false),
+            entries: entries.into(),
+        }
+    }
+
+    pub fn latest_snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    pub fn snapshot_lacks_joiner(&self) -> bool {
+        self.snapshot_lacks_joiner.get()
+    }
+
+    pub fn entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.offset(index)..)
+    }
+
+    /// Replaces whatever was at or after the entry's index.
+    pub fn append(&mut self, entry: Entry) {
+        self.entries.truncate(self.offset(entry.at.index));
+        self.entries.push_back(entry);
+    }
+
+    /// Takes a snapshot of this log, and keeps up to `tail_bytes` of the entries that it covers.
+    pub fn compact(&mut self, snapshot: Snapshot, roster: Arc<Roster>, tail_bytes: usize) {
+        let mut covered: usize = self.entries.range(..self.offset(snapshot.at.index + 1)).map(weight).sum();
+        while covered > tail_bytes
+            && let Some(entry) = self.entries.pop_front()
+        {
+            covered -= weight(&entry);
+            self.base = entry.at;
+        }
+        self.snapshot = snapshot;
+        self.snapshot_roster = roster;
+        self.snapshot_lacks_joiner.set(false);
+    }
+
+    fn offset(&self, index: u64) -> usize {
+        (index.saturating_sub(self.base.index + 1) as usize).min(self.entries.len())
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Ballot { term, vote, commit } = self.ballot;
+        Ok(RaftState::new(
+            HardState { term, vote, commit, ..Default::default() },
+            self.snapshot_roster.for_raft(),
+        ))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        // Raft wants at least one entry, however large.
+        let (limit, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
+        let fitting = self.entries_from(low).take_while(|entry| {
+            size += weight(entry) as u64;
+            entry.at.index < high && (size <= limit || entry.at.index == low)
+        });
+        Ok(fitting.cloned().map(Into::into).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index <= self.base.index {
+            return if index == self.base.index {
+                Ok(self.base.term)
+            } else {
+                Err(StorageError::Compacted.into())
+            };
+        }
+        let entry = self.entries.get(self.offset(index));
+        entry.map(|entry| entry.at.term).ok_or(StorageError::Unavailable.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + self.entries.len() as u64)
+    }
+
+    fn snapshot(&self, _: u64, to: u64) -> raft::Result<eraftpb::Snapshot> {
+        // Raft ignores a snapshot that leaves its receiver out.
+        if WorkerId(to) > self.snapshot_roster.last_id() {
+            self.snapshot_lacks_joiner.set(true);
+            return Err(StorageError::SnapshotTemporarilyUnavailable.into());
+        }
+        Ok(for_raft(&self.snapshot))
+    }
+}

@@ -1,0 +1,319 @@
+//! Jobs and uploads: those that are open, and a bounded memory of those that have ended.
+//!
+//! An id that is open or remembered is never accepted again. The outcomes of the last
+//! [`NAMED_REMEMBERED`] jobs with a request id are remembered, however long ago they ran, and apart
+//! from them those of the last [`OTHERS_REMEMBERED`] other jobs, uploads and drops. A retry is safe
+//! even beyond that, because it says when its first try began, and is refused if anything accepted
+//! since has been forgotten.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_types::{
+    ByteCount, Failure, FailureKind, JobId, JobLabel, JobPlan, OutputReport, RedoneReport, WorkerId,
+};
+
+use super::{Ending, Instalment, NewJob, refusal};
+use crate::crash::{CrashHistory, CrashReport, Suspect, TaskCrash};
+use crate::protocol::{Fingerprint, LEASE, MOST_MESSAGE_BYTES, Version};
+
+const NAMED_REMEMBERED: usize = 8192;
+const OTHERS_REMEMBERED: usize = 4096;
+const MOST_REPORTS: usize = 256;
+const MOST_REPORT_BYTES: usize = 256 << 10;
+const MOST_OPEN_JOBS: usize = 256;
+const MOST_OPEN_UPLOADS: usize = 256;
+const MOST_OPEN_PLAN_BYTES: usize = MOST_MESSAGE_BYTES;
+
+pub(crate) type Outcome = Result<(), FailureKind>;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Jobs {
+    open: BTreeMap<JobId, OpenJob>,
+    uploads: BTreeMap<JobId, OpenUpload>,
+    /// What has come in instalments: the plan of a job that is not known yet, or else a list of files.
+    ahead: BTreeMap<JobId, Bytes>,
+    /// Oldest first, as are the two below.
+    reports: VecDeque<EndedJob>,
+    named: VecDeque<Remembered>,
+    others: VecDeque<Remembered>,
+    /// The latest acceptance of anything that has been forgotten.
+    forgotten: Version,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OpenJob {
+    pub accepted: Version,
+    pub job: NewJob,
+    pub redone: RedoneReport,
+    pub crashes: CrashHistory,
+    /// As last recorded.
+    pub age: Duration,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct OpenUpload {
+    accepted: Version,
+    copies: u8,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EndedJob {
+    pub id: JobId,
+    pub outcome: Outcome,
+    pub progress: f64,
+    pub seconds: f64,
+    pub sql: String,
+    pub table: Option<String>,
+    pub label: JobLabel,
+    pub report: Bytes,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Remembered {
+    id: JobId,
+    accepted: Version,
+    outcome: Outcome,
+    /// A retry asks what its job made, however late it comes.
+    output: OutputReport,
+    /// Present for a job with a request id. It is boxed so that the other entries stay small.
+    fingerprint: Option<Box<Fingerprint>>,
+}
+
+impl OpenJob {
+    pub fn plan(&self) -> Arc<JobPlan> {
+        Arc::new(crate::decode_from_log(&self.job.plan))
+    }
+}
+
+impl Jobs {
+    pub fn open(&self, id: JobId) -> Option<&OpenJob> {
+        self.open.get(&id)
+    }
+
+    pub fn all_open(&self) -> impl Iterator<Item = &OpenJob> {
+        self.open.values()
+    }
+
+    /// All that is given up if its client falls silent: uploads, and plans that have partly arrived.
+    pub fn unfinished(&self) -> impl Iterator<Item = JobId> {
+        self.uploads.keys().copied().chain(self.arriving_plans().map(|(id, _)| id))
+    }
+
+    pub fn ahead(&self, id: JobId) -> &[u8] {
+        self.ahead.get(&id).map_or(&[], |bytes| bytes)
+    }
+
+    fn arriving_plans(&self) -> impl Iterator<Item = (JobId, &Bytes)> {
+        self.ahead.iter().map(|(&id, plan)| (id, plan)).filter(|&(id, _)| !self.is_open(id))
+    }
+
+    pub fn plan_bytes(&self) -> ByteCount {
+        let open = self.open.values().map(|open| &open.job.plan);
+        open.chain(self.arriving_plans().map(|(_, plan)| plan)).map(|plan| ByteCount(plan.len() as u64)).sum()
+    }
+
+    /// Refuses a job that is not open, if there is no room for it or for a plan of this size.
+    pub fn check_queue(&self, id: JobId, plan_bytes: usize) -> Result<(), Failure> {
+        let others = self.plan_bytes().as_usize() - self.ahead(id).len();
+        if self.open.len() >= MOST_OPEN_JOBS || others + plan_bytes > MOST_OPEN_PLAN_BYTES {
+            let (count, size) = (self.open.len(), ByteCount(others as u64));
+            return Err(refusal(format!(
+                "the queue is full, with {count} jobs whose plans take {size}: try again when some have ended"
+            )));
+        }
+        Ok(())
+    }
+
+    /// The copies wanted by an upload that is open.
+    pub fn upload_copies(&self, id: JobId) -> Option<u8> {
+        self.uploads.get(&id).map(|upload| upload.copies)
+    }
+
+    pub fn ended(&self) -> impl DoubleEndedIterator<Item = &EndedJob> {
+        self.reports.iter()
+    }
+
+    pub fn outcome(&self, id: JobId) -> Option<Outcome> {
+        self.recall(id).map(|entry| entry.outcome)
+    }
+
+    pub fn output(&self, id: JobId) -> Option<OutputReport> {
+        self.recall(id).map(|entry| entry.output.clone())
+    }
+
+    /// None unless this is a job with a request id that is open or remembered.
+    pub fn fingerprint(&self, id: JobId) -> Option<Fingerprint> {
+        match self.open(id) {
+            Some(open) => open.job.fingerprint.as_deref().copied(),
+            None => self.recall(id)?.fingerprint.as_deref().copied(),
+        }
+    }
+
+    fn recall(&self, id: JobId) -> Option<&Remembered> {
+        self.others.iter().rev().chain(self.named.iter().rev()).find(|entry| entry.id == id)
+    }
+
+    /// What became of an upload that is not open.
+    pub fn published(&self, id: JobId) -> Result<(), Failure> {
+        if self.outcome(id) == Some(Ok(())) { Ok(()) } else { Err(upload_ended(id)) }
+    }
+
+    /// Whether this job or upload may yet publish files.
+    pub fn is_open(&self, id: JobId) -> bool {
+        self.open.contains_key(&id) || self.uploads.contains_key(&id)
+    }
+
+    pub fn oldest_upload(&self) -> Option<Version> {
+        self.uploads.values().map(|upload| upload.accepted).min()
+    }
+
+    pub fn knows(&self, id: JobId) -> bool {
+        self.is_open(id) || self.outcome(id).is_some()
+    }
+
+    pub fn pins(&self, version: Version) -> bool {
+        self.open.values().any(|open| open.job.reads == Some(version))
+    }
+
+    /// Checks that an id which is not known has truly not been accepted since `as_of`.
+    pub(super) fn check_memory(&self, id: JobId, as_of: Version) -> Result<(), Failure> {
+        if as_of < self.forgotten {
+            let message = format!(
+                "thousands of jobs have ended since {id} was first sent, so the cluster can no longer tell \
+                 whether it ran, and will not risk running it twice"
+            );
+            return Err(Failure::new(FailureKind::Faults, message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn accept(&mut self, job: NewJob, at: Version) -> Result<(), Failure> {
+        self.check_memory(job.id, job.as_of)?;
+        self.check_queue(job.id, job.plan.len())?;
+        self.open.insert(
+            job.id,
+            OpenJob {
+                accepted: at,
+                job,
+                redone: RedoneReport::default(),
+                crashes: CrashHistory::default(),
+                age: Duration::ZERO,
+            },
+        );
+        Ok(())
+    }
+
+    pub(super) fn add_ahead(&mut self, id: JobId, part: Instalment) {
+        if let Some(bytes) = self.complete(id, part).filter(|_| self.outcome(id).is_none()) {
+            self.ahead.insert(id, bytes);
+        }
+    }
+
+    /// Takes what was sent ahead, and adds an instalment to it.
+    pub(super) fn complete(&mut self, id: JobId, last: Instalment) -> Option<Bytes> {
+        last.add_to(self.ahead.remove(&id))
+    }
+
+    pub(super) fn recap(&mut self, id: JobId, redone: RedoneReport) {
+        self.open.entry(id).and_modify(|open| open.redone = redone);
+    }
+
+    pub(super) fn record_age(&mut self, id: JobId, age: Duration) {
+        self.open.entry(id).and_modify(|open| open.age = open.age.max(age));
+    }
+
+    /// Returns the open jobs that the report concerns.
+    pub(super) fn record_crash(&mut self, worker: WorkerId, report: CrashReport) -> BTreeSet<JobId> {
+        let CrashReport { boot, cause, suspects, is_conclusive } = report;
+        let mut concerned = BTreeSet::new();
+        for Suspect { job, accepted, task } in suspects {
+            if let Some(open) = self.open.get_mut(&job).filter(|open| open.accepted == accepted) {
+                open.crashes.record(TaskCrash { task, worker, boot, cause, is_conclusive });
+                concerned.insert(job);
+            }
+        }
+        concerned
+    }
+
+    /// Gives the job, if it was open.
+    pub(super) fn end(&mut self, id: JobId, ending: &Ending) -> Option<NewJob> {
+        let OpenJob { accepted, job, .. } = self.open.remove(&id)?;
+        let outcome = ending.result.as_ref().map(|_| ()).map_err(|&kind| kind);
+        let fingerprint = job.fingerprint.clone();
+        self.remember(Remembered { id, accepted, outcome, output: ending.output.clone(), fingerprint });
+        let (progress, seconds, report) = (ending.progress, ending.seconds, ending.report.clone());
+        let (sql, table, label) = (job.sql.clone(), job.destination.table.clone(), job.label.clone());
+        self.reports.push_back(EndedJob { id, outcome, progress, seconds, sql, table, label, report });
+        let mut bytes: usize = self.reports.iter().map(|ended| ended.report.len()).sum();
+        while self.reports.len() > MOST_REPORTS || (bytes > MOST_REPORT_BYTES && self.reports.len() > 1) {
+            bytes -= self.reports.pop_front().map_or(0, |oldest| oldest.report.len());
+        }
+        Some(job)
+    }
+
+    pub(super) fn begin_upload(
+        &mut self,
+        id: JobId,
+        as_of: Version,
+        copies: u8,
+        at: Version,
+    ) -> Result<(), Failure> {
+        if self.uploads.contains_key(&id) {
+            return Ok(());
+        }
+        if self.knows(id) {
+            return Err(upload_ended(id));
+        }
+        self.check_memory(id, as_of)?;
+        if self.uploads.len() >= MOST_OPEN_UPLOADS {
+            return Err(refusal(format!("{MOST_OPEN_UPLOADS} uploads are under way: try again later")));
+        }
+        self.uploads.insert(id, OpenUpload { accepted: at, copies });
+        Ok(())
+    }
+
+    pub(super) fn end_upload(&mut self, id: JobId, outcome: Outcome) {
+        if !self.open.contains_key(&id) {
+            self.ahead.remove(&id);
+        }
+        if let Some(upload) = self.uploads.remove(&id) {
+            self.remember_change(id, upload.accepted, outcome);
+        }
+    }
+
+    /// An upload or a drop.
+    pub(super) fn remember_change(&mut self, id: JobId, accepted: Version, outcome: Outcome) {
+        self.remember(Remembered {
+            id,
+            accepted,
+            outcome,
+            output: OutputReport::default(),
+            fingerprint: None,
+        });
+    }
+
+    fn remember(&mut self, entry: Remembered) {
+        let named = entry.fingerprint.is_some();
+        self.ahead.remove(&entry.id);
+        let (entries, limit) =
+            if named { (&mut self.named, NAMED_REMEMBERED) } else { (&mut self.others, OTHERS_REMEMBERED) };
+        if entries.len() == limit
+            && let Some(oldest) = entries.pop_front()
+        {
+            self.forgotten = self.forgotten.max(oldest.accepted);
+        }
+        entries.push_back(entry);
+    }
+}
+
+fn upload_ended(id: JobId) -> Failure {
+    let message = format!(
+        "upload {id} has ended unpublished, because its client was silent for {LEASE:?} or the holders of a \
+         file died: start it again"
+    );
+    Failure::new(FailureKind::Faults, message)
+}

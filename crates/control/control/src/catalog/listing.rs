@@ -1,0 +1,70 @@
+//! A table's files as they travel in the log: about 17 bytes each.
+//!
+//! Ids are random, and take their 8 bytes. Sizes and row counts are given as differences from the file
+//! before, and the holders as the digits of one number. Files are packed in order and one at a time, so
+//! two lists that begin alike also begin alike when packed.
+
+use std::iter;
+
+use bytes::Bytes;
+use tidewater_types::{ByteCount, FileId, StoredFile, WorkerId};
+
+use super::MOST_COPIES;
+
+/// An id, the differences in size and in rows, and the holders.
+type Packed = ([u8; 8], i64, i64, u128);
+
+pub(crate) fn pack(files: &[StoredFile]) -> Bytes {
+    // No member has an id outside this range, and four of them fit in the number.
+    let is_possible = |id: &u64| (1..=u64::from(u32::MAX)).contains(id);
+    let holders = |file: &'_ StoredFile| -> Vec<u64> {
+        file.holders.iter().map(|id| id.0).filter(is_possible).take(MOST_COPIES).collect()
+    };
+    let base = u128::from(files.iter().flat_map(holders).max().unwrap_or(0)) + 1;
+    let (mut bytes, mut size, mut rows) = (crate::encode(&base).to_vec(), 0, 0);
+    for file in files {
+        let packed: Packed = (
+            file.id.0.to_le_bytes(),
+            file.size.0.wrapping_sub(size) as i64,
+            file.rows.wrapping_sub(rows) as i64,
+            holders(file).iter().rev().fold(0, |number, &id| number * base + u128::from(id)),
+        );
+        bytes = postcard::to_extend(&packed, bytes).expect("plain data can be encoded");
+        (size, rows) = (file.size.0, file.rows);
+    }
+    bytes.into()
+}
+
+pub(super) fn unpack(bytes: &[u8]) -> impl Iterator<Item = StoredFile> + '_ {
+    let (base, mut rest) = postcard::take_from_bytes::<u128>(bytes).unwrap_or_default();
+    let (base, mut size, mut rows) = (base.max(2), 0u64, 0u64);
+    iter::from_fn(move || {
+        let ((id, more_bytes, more_rows, holders), after) = postcard::take_from_bytes::<Packed>(rest).ok()?;
+        (size, rows, rest) =
+            (size.wrapping_add_signed(more_bytes), rows.wrapping_add_signed(more_rows), after);
+        let digits = iter::successors(Some(holders), |number| Some(number / base)).take_while(|&it| it > 0);
+        let holders = digits.map(|number| WorkerId((number % base) as u64)).collect();
+        Some(StoredFile { id: FileId(u64::from_le_bytes(id)), size: ByteCount(size), rows, holders })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_list_comes_back_as_it_was(
+            files in prop::collection::vec((any::<[u64; 3]>(), prop::collection::vec(1..=u32::MAX, 0..=4)), 0..20),
+        ) {
+            let file = |([id, size, rows], holders): ([u64; 3], Vec<u32>)| {
+                let holders = holders.into_iter().map(|id| WorkerId(id.into())).collect();
+                StoredFile { id: FileId(id), size: ByteCount(size), rows, holders }
+            };
+            let files: Vec<_> = files.into_iter().map(file).collect();
+            prop_assert_eq!(unpack(&pack(&files)).collect::<Vec<_>>(), files);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Every version of a table that may still be read, and where its files are.
+//!
+//! A version is published whole by one entry, and then changes only in who holds its files. When it is
+//! replaced, dropped or released it is *retired*: no new reader finds it by name, but its files stay
+//! until the leader, which knows the readers' leases, has it forgotten.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_types::{ByteCount, FileId, JobId, Manifest, StoredFile, WorkerId};
+
+use super::{Members, listing};
+use crate::protocol::Version;
+
+pub(crate) const MOST_COPIES: usize = 4;
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tables {
+    names: BTreeMap<String, Version>,
+    versions: BTreeMap<Version, Table>,
+    moves: BTreeMap<FileId, Move>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Table {
+    pub made_by: JobId,
+    pub standing: Standing,
+    /// How many copies of each file were asked for.
+    pub copies: u8,
+    schema: Bytes,
+    pub files: Box<[File]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Named,
+    /// A job's result that waits for its client.
+    Unnamed,
+    Retired,
+}
+
+/// A [`StoredFile`] in 40 bytes and no allocation, since every worker keeps every one.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct File {
+    pub id: FileId,
+    pub size: ByteCount,
+    pub rows: u64,
+    /// Ids count up from 1, so they fit, and 0 is an empty place.
+    holders: [u32; MOST_COPIES],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FileAt {
+    pub version: Version,
+    pub position: u32,
+}
+
+/// A copy on its way. It is in the catalog before a byte is sent, so that its target never takes it
+/// for garbage, and its target counts as a holder only once it has said that the copy is fsynced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Move {
+    pub file: FileAt,
+    /// The holder whose place the target takes.
+    pub from: Option<WorkerId>,
+    pub to: WorkerId,
+    pub planned: Version,
+}
+
+impl File {
+    pub fn holders(&self) -> impl Iterator<Item = WorkerId> + use<> {
+        self.holders.into_iter().filter(|&id| id != 0).map(|id| WorkerId(id.into()))
+    }
+
+    pub fn is_held_by(&self, worker: WorkerId) -> bool {
+        self.holders().any(|holder| holder == worker)
+    }
+
+    pub fn stored(&self) -> StoredFile {
+        StoredFile { id: self.id, size: self.size, rows: self.rows, holders: self.holders().collect() }
+    }
+
+    fn set_holders(&mut self, holders: impl Iterator<Item = WorkerId>) {
+        self.holders = [0; MOST_COPIES];
+        for (place, holder) in self.holders.iter_mut().zip(holders) {
+            *place = holder.0 as u32;
+        }
+    }
+}
+
+impl Table {
+    pub(super) fn new(made_by: JobId, copies: u8, schema: Bytes, listing: &[u8], members: &Members) -> Self {
+        let pack = |stored: StoredFile| {
+            let mut file =
+                File { id: stored.id, size: stored.size, rows: stored.rows, holders: [0; MOST_COPIES] };
+            let holders = stored.holders.iter().enumerate().filter(|&(at, holder)| {
+                members.get(*holder).is_some() && !stored.holders[..at].contains(holder)
+            });
+            file.set_holders(holders.map(|(_, &holder)| holder));
+            file
+        };
+        let files = listing::unpack(listing).map(pack).collect();
+        Self { made_by, standing: Standing::Unnamed, copies, schema, files }
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        Manifest { schema: self.schema.clone(), files: self.files.iter().map(File::stored).collect() }
+    }
+}
+
+impl Tables {
+    pub fn get(&self, version: Version) -> Option<&Table> {
+        self.versions.get(&version)
+    }
+
+    pub fn named(&self, name: &str) -> Option<Version> {
+        self.names.get(name).copied()
+    }
+
+    pub fn name_of(&self, version: Version) -> Option<&str> {
+        self.names().find(|&(_, named)| named == version).map(|(name, _)| name)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = (&str, Version)> {
+        self.names.iter().map(|(name, &version)| (name.as_str(), version))
+    }
+
+    pub fn made_by(&self, job: JobId) -> Option<Version> {
+        self.iter().rev().find(|(_, table)| table.made_by == job).map(|(version, _)| version)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Version, &Table)> {
+        self.versions.iter().map(|(&version, table)| (version, table))
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (FileAt, &Table, &File)> {
+        self.iter().flat_map(|(version, table)| {
+            (0..).zip(&table.files).map(move |(position, file)| (FileAt { version, position }, table, file))
+        })
+    }
+
+    pub fn file(&self, at: FileAt) -> Option<&File> {
+        self.get(at.version)?.files.get(at.position as usize)
+    }
+
+    pub fn move_of(&self, file: FileId) -> Option<&Move> {
+        self.moves.get(&file)
+    }
+
+    pub fn moves(&self) -> impl Iterator<Item = (FileId, &Move)> {
+        self.moves.iter().map(|(&file, planned)| (file, planned))
+    }
+
+    /// About how much memory all this takes, given that many more files.
+    pub fn footprint(&self, more_files: usize) -> ByteCount {
+        let names = self.names.keys().map(|name| name.len() + size_of::<(String, Version)>());
+        let tables = self
+            .versions
+            .values()
+            .map(|table| size_of::<Table>() + table.schema.len() + size_of_val(&*table.files));
+        ByteCount((names.chain(tables).sum::<usize>() + more_files * size_of::<File>()) as u64)
+    }
+
+    pub(super) fn publish(&mut self, version: Version, name: Option<String>, mut table: Table) {
+        if let Some(name) = name {
+            self.drop_name(&name);
+            self.names.insert(name, version);
+            table.standing = Standing::Named;
+        }
+        self.versions.insert(version, table);
+    }
+
+    /// Says whether there was such a table.
+    pub(super) fn drop_name(&mut self, name: &str) -> bool {
+        let table = self.names.remove(name).and_then(|version| self.versions.get_mut(&version));
+        table.map(|table| table.standing = Standing::Retired).is_some()
+    }
+
+    pub(super) fn release(&mut self, job: JobId) {
+        for table in self.versions.values_mut() {
+            if table.made_by == job && table.standing == Standing::Unnamed {
+                table.standing = Standing::Retired;
+            }
+        }
+    }
+
+    pub(super) fn forget(&mut self, version: Version) {
+        if self.get(version).is_some_and(|table| table.standing == Standing::Retired) {
+            self.versions.remove(&version);
+            self.moves.retain(|_, planned| planned.file.version != version);
+        }
+    }
+
+    /// Takes the place of any earlier move of the same file.
+    pub(super) fn plan_move(&mut self, planned: Move) {
+        if let Some(file) = self.file(planned.file) {
+            self.moves.insert(file.id, planned);
+        }
+    }
+
+    /// Gives the file's new holders, unless that move has been finished or superseded.
+    pub(super) fn finish_move(&mut self, id: FileId, planned: Version) -> Option<Vec<WorkerId>> {
+        let Move { file, from, to, .. } = *self.moves.get(&id).filter(|it| it.planned == planned)?;
+        self.moves.remove(&id);
+        let file = self.versions.get_mut(&file.version)?.files.get_mut(file.position as usize)?;
+        let staying = file.holders().filter(|&holder| holder != to && Some(holder) != from);
+        file.set_holders([to].into_iter().chain(staying));
+        Some(file.holders().collect())
+    }
+
+    pub(super) fn keep_holders(&mut self, is_member: impl Fn(WorkerId) -> bool) {
+        for file in self.versions.values_mut().flat_map(|table| &mut table.files) {
+            file.set_holders(file.holders().filter(|&holder| is_member(holder)));
+        }
+        self.moves.retain(|_, planned| is_member(planned.to));
+    }
+}

@@ -1,0 +1,91 @@
+//! Telling a retry of a request from another request that reuses its request id.
+//!
+//! Two tries of one request can have different plans: `now()` moves on, workers come and go, and the
+//! hash seed is random. So the client digests what the user asked for, and the catalog keeps those
+//! digests for as long as it remembers the id. They guard against mistakes, not against attacks.
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{Failure, JobId};
+
+use crate::protocol::Version;
+
+/// Digests of everything in a request that decides what its job computes and saves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub sql: u32,
+    /// The table to save, and the number of copies.
+    pub destination: u32,
+    /// The options that overrule the planner.
+    pub options: u32,
+    /// The path or URL of the input, if it is not a cluster table.
+    pub path: u32,
+    pub input: InputState,
+}
+
+/// What the client found when it looked at the request's input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputState {
+    /// Digests of the names, sizes and modification times or ETags of files.
+    Files {
+        /// All the files at the path.
+        listed: u64,
+        /// Those that are left after partition pruning.
+        read: u64,
+    },
+    Table(Version),
+    /// The table has been dropped, or nothing is left at the path.
+    #[default]
+    Absent,
+    /// Something is at the path, but it cannot be read as a table.
+    Unreadable,
+}
+
+impl Fingerprint {
+    /// Refuses `retry` unless it asks for the same as this request, which became `job`. `result` is the
+    /// version of the table that the job published, if that still exists.
+    pub(crate) fn check_retry(
+        &self,
+        retry: &Self,
+        job: JobId,
+        result: Option<Version>,
+    ) -> Result<(), Failure> {
+        let difference = if self.sql != retry.sql {
+            "had different SQL"
+        } else if self.destination != retry.destination {
+            "had a different --save or --copies"
+        } else if self.options != retry.options {
+            "had different planner options"
+        } else if self.path != retry.path {
+            "had a different --table"
+        } else if let Some(change) = self.input.change_to(retry.input, result) {
+            change
+        } else {
+            return Ok(());
+        };
+        Err(Failure::invalid(format!(
+            "the request id already belongs to job {job}, which {difference}. Use a new request id to run \
+             this request, or `tidewater job wait {job}` for the outcome of that job"
+        )))
+    }
+}
+
+impl InputState {
+    /// Describes the change, if a new job could now give a different answer.
+    fn change_to(self, now: Self, result: Option<Version>) -> Option<&'static str> {
+        match (self, now) {
+            // A script may clean up its input before it is retried, and there is no newer answer.
+            (_, Self::Absent) => None,
+            (_, Self::Unreadable) => Some("read an input that can no longer be read"),
+            // A filter on `now()` changes which files are read, and new partitions that the filter rules
+            // out change which are listed. Neither alone makes this another request.
+            (Self::Files { listed, read }, Self::Files { listed: listed_now, read: read_now }) => {
+                (listed != listed_now && read != read_now)
+                    .then_some("read other files: some have been added, changed or removed since")
+            }
+            // A job may replace the table that it reads.
+            (Self::Table(version), Self::Table(current)) => (current != version && Some(current) != result)
+                .then_some("read an earlier version of the table, which has been replaced since"),
+            _ => Some("read a different input"),
+        }
+    }
+}

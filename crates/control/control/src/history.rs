@@ -1,0 +1,116 @@
+//! What workers remember of a job's past, so that its report survives a change of leader.
+//!
+//! None of this is in the log. The leader sends its running counts with every task, and each worker notes
+//! when it worked on each stage. A new leader is told both when it opens a session.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{ByteCount, JobReport, StageId};
+
+/// What all of a job's leaders have handed out so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Begun {
+    pub input_bytes: ByteCount,
+    /// Not counting the speculative ones.
+    pub attempts: u64,
+    pub speculative_attempts: u64,
+}
+
+/// For each stage, the job's age when its first attempt started and when its latest was sealed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Timeline(BTreeMap<StageId, (Duration, Duration)>);
+
+impl Begun {
+    pub fn plus(self, later: Self) -> Self {
+        Self {
+            input_bytes: self.input_bytes + later.input_bytes,
+            attempts: self.attempts.saturating_add(later.attempts),
+            speculative_attempts: self.speculative_attempts.saturating_add(later.speculative_attempts),
+        }
+    }
+
+    /// Nobody knows which attempts were lost with a leader. But once a job has succeeded, whatever was handed
+    /// out beyond its input and its tasks was redone.
+    pub fn complete(self, report: &mut JobReport) {
+        let redone = &mut report.redone;
+        redone.backup_attempts = redone.backup_attempts.max(self.speculative_attempts);
+        if report.coverage.is_some() {
+            let tasks: u64 = report.stages.iter().map(|stage| u64::from(stage.tasks)).sum();
+            let read_again = ByteCount(self.input_bytes.0.saturating_sub(report.input.bytes.0));
+            redone.tasks = redone.tasks.max(self.attempts.saturating_sub(tasks));
+            redone.input_bytes = redone.input_bytes.max(read_again);
+        }
+    }
+}
+
+impl Timeline {
+    pub fn note_activity(&mut self, stage: StageId, age: Duration) {
+        let (first, last) = self.0.entry(stage).or_insert((age, age));
+        *first = age.min(*first);
+        *last = age.max(*last);
+    }
+
+    /// Takes from another timeline what happened before the job had this age.
+    pub fn merge_until(&mut self, other: Self, age: Duration) {
+        for (stage, (first, last)) in other.0.into_iter().filter(|(_, (first, _))| *first < age) {
+            self.note_activity(stage, first);
+            self.note_activity(stage, last.min(age));
+        }
+    }
+
+    /// Extends the timeline of a report, which begins when its leader took over, back to the job's first task.
+    pub fn complete(&self, report: &mut JobReport) {
+        let Some(origin) = self.0.values().map(|(first, _)| first.as_secs_f64()).reduce(f64::min) else {
+            return;
+        };
+        let shift = report.timed_from_s - origin;
+        report.taken_over_at_s = Some(report.timed_from_s);
+        report.timed_from_s = origin;
+        for (number, stage) in (0..).zip(&mut report.stages) {
+            let has_sealed_since = stage.ended_s > 0.0;
+            if has_sealed_since || stage.running > 0 {
+                stage.started_s += shift;
+                stage.ended_s += shift;
+            }
+            if let Some((first, last)) = self.0.get(&StageId(number)) {
+                stage.started_s = first.as_secs_f64() - origin;
+                if !has_sealed_since {
+                    stage.ended_s = last.as_secs_f64() - origin;
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{Receipt, StageReport};
+
+    use super::*;
+
+    #[test]
+    fn a_new_leaders_report_includes_the_earlier_timeline_and_counts() {
+        let stage =
+            |started_s, ended_s| StageReport { tasks: 10, started_s, ended_s, ..StageReport::default() };
+        let mut report = JobReport {
+            timed_from_s: 8.0,
+            stages: vec![stage(0.0, 0.0), stage(0.5, 2.0), stage(2.0, 3.0)],
+            coverage: Some(Receipt::default()),
+            ..JobReport::default()
+        };
+        let mut of_worker = Timeline::default();
+        for (stage, age_s) in [(0, 1), (0, 4), (1, 4), (1, 6)] {
+            of_worker.note_activity(StageId(stage), Duration::from_secs(age_s));
+        }
+        let mut timeline = Timeline::default();
+        timeline.merge_until(of_worker, Duration::from_secs(8));
+        timeline.complete(&mut report);
+        Begun { attempts: 34, ..Begun::default() }.complete(&mut report);
+
+        let spans: Vec<_> = report.stages.iter().map(|stage| (stage.started_s, stage.ended_s)).collect();
+        assert_eq!(spans, [(0.0, 3.0), (3.0, 9.0), (9.0, 10.0)]);
+        assert_eq!((report.timed_from_s, report.redone.tasks), (1.0, 4));
+    }
+}

@@ -1,0 +1,44 @@
+//! The leader's side of [`crate::crash`]: putting reports in the log, and passing them on to the schedules.
+
+use std::collections::BTreeSet;
+
+use tidewater_scheduler::{Crash, Schedule};
+use tidewater_types::{Failure, FailureKind, JobId, WorkerId};
+
+use super::Jobs;
+use crate::catalog::{Command, OpenJob};
+use crate::context::Context;
+use crate::crash::{CrashReport, TaskCrash};
+
+impl Jobs {
+    pub fn crash_reported(&mut self, cx: &mut Context, worker: WorkerId, report: CrashReport) {
+        let jobs: BTreeSet<_> = report.suspects.iter().map(|suspect| suspect.job.to_string()).collect();
+        tracing::warn!(%worker, cause = %report.cause, ?jobs, "crashed while it ran tasks");
+        self.unlogged_crashes.push(Command::RecordCrash { worker, report });
+        self.log_crashes(cx);
+    }
+
+    /// A job's history of crashes has grown.
+    pub fn crash_logged(&mut self, cx: &Context, id: JobId) {
+        if let Some((job, open)) = self.running.get_mut(&id).zip(cx.catalog.jobs.open(id)) {
+            replay(cx, open, &mut job.schedule);
+        }
+    }
+
+    /// Proposes the reports, and keeps those that the log cannot take just now.
+    pub(super) fn log_crashes(&mut self, cx: &mut Context) {
+        self.unlogged_crashes.retain(|command| cx.propose(command).is_none());
+    }
+}
+
+/// Tells a job's schedule of all the crashes that the log holds for it.
+pub(super) fn replay(cx: &Context, open: &OpenJob, schedule: &mut Schedule) {
+    let is_member = |worker| cx.catalog.members.get(worker).is_some();
+    schedule.forget_crashes_of_former_members(is_member);
+    for &TaskCrash { task, worker, boot, cause, is_conclusive } in open.crashes.iter() {
+        if is_member(worker) {
+            let cause = Failure::new(FailureKind::Faults, format!("{worker} {cause} (see its log)"));
+            schedule.task_crashed(task, Crash { worker, id: boot, cause, is_conclusive }, cx.awake);
+        }
+    }
+}

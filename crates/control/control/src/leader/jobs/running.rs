@@ -1,0 +1,107 @@
+//! One running job: its schedule, what earlier leaders had lost of it, and the last steps before its end.
+
+use std::time::Duration;
+
+use tidewater_scheduler::{Finished, Schedule};
+use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
+
+use super::saves;
+use crate::catalog::listing;
+use crate::context::Context;
+use crate::history::{Begun, Timeline};
+use crate::leader::instalments;
+use crate::leader::links::Links;
+use crate::leader::roll_call::RollCall;
+use crate::protocol::Version;
+
+pub(super) struct Running {
+    pub schedule: Schedule,
+    /// While a new leader gathers, the members that had not reported when the schedule was made.
+    pub unheard: Vec<WorkerId>,
+    pub accepted: Version,
+    pub disk: ByteCount,
+    pub attempts: usize,
+    /// The latest instalment of its result's files.
+    pub instalment: Version,
+    /// Between the success of a job that saves a table, and the proposal of its end.
+    pub roll_call: Option<RollCall>,
+    /// What the schedule cannot know: earlier leaders' losses, and the workers that died with the last.
+    pub inherited: RedoneReport,
+    pub next_recap: Duration,
+    /// The job's age when its schedule was made.
+    pub timed_from: Duration,
+    /// What earlier leaders had handed out, and when it ran, as the workers remember it.
+    pub begun_before: Begun,
+    pub earlier_timeline: Timeline,
+    /// When it was last given a slot, or else when it started.
+    pub served_at: Duration,
+    /// Since when it has had tasks to run, and no working attempt.
+    pub starved_since: Option<Duration>,
+    pub slow_workers: Vec<SlowWorkerReport>,
+}
+
+impl Running {
+    pub fn redone(&self) -> RedoneReport {
+        let mut redone = self.inherited.clone();
+        redone.add(self.schedule.redone());
+        redone
+    }
+
+    pub fn date_losses(&mut self, id: JobId, age: Duration) {
+        for worker in self.redone().lost_workers {
+            self.inherited.lost_at_s.entry(worker).or_insert_with_key(|worker| {
+                tracing::warn!(job = %id, %worker, "job lost a worker that died or restarted, and redoes its work");
+                age.as_secs_f64()
+            });
+        }
+    }
+
+    pub fn report(&self) -> JobReport {
+        let timed_from_s = self.timed_from.as_secs_f64();
+        let mut report = JobReport { redone: self.redone(), timed_from_s, ..self.schedule.report() };
+        report.excluded_workers.iter_mut().for_each(|worker| worker.at_s += timed_from_s);
+        report.slow_workers.clone_from(&self.slow_workers);
+        self.begun().complete(&mut report);
+        self.earlier_timeline.complete(&mut report);
+        report
+    }
+
+    pub fn begun(&self) -> Begun {
+        let speculative_attempts = self.schedule.speculative_attempts_begun();
+        self.begun_before.plus(Begun {
+            input_bytes: self.schedule.input_begun(),
+            attempts: self.schedule.attempts_begun() - speculative_attempts,
+            speculative_attempts,
+        })
+    }
+
+    /// Until the end is proposed, a fault can still send a job back to work.
+    pub fn tell(&mut self, change: impl FnOnce(&mut Schedule)) {
+        self.schedule.reconsider(change);
+        self.roll_call = self.roll_call.take().filter(|_| self.schedule.outcome().is_some());
+    }
+
+    pub fn outcome(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        id: JobId,
+    ) -> Option<Result<Finished, Failure>> {
+        let outcome = self.schedule.outcome()?;
+        if let (Ok(finished), None) = (outcome, &self.roll_call) {
+            if cx.catalog.version < self.instalment {
+                return None;
+            }
+            if let Some(next) = instalments::next(cx, id, &listing::pack(&finished.manifest.files)) {
+                self.instalment = cx.propose(&next).unwrap_or(self.instalment);
+                return None;
+            }
+        }
+        if let (Ok(finished), true) = (outcome, saves(cx, id)) {
+            let roll_call =
+                self.roll_call.get_or_insert_with(|| RollCall::begin(links, &finished.manifest.files));
+            return roll_call.is_answered(links).then(|| outcome.clone());
+        }
+        Some(outcome.clone())
+    }
+}

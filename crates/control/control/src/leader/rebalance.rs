@@ -1,0 +1,155 @@
+//! Moves replicas to workers that hold far less than their share of a table.
+//!
+//! Map tasks run where their input is, so a worker with no replicas leaves its share of the map to the others.
+//! That is the state of a worker that is new, that has lost its disk, or that came back after repair had replaced it.
+//!
+//! A replica moves only if the file has another holder in one of the target's copysets, and first if it has two.
+//! A worker that comes back so gets its own files again, and the copysets that repair added disappear.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_scheduler::Placement;
+use tidewater_types::WorkerId;
+
+use super::links::Links;
+use crate::catalog::{File, FileAt, Move, Table};
+use crate::context::Context;
+use crate::protocol::Version;
+
+/// A worker with less than this share of the mean is filled up to the mean.
+const UNDERLOADED_PERCENT: u64 = 60;
+/// No holder gives up so much that it falls below this share.
+const MIN_DONOR_PERCENT: u64 = 90;
+/// The most moves that are under way to one worker, and the most workers that one pass plans for.
+const MAX_MOVES_TO_WORKER: usize = 64;
+const MAX_TARGETS: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Rebalancer {
+    /// The workers that are being filled, for each version of a table.
+    targets: BTreeSet<(Version, WorkerId)>,
+}
+
+/// How much of one table each worker holds, as if the planned moves had finished.
+struct TableLoad<'a> {
+    cx: &'a Context,
+    links: &'a Links,
+    version: Version,
+    table: &'a Table,
+    bytes: BTreeMap<WorkerId, u64>,
+    mean: u64,
+}
+
+impl Rebalancer {
+    /// Call this only while every file has all its replicas. A move is planned, copied and confirmed as a repair is.
+    pub fn plan(&mut self, cx: &Context, links: &Links, placement: &Placement) -> Vec<Move> {
+        let tables = &cx.catalog.tables;
+        let mut incoming = BTreeMap::<WorkerId, usize>::new();
+        tables.moves().for_each(|(_, planned)| *incoming.entry(planned.to).or_default() += 1);
+        let earlier = std::mem::take(&mut self.targets);
+        let mut moves: Vec<Move> = Vec::new();
+        let mut passes = 0;
+        for (version, table) in tables.names().filter_map(|(_, it)| Some((it, tables.get(it)?))) {
+            let mut load = TableLoad::of(cx, links, version, table);
+            let targets: Vec<_> = load.underloaded(|worker| earlier.contains(&(version, worker))).collect();
+            for target in targets {
+                self.targets.insert((version, target));
+                let under_way = incoming.entry(target).or_default();
+                if passes < MAX_TARGETS && *under_way <= MAX_MOVES_TO_WORKER / 2 {
+                    let planned = load.fill(target, placement, MAX_MOVES_TO_WORKER - *under_way, &moves);
+                    passes += 1;
+                    *under_way += planned.len();
+                    moves.extend(planned);
+                }
+            }
+        }
+        moves
+    }
+}
+
+impl<'a> TableLoad<'a> {
+    fn of(cx: &'a Context, links: &'a Links, version: Version, table: &'a Table) -> Self {
+        let is_staying = |id: &WorkerId| links.get(*id).is_some_and(|link| link.is_staying());
+        let workers = cx.catalog.members.staying().map(|member| member.id).filter(is_staying);
+        let mut bytes: BTreeMap<WorkerId, u64> = workers.map(|worker| (worker, 0)).collect();
+        for file in &table.files {
+            let planned = cx.catalog.tables.move_of(file.id).filter(|it| bytes.contains_key(&it.to));
+            let staying = file.holders().filter(|&holder| planned.is_none_or(|it| it.from != Some(holder)));
+            for holder in staying.chain(planned.map(|it| it.to)) {
+                bytes.entry(holder).and_modify(|held| *held += file.size.0);
+            }
+        }
+        let mean = bytes.values().sum::<u64>() / bytes.len().max(1) as u64;
+        Self { cx, links, version, table, bytes, mean }
+    }
+
+    /// A table with only a few files for each worker cannot be even, and is left as it is.
+    fn underloaded(&self, is_being_filled: impl Fn(WorkerId) -> bool) -> impl Iterator<Item = WorkerId> {
+        const MIN_REPLICAS_PER_WORKER: usize = 4;
+        let is_large = self.table.files.len() * usize::from(self.table.copies)
+            >= MIN_REPLICAS_PER_WORKER * self.bytes.len();
+        self.bytes.iter().filter_map(move |(&worker, &held)| {
+            let percent = if is_being_filled(worker) { 100 } else { UNDERLOADED_PERCENT };
+            (is_large && 100 * held < percent * self.mean).then_some(worker)
+        })
+    }
+
+    /// Plans up to `limit` moves to `target`, of files that are not among the `planned`.
+    fn fill(&mut self, target: WorkerId, placement: &Placement, limit: usize, planned: &[Move]) -> Vec<Move> {
+        let Some(link) = self.links.get(target) else { return Vec::new() };
+        let copysets = placement.partners(target);
+        let shared =
+            |file: &File, partners: &[WorkerId]| file.holders().filter(|it| partners.contains(it)).count();
+        let is_free = |at: FileAt, file: &File| {
+            self.cx.catalog.tables.move_of(file.id).is_none() && planned.iter().all(|it| it.file != at)
+        };
+        let files = (0..).zip(&self.table.files);
+        let mut candidates: Vec<(FileAt, &File, &[WorkerId])> = files
+            .filter_map(|(position, file)| {
+                let nearest = copysets.iter().max_by_key(|partners| shared(file, partners))?;
+                Some((FileAt { version: self.version, position }, file, &nearest[..]))
+            })
+            .filter(|&(at, file, partners)| {
+                shared(file, partners) > 0 && !file.is_held_by(target) && is_free(at, file)
+            })
+            .collect();
+        let is_on_a_copyset = |file: &File| {
+            let sets = file.holders().take(1).flat_map(|first| placement.partners(first));
+            sets.into_iter().any(|partners| shared(file, &partners) + 1 == file.holders().count())
+        };
+        candidates.sort_by_cached_key(|&(_, file, partners)| {
+            (Reverse(shared(file, partners)), is_on_a_copyset(file))
+        });
+
+        // Half of the free disk is left for runs.
+        let mut room = link.vitals.free_disk.0 / 2;
+        let mut moves = Vec::new();
+        for (at, file, partners) in candidates {
+            if moves.len() == limit || self.bytes[&target] >= self.mean {
+                break;
+            }
+            if let Some(from) = self.donor(file, target, partners).filter(|_| file.size.0 <= room) {
+                self.bytes.entry(from).and_modify(|held| *held -= file.size.0);
+                self.bytes.entry(target).and_modify(|held| *held += file.size.0);
+                room -= file.size.0;
+                moves.push(Move { file: at, from: Some(from), to: target, planned: Version::default() });
+            }
+        }
+        moves
+    }
+
+    /// The holder outside the copyset that gives its replica up. It must stay fuller than the target, so moves cannot go in a circle.
+    fn donor(&self, file: &File, target: WorkerId, partners: &[WorkerId]) -> Option<WorkerId> {
+        let label = |worker| self.cx.catalog.members.get(worker).map(|member| &member.label);
+        let can_give = |&donor: &WorkerId| {
+            let left = self.bytes.get(&donor).map_or(0, |held| held.saturating_sub(file.size.0));
+            let others = || file.holders().filter(move |&holder| holder != donor);
+            100 * left >= MIN_DONOR_PERCENT * self.mean
+                && left >= self.bytes[&target] + file.size.0
+                && others().all(|holder| label(holder) != label(target))
+                && !partners.contains(&donor)
+        };
+        file.holders().filter(can_give).max_by_key(|donor| self.bytes[donor])
+    }
+}

@@ -1,0 +1,184 @@
+//! What the leader can say about jobs, tables and workers.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use tidewater_scheduler::Finished;
+use tidewater_types::{Failure, JobId, JobReport, JobState};
+
+use super::instalments;
+use super::jobs::Jobs;
+use super::links::Links;
+use crate::catalog::{Catalog, Ending, File, listing};
+use crate::context::Context;
+use crate::protocol::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStatus};
+
+/// A failure may quote a value from the input, and goes to every worker.
+const MOST_FAILURE_BYTES: usize = 4096;
+/// A list of N workers in the log costs the leader's link N² rows, so a longer one is not replicated.
+const MOST_WORKERS_LOGGED: usize = 64;
+/// The reports that are kept have a total size, so those of the many quick jobs leave their plans out.
+const MIN_SECONDS_TO_KEEP_PLAN: f64 = 1.0;
+const MOST_LIST_BYTES: usize = 256 << 10;
+
+/// The figures for each worker of the latest jobs, where they were too many for the log. They go
+/// with this leader's term, and the rest of each report stays.
+#[derive(Default)]
+pub(super) struct WorkerLists(VecDeque<(JobId, Bytes)>);
+
+impl WorkerLists {
+    /// Takes a long list out of a report. Workers that moved no data are left out of it.
+    pub fn set_aside(&mut self, id: JobId, report: &mut JobReport) {
+        if report.workers.len() > MOST_WORKERS_LOGGED {
+            report.workers.retain(|worker| worker.spilled_bytes.0 + worker.received_bytes.0 > 0);
+        }
+        if report.workers.len() > MOST_WORKERS_LOGGED {
+            self.0.push_back((id, crate::encode(&mem::take(&mut report.workers))));
+            while self.0.len() > 1
+                && self.0.iter().map(|(_, list)| list.len()).sum::<usize>() > MOST_LIST_BYTES
+            {
+                self.0.pop_front();
+            }
+        }
+    }
+
+    pub fn put_back(&self, id: JobId, report: &mut JobReport) {
+        if let Some((_, list)) = self.0.iter().rfind(|(of, _)| *of == id) {
+            report.workers = crate::decode_from_log(list);
+        }
+    }
+}
+
+/// Completes a job's report, and packs it for the log with the result.
+pub(super) fn ending(
+    cx: &Context,
+    id: JobId,
+    mut report: JobReport,
+    outcome: Result<Finished, Failure>,
+) -> Ending {
+    let result = match outcome {
+        Ok(Finished { manifest, receipt }) => {
+            (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
+            Ok((manifest.schema, instalments::last(cx, id, &listing::pack(&manifest.files))))
+        }
+        Err(Failure { kind, mut message }) => {
+            message.truncate(message.floor_char_boundary(MOST_FAILURE_BYTES));
+            (report.state, report.error) = (JobState::Failed, Some(Failure { kind, message }));
+            (report.output, report.coverage) = Default::default();
+            Err(kind)
+        }
+    };
+    if report.seconds < MIN_SECONDS_TO_KEEP_PLAN {
+        report.plan.clear();
+    }
+    let (progress, seconds, output) = (report.progress, report.seconds, report.output.clone());
+    Ending { result, progress, seconds, output, report: crate::encode(&report) }
+}
+
+/// The report of a job that has ended, or just its outcome and output once the report is forgotten.
+pub(super) fn ended_job(catalog: &Catalog, id: JobId) -> Option<JobReport> {
+    if catalog.jobs.is_open(id) {
+        return None;
+    }
+    if let Some(ended) = catalog.jobs.ended().rev().find(|ended| ended.id == id) {
+        return Some(crate::decode_from_log(&ended.report));
+    }
+    let outcome = catalog.jobs.outcome(id)?;
+    Some(JobReport {
+        id: id.to_string(),
+        state: final_state(outcome.is_ok()),
+        progress: f64::from(outcome.is_ok()),
+        error: outcome
+            .err()
+            .map(|kind| Failure::new(kind, "it failed too long ago for the cause to be kept")),
+        output: catalog.jobs.output(id)?,
+        forgotten: true,
+        ..JobReport::default()
+    })
+}
+
+/// Only an end that has been committed is logged: a proposal may come to nothing.
+pub(super) fn log_end(catalog: &Catalog, id: JobId) {
+    let Some(JobReport { error, seconds, input, output, .. }) = ended_job(catalog, id) else { return };
+    match error {
+        None => {
+            tracing::info!(job = %id, seconds, input_rows = input.rows, output_rows = output.rows, "job succeeded")
+        }
+        Some(failure) => tracing::warn!(job = %id, seconds, %failure, "job failed"),
+    }
+}
+
+pub(super) fn jobs(cx: &Context, jobs: &Jobs) -> Vec<JobSummary> {
+    let ended = cx.catalog.jobs.ended().map(|ended| JobSummary {
+        id: ended.id,
+        state: final_state(ended.outcome.is_ok()),
+        progress: ended.progress,
+        seconds: ended.seconds,
+        sql: ended.sql.clone(),
+        table: ended.table.clone(),
+        label: ended.label.clone(),
+    });
+    let mut open: Vec<_> = cx.catalog.jobs.all_open().collect();
+    open.sort_by_key(|open| open.accepted);
+    let open = open.into_iter().map(|open| {
+        let (id, sql) = (open.job.id, open.job.sql.clone());
+        let (state, progress) = jobs.progress(id);
+        let (table, label) = (open.job.destination.table.clone(), open.job.label.clone());
+        JobSummary { id, state, progress, seconds: cx.age(id).as_secs_f64(), sql, table, label }
+    });
+    ended.chain(open).collect()
+}
+
+pub(super) fn tables(cx: &Context, links: &Links) -> Vec<TableSummary> {
+    let copies =
+        |file: &File| file.holders().filter(|&holder| links.has_copy(holder, file.id)).count() as u32;
+    let summary = |(name, version): (&str, _)| {
+        let table = cx.catalog.tables.get(version)?;
+        Some(TableSummary {
+            name: name.into(),
+            version,
+            rows: table.files.iter().map(|file| file.rows).sum(),
+            bytes: table.files.iter().map(|file| file.size).sum(),
+            files: table.files.len() as u32,
+            copies: table.files.iter().map(copies).min().unwrap_or(table.copies.into()),
+        })
+    };
+    cx.catalog.tables.names().filter_map(summary).collect()
+}
+
+pub(super) fn cluster(cx: &Context, links: &Links, jobs: &Jobs) -> Cluster {
+    let members = &cx.catalog.members;
+    let workers = members.iter().map(|member| {
+        let link = links.get(member.id);
+        let state = if links.is_said_dead(member.id) {
+            WorkerState::Down
+        } else if link.is_some_and(|link| link.is_ready() && link.votes) {
+            WorkerState::Up
+        } else {
+            WorkerState::Joining
+        };
+        let vitals = link.map(|link| link.vitals).unwrap_or_default();
+        let draining = members.is_draining(member.id) || links.is_stopping(member.id);
+        WorkerStatus {
+            member: member.clone(),
+            state,
+            draining,
+            free_disk: vitals.free_disk,
+            peak_rss: vitals.peak_rss,
+            rss: vitals.rss,
+            disk_size: vitals.disk_size,
+            speeds: vitals.speeds,
+            attempts: link.map_or(0, |link| link.attempts.len() as u32),
+            suspected: links.is_suspect(member.id),
+            slowness: links.slow.get(member.id),
+            exclusion: jobs.exclusions.latest(member.id, cx.awake),
+            down_for: links.down_since(member.id).map(|since| cx.awake.saturating_sub(since)),
+        }
+    });
+    Cluster { leader: cx.me, term: cx.term, as_of: cx.catalog.version, workers: workers.collect() }
+}
+
+fn final_state(succeeded: bool) -> JobState {
+    if succeeded { JobState::Succeeded } else { JobState::Failed }
+}

@@ -1,0 +1,324 @@
+//! Telling a slow worker from an overloaded cluster, by a controlled experiment.
+//!
+//! 1. A passive sign, from [`super::meters`], in two windows in a row makes a worker a *suspect*.
+//! 2. In a *trial*, the suspect and two healthy *controls* run the same probe at the same time. Each saturates the
+//!    resource and reports its whole throughput, which does not depend on how much else is queued there.
+//! 3. The suspect is slow if both controls reach four times its throughput.
+//!
+//! Many suspects at once mean overload, and none is tried. A slow worker goes on probing, and two good probes in
+//! a row clear it. Each relapse doubles the time before it can be cleared, in case probes are easier than work.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_types::{Load, Measure, Probe, Resource, Slowness, WorkerId};
+
+use super::meters::{Meters, Summary};
+use crate::message::Order;
+
+const SIGNS_FOR_TRIAL: u8 = 2;
+const CONTROLS: usize = 2;
+const SLOW_FACTOR: u64 = 4;
+/// A probe stops at this many times the suspect's throughput. So a suspect is acquitted if its probe triples that,
+/// since the resource was then not the limit.
+const PROBE_FACTOR: u64 = 3 * SLOW_FACTOR;
+/// A probe of a link has this many peers, so that no busy peer limits it.
+const LINK_PROBE_PEERS: usize = 8;
+/// At most one worker in this many is suspected or slow at a time, but one always can be.
+const WORKERS_PER_SLOW_WORKER: usize = 4;
+/// Probes add to an overload. So there is one trial at a time for this many workers, and a pause after an acquittal.
+const WORKERS_PER_TRIAL: usize = 32;
+const PAUSE_AFTER_ACQUITTAL: Duration = Duration::from_secs(1);
+/// For this long, a worker that keeps up with the last controls is no suspect.
+const CAPACITY_LIFETIME: Duration = Duration::from_secs(30);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Between a slow worker's probes, and after an acquittal. Repeated acquittals make it up to four times as long.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A probe is good if it reaches the controls' rate divided by this.
+const RECOVERED_FACTOR: u64 = 3;
+const GOOD_PROBES_TO_RECOVER: u8 = 2;
+const MIN_SLOW_TIME: Duration = Duration::from_secs(4);
+/// A verdict ends after this long whatever the probes say, because the whole cluster may have slowed down.
+const MAX_SLOW_TIME: Duration = Duration::from_secs(600);
+
+/// Every worker that has a session with this leader.
+#[derive(Default)]
+pub struct SlowWorkers {
+    meters: Meters,
+    workers: BTreeMap<WorkerId, History>,
+    verdicts: BTreeMap<WorkerId, Verdict>,
+    trials: Vec<Trial>,
+    next_trial: Duration,
+    /// For each measure, the rate at which the latest controls were saturated, and when.
+    capacities: [Option<(u64, Duration)>; Measure::ALL.len()],
+    /// Workers take turns as controls and peers, so that no one of them spoils every probe.
+    turn: usize,
+    orders: Vec<(WorkerId, Order)>,
+}
+
+#[derive(Default)]
+struct History {
+    has_new_load: bool,
+    /// The latest sign against it, and in how many windows in a row there has been one.
+    sign: Option<(Measure, u8)>,
+    /// Until then it owes the result of a probe.
+    probing_until: Duration,
+    next_probe: Duration,
+    /// For each measure, so that an acquittal by one does not hide a fault that another shows.
+    acquitted_until: [Duration; Measure::ALL.len()],
+    acquittals: u32,
+    /// Whether it has lost a trial while its present sign has lasted.
+    has_lost_trial: bool,
+    relapses: u32,
+    cleared_at: Option<Duration>,
+}
+
+struct Trial {
+    measure: Measure,
+    max_rate: u64,
+    /// The suspect and then the controls, with the results of their probes.
+    results: Vec<(WorkerId, Option<u64>)>,
+    deadline: Duration,
+}
+
+struct Verdict {
+    slowness: Slowness,
+    since: Duration,
+    good_probes: u8,
+}
+
+impl SlowWorkers {
+    pub fn get(&self, worker: WorkerId) -> Option<Slowness> {
+        self.verdicts.get(&worker).map(|verdict| verdict.slowness)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (WorkerId, Slowness)> {
+        self.verdicts.iter().map(|(&worker, verdict)| (worker, verdict.slowness))
+    }
+
+    /// `slowness` is the verdict that the worker has from an earlier session.
+    pub fn begin_session(
+        &mut self,
+        worker: WorkerId,
+        address: &str,
+        device: u64,
+        slowness: Option<Slowness>,
+        now: Duration,
+    ) {
+        self.meters.add(worker, address, device);
+        self.workers.insert(worker, History::default());
+        self.verdicts
+            .extend(slowness.map(|slowness| (worker, Verdict { slowness, since: now, good_probes: 0 })));
+    }
+
+    pub fn end_session(&mut self, worker: WorkerId) {
+        self.meters.remove(worker);
+        self.workers.remove(&worker);
+        self.verdicts.remove(&worker);
+        self.trials.retain(|trial| trial.results.iter().all(|&(other, _)| other != worker));
+    }
+
+    pub fn record_load(&mut self, worker: WorkerId, load: Load, now: Duration) {
+        self.meters.record(worker, load, now);
+        self.workers.entry(worker).and_modify(|history| history.has_new_load = true);
+    }
+
+    pub fn record_probe(&mut self, worker: WorkerId, rate: u64) {
+        self.workers.entry(worker).and_modify(|history| history.probing_until = Duration::ZERO);
+        let results = self.trials.iter_mut().flat_map(|trial| &mut trial.results);
+        results.filter(|(other, _)| *other == worker).for_each(|(_, result)| _ = result.get_or_insert(rate));
+        if let Some(verdict) = self.verdicts.get_mut(&worker) {
+            let is_good = rate.saturating_mul(RECOVERED_FACTOR) >= verdict.slowness.peer_rate;
+            verdict.good_probes = if is_good { verdict.good_probes.saturating_add(1) } else { 0 };
+        }
+    }
+
+    /// Acts on what has been recorded since the last review. Returns probes to run, and changes of verdict.
+    pub(in crate::leader) fn review(&mut self, now: Duration) -> Vec<(WorkerId, Order)> {
+        let is_over =
+            |trial: &mut Trial| now >= trial.deadline || trial.results.iter().all(|(_, it)| it.is_some());
+        for trial in self.trials.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.conclude(&trial, now);
+        }
+        self.review_verdicts(now);
+        if self.workers.values().any(|history| history.has_new_load) {
+            self.review_signs(now);
+        }
+        std::mem::take(&mut self.orders)
+    }
+
+    fn review_signs(&mut self, now: Duration) {
+        let summary = self.meters.summarize(now);
+        for (&worker, history) in self.workers.iter_mut().filter(|(_, history)| history.has_new_load) {
+            let count = history.sign.map_or(1, |(_, count)| count.saturating_add(1));
+            let keeps_up = |measure| {
+                let capacity =
+                    self.capacities[measure as usize].filter(|&(_, at)| now < at + CAPACITY_LIFETIME);
+                capacity.is_some_and(|(capacity, _)| {
+                    self.meters.throughput(worker, measure, now) >= capacity / SLOW_FACTOR
+                })
+            };
+            let mut signs =
+                self.meters.signs(worker, &summary, now).filter(|_| !self.verdicts.contains_key(&worker));
+            let sign =
+                signs.find(|&measure| now >= history.acquitted_until[measure as usize] && !keeps_up(measure));
+            history.sign = sign.map(|measure| (measure, count));
+            history.has_lost_trial &= sign.is_some();
+            history.has_new_load = false;
+        }
+        let signs = self.workers.iter().filter_map(|(&worker, history)| Some((worker, history.sign?)));
+        let mut suspects: Vec<_> = signs.filter(|&(_, (_, count))| count >= SIGNS_FOR_TRIAL).collect();
+        if now < self.next_trial || suspects.len() + self.verdicts.len() > self.max_slow_workers() {
+            return;
+        }
+        suspects.sort_by_key(|&(_, (_, count))| Reverse(count));
+        let max_trials = (self.workers.len() / WORKERS_PER_TRIAL).max(1);
+        for (suspect, (measure, _)) in suspects {
+            if self.trials.len() < max_trials && self.may_probe(suspect, measure, now) {
+                self.begin_trial(suspect, measure, &summary, now);
+            }
+        }
+    }
+
+    fn begin_trial(&mut self, suspect: WorkerId, measure: Measure, summary: &Summary, now: Duration) {
+        let mut max_rate = self.meters.throughput(suspect, measure, now).saturating_mul(PROBE_FACTOR);
+        // A disk or a processor that does next to nothing while it is busy still has to match the others.
+        if measure.resource() != Resource::Link {
+            max_rate = max_rate.max(summary.median_rates[measure as usize].unwrap_or(0));
+        }
+        let mut workers = vec![suspect];
+        for candidate in self.healthy_peers(suspect, measure, now) {
+            let is_independent = workers.iter().all(|&other| !self.meters.share(candidate, other, measure));
+            if workers.len() <= CONTROLS && is_independent && !self.is_probing(candidate, now) {
+                workers.push(candidate);
+            }
+        }
+        if workers.len() > CONTROLS {
+            workers.iter().for_each(|&worker| self.probe(worker, measure, max_rate, now));
+            let results = workers.into_iter().map(|worker| (worker, None)).collect();
+            self.trials.push(Trial { measure, max_rate, results, deadline: now + PROBE_TIMEOUT });
+        }
+    }
+
+    fn conclude(&mut self, trial: &Trial, now: Duration) {
+        let &Trial { measure, max_rate, ref results, .. } = trial;
+        let suspect = results[0].0;
+        let rate_of = |&(worker, result): &(WorkerId, Option<u64>)| {
+            Some(self.meters.machine_rate(worker, measure, result?, now).min(max_rate))
+        };
+        let Some(rates) = results.iter().map(rate_of).collect::<Option<Vec<u64>>>() else { return };
+        tracing::debug!(%suspect, ?measure, ?rates, max_rate, "compared a suspect with two controls");
+        let rate = rates[0];
+        let peer_rate = rates[1..].iter().copied().min().unwrap_or(0);
+        // Controls that came near the probe's limit have not shown their capacity.
+        let best_rate = rates[1..].iter().copied().max().filter(|&best| best < max_rate / 2);
+        self.capacities[measure as usize] =
+            best_rate.map(|best| (best, now)).or(self.capacities[measure as usize]);
+        let history = self.workers.get_mut(&suspect).expect("a trial ends with any of its sessions");
+        if rate.saturating_mul(SLOW_FACTOR) >= peer_rate {
+            history.acquitted_until[measure as usize] =
+                now + PROBE_INTERVAL * (1 << history.acquittals.min(2));
+            history.acquittals += 1;
+            history.has_lost_trial = false;
+            self.next_trial = now + PAUSE_AFTER_ACQUITTAL;
+            return;
+        }
+        // Oversubscribed cores starve one process or another for a second or two, and a link's probe needs a core too.
+        let needs_two_trials = !matches!(measure, Measure::Pauses | Measure::Disk);
+        if needs_two_trials && !std::mem::replace(&mut history.has_lost_trial, true) {
+            return;
+        }
+        let serving_bytes_per_second = match measure {
+            // Every request may have to wait out a pause, however little it asks for.
+            Measure::Pauses => 0,
+            // Whatever the cause is may limit serving too, so only what it is seen to send can be counted on.
+            Measure::Processor | Measure::Inbound => {
+                self.meters.load(suspect, now).map_or(0, |load| load.sent_bytes_per_second)
+            }
+            Measure::Disk | Measure::Outbound => results[0].1.unwrap_or(0),
+        };
+        let slowness = Slowness { measure, rate, peer_rate, serving_bytes_per_second };
+        for worker in [suspect].into_iter().chain(self.meters.sharers(suspect, measure)).collect::<Vec<_>>() {
+            if self.verdicts.len() < self.max_slow_workers() && !self.verdicts.contains_key(&worker) {
+                self.declare_slow(worker, slowness, now);
+            }
+        }
+    }
+
+    fn declare_slow(&mut self, worker: WorkerId, slowness: Slowness, now: Duration) {
+        let history = self.workers.get_mut(&worker).expect("a worker with a meter has a session");
+        let is_relapse = history.cleared_at.is_some_and(|at| now < at + MAX_SLOW_TIME);
+        let relapses = if is_relapse { history.relapses + 1 } else { 0 };
+        *history = History { relapses, next_probe: now + PROBE_INTERVAL, ..History::default() };
+        let percent_of_peers = (100.0 * slowness.relative_rate()) as u32;
+        tracing::warn!(%worker, resource = %slowness.measure.resource(), percent_of_peers, "is slow");
+        self.verdicts.insert(worker, Verdict { slowness, since: now, good_probes: 0 });
+        self.orders.push((worker, Order::Slow(Some(slowness))));
+    }
+
+    /// Clears the slow workers that have recovered, and has the others probe again.
+    fn review_verdicts(&mut self, now: Duration) {
+        for (worker, Slowness { measure, peer_rate, .. }) in self.iter().collect::<Vec<_>>() {
+            let Verdict { since, good_probes, .. } = self.verdicts[&worker];
+            let history = self.workers.get_mut(&worker).expect("a slow worker has a session");
+            let min_time = MIN_SLOW_TIME * (1 << history.relapses.min(8));
+            if (good_probes >= GOOD_PROBES_TO_RECOVER && now >= since + min_time)
+                || now >= since + MAX_SLOW_TIME
+            {
+                tracing::info!(%worker, "is no longer considered slow");
+                history.cleared_at = Some(now);
+                history.next_probe = now;
+                self.verdicts.remove(&worker);
+                self.orders.push((worker, Order::Slow(None)));
+            } else if self.may_probe(worker, measure, now) {
+                // A link that is full in one direction is slow in both, so it must recover in both.
+                let directions = [Measure::Outbound, Measure::Inbound];
+                let is_link = directions.contains(&measure);
+                let measure = if is_link { directions[usize::from(good_probes % 2)] } else { measure };
+                self.probe(worker, measure, peer_rate, now);
+                self.workers.entry(worker).and_modify(|history| history.next_probe = now + PROBE_INTERVAL);
+            }
+        }
+    }
+
+    fn probe(&mut self, worker: WorkerId, measure: Measure, max_rate: u64, now: Duration) {
+        let mut peers = Vec::new();
+        if measure.resource() == Resource::Link {
+            peers.extend(self.healthy_peers(worker, measure, now).into_iter().cycle().take(LINK_PROBE_PEERS));
+        }
+        self.workers.entry(worker).and_modify(|history| history.probing_until = now + PROBE_TIMEOUT);
+        self.orders.push((worker, Order::Probe(Probe { measure, max_rate, peers })));
+    }
+
+    /// Workers that share a resource would divide it between their probes, so they take turns.
+    fn may_probe(&self, worker: WorkerId, measure: Measure, now: Duration) -> bool {
+        now >= self.workers[&worker].next_probe
+            && !self.is_probing(worker, now)
+            && !self.meters.sharers(worker, measure).any(|other| self.is_probing(other, now))
+    }
+
+    fn is_probing(&self, worker: WorkerId, now: Duration) -> bool {
+        let mut on_trial = self.trials.iter().flat_map(|trial| &trial.results);
+        now < self.workers[&worker].probing_until || on_trial.any(|&(other, _)| other == worker)
+    }
+
+    /// The workers that report, have no sign against them, and do not share the resource with this one.
+    fn healthy_peers(&mut self, worker: WorkerId, measure: Measure, now: Duration) -> Vec<WorkerId> {
+        let is_healthy = |&(&peer, history): &(&WorkerId, &History)| {
+            history.sign.is_none()
+                && !self.verdicts.contains_key(&peer)
+                && self.meters.load(peer, now).is_some()
+                && !self.meters.share(worker, peer, measure)
+        };
+        let mut peers: Vec<_> = self.workers.iter().filter(is_healthy).map(|(&peer, _)| peer).collect();
+        self.turn += LINK_PROBE_PEERS + 1;
+        let first = self.turn % peers.len().max(1);
+        peers.rotate_left(first);
+        peers
+    }
+
+    fn max_slow_workers(&self) -> usize {
+        (self.workers.len() / WORKERS_PER_SLOW_WORKER).max(1)
+    }
+}

@@ -1,0 +1,208 @@
+//! What workers say to each other.
+//!
+//! Besides consensus, the only conversation is between the leader and each worker, within a
+//! *session*. The leader opens one when it first hears from a worker in its term, when the worker has
+//! restarted, and when it returns from the dead. Opening voids all that was under way: the worker
+//! calls off its attempts and tells what it has sealed. Within a session, orders and news arrive once
+//! and in order, so nothing above this layer thinks about lost or repeated messages.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_types::{
+    AttemptId, ByteCount, FileId, JobId, Load, Probe, RunMove, Sealed, Slowness, Speeds, Task, TaskError,
+    WorkerId,
+};
+
+use crate::channel::Batch;
+use crate::crash::CrashReport;
+use crate::history::{Begun, Timeline};
+use crate::protocol::Version;
+
+#[derive(Clone, Debug)]
+pub struct Message(pub(crate) Kind);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Kind {
+    Consensus(tidewater_consensus::Message),
+    Session(Envelope),
+}
+
+const CONSENSUS: &[u8] = b"c";
+const SESSION: &[u8] = b"s";
+
+impl Message {
+    /// The parts of one frame. Large ones are shared with the same message to other peers.
+    pub fn encode(&self) -> Vec<Bytes> {
+        match &self.0 {
+            Kind::Consensus(message) => [CONSENSUS.into()].into_iter().chain(message.encode()).collect(),
+            Kind::Session(envelope) => vec![SESSION.into(), crate::encode(envelope)],
+        }
+    }
+
+    pub fn decode(frame: Bytes) -> Option<Self> {
+        let kind = match frame.get(..1)? {
+            CONSENSUS => Kind::Consensus(tidewater_consensus::Message::decode(frame.slice(1..)).ok()?),
+            SESSION => Kind::Session(postcard::from_bytes(&frame[1..]).ok()?),
+            _ => return None,
+        };
+        Some(Self(kind))
+    }
+}
+
+/// It is ignored unless the receiver is `to`, and agrees on the cluster and the term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub cluster: u64,
+    pub from: WorkerId,
+    pub to: WorkerId,
+    pub term: u64,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Orders(Orders),
+    Report(Report),
+    /// The worker whose process drew `boot` has been declared dead, as it wished.
+    Farewell {
+        boot: u64,
+    },
+}
+
+/// Later sessions compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SessionId {
+    pub term: u64,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    pub session: SessionId,
+    /// The life of the worker's process that they are meant for.
+    pub boot: u64,
+    pub batch: Batch<Order>,
+}
+
+/// A worker's news, and its heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The latest that the worker knows of.
+    pub session: SessionId,
+    /// Drawn when the worker's process starts.
+    pub boot: u64,
+    /// It has seen its own promotion through, and so could vote if the leader died now.
+    pub votes: bool,
+    pub stopping: Option<Stopping>,
+    pub vitals: Vitals,
+    /// None if it would be empty, as it is in most reports of a busy worker.
+    pub health: Option<Box<HealthReport>>,
+    pub batch: Batch<News>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HealthReport {
+    pub load: Option<Load>,
+    pub probed_rate: Option<u64>,
+    /// The latest [`Order::Slow`], from whichever leader.
+    pub slowness: Option<Slowness>,
+}
+
+/// When a worker that has been asked to stop wants to be let go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stopping {
+    WhenSpared,
+    Now,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// First in each session: all the workers that are declared dead.
+    Open {
+        down: Arc<[WorkerId]>,
+    },
+    Liveness {
+        changes: Arc<[(WorkerId, bool)]>,
+    },
+    /// The worker's catalog may not have reached `accepted` yet.
+    Run {
+        task: Arc<Task>,
+        accepted: Version,
+        /// Workers keep this for the next leader.
+        begun: Begun,
+    },
+    Cancel(JobId, AttemptId),
+    Redirect(JobId, AttemptId, Arc<[RunMove]>),
+    Drop(JobId, AttemptId),
+    RollCall(u64),
+    /// Answers [`News::AskVersion`]: nothing later than `version` was committed when it was asked.
+    Current {
+        question: u64,
+        version: Version,
+    },
+    /// The worker has been found slow, or with None, is no longer so.
+    Slow(Option<Slowness>),
+    Probe(Probe),
+}
+
+impl Order {
+    /// About how much memory its list of runs takes. Nothing else in an order grows with the job.
+    pub fn weight(&self) -> usize {
+        let Self::Run { task, .. } = self else { return 0 };
+        task.sources.iter().map(|source| size_of_val(source) + source.runs.heap_bytes()).sum()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    /// Work from before this session.
+    Holds {
+        job: JobId,
+        accepted: Version,
+        sealed: Arc<Sealed>,
+    },
+    /// It follows the job's [`News::Holds`]. `begun` is from the job's latest [`Order::Run`].
+    History {
+        job: JobId,
+        begun: Begun,
+        timeline: Timeline,
+    },
+    /// Everything has been told. The attempts listed were called off but still fill slots.
+    Ready {
+        stopping: Vec<(JobId, AttemptId)>,
+    },
+    /// Comes once for each [`Order::Run`], and for each attempt that was stopping.
+    Ended {
+        job: JobId,
+        attempt: AttemptId,
+        result: Result<Arc<Sealed>, TaskError>,
+    },
+    /// Answers [`Order::RollCall`].
+    Present(u64),
+    AskVersion {
+        question: u64,
+    },
+    /// It has fsynced the copy that the move planned at this version asked of it.
+    Received {
+        file: FileId,
+        planned: Version,
+    },
+    /// All the files that it should hold, does not, and has failed to fetch.
+    Lacks(Vec<FileId>),
+    /// An earlier process of this worker crashed while it ran tasks.
+    Crashed(CrashReport),
+}
+
+/// A worker's room, as last measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Vitals {
+    /// Tells the file systems of one host apart, so that workers which share one do not each count it.
+    pub device: u64,
+    pub free_disk: ByteCount,
+    pub disk_size: ByteCount,
+    pub rss: ByteCount,
+    pub peak_rss: ByteCount,
+    pub speeds: Speeds,
+}

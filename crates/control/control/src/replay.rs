@@ -1,0 +1,49 @@
+//! The catalog that a worker's saved log describes, for recovery when no cluster is running.
+
+use tidewater_consensus::{Event, Saved};
+use tidewater_types::{JobId, Manifest};
+
+use crate::catalog::Catalog;
+use crate::decode_from_log;
+use crate::protocol::Version;
+
+#[derive(Debug, Default)]
+pub struct ReplayedCatalog(Catalog);
+
+impl ReplayedCatalog {
+    /// Applies the log up to `last_index`, whether or not it is known to be committed that far.
+    pub fn new(saved: &Saved, last_index: u64) -> Self {
+        let mut catalog = Catalog::default();
+        saved.replay(last_index, |event| match event {
+            Event::Restore(snapshot) => catalog = decode_from_log(&snapshot),
+            Event::Roster(roster) => catalog.set_roster(roster),
+            Event::Committed { index, command } => {
+                catalog.apply(Version(index), decode_from_log(&command), &mut Vec::new());
+            }
+            other => unreachable!("a replay does not deliver {other:?}"),
+        });
+        Self(catalog)
+    }
+
+    /// The current version of each named table, in the order of the names.
+    pub fn tables(&self) -> impl Iterator<Item = (&str, Version, Manifest)> {
+        let tables = &self.0.tables;
+        tables.names().map(|(name, version)| {
+            (name, version, tables.get(version).expect("a named version is never forgotten").manifest())
+        })
+    }
+
+    pub fn has_table(&self, name: &str) -> bool {
+        self.0.tables.named(name).is_some()
+    }
+
+    /// Whether this job or upload has begun and not ended.
+    pub fn is_open(&self, job: JobId) -> bool {
+        self.0.jobs.is_open(job)
+    }
+
+    /// Whether this job or upload is known to have ended, so that the catalog accounts for its files.
+    pub fn has_ended(&self, job: JobId) -> bool {
+        self.0.jobs.outcome(job).is_some() || self.0.tables.made_by(job).is_some()
+    }
+}

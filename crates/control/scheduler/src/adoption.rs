@@ -1,0 +1,179 @@
+//! Keeping the runs that were sealed under earlier leaders.
+//!
+//! Task state is not in the replicated log, so a new leader learns it from the workers. Map and reduce tasks
+//! are fixed by the plan, so any attempt at one will do. Batches were the old leader's choice, and two old
+//! leaders may have chosen differently. Merged runs therefore wait as candidates until the schedule starts.
+//! A disjoint set of their batches is then kept, and all other runs are batched afresh. How to split a task was
+//! also the old leader's choice, and its fragments are not kept.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_types::{AttemptId, Coverage, Ranges, Sealed};
+
+use crate::execution::Execution;
+use crate::graph::{TaskGraph, TaskId, TaskState};
+use crate::workers::WorkerIdx;
+
+#[derive(Debug, Default)]
+pub struct Adoption {
+    /// The runs that were made from each batch, by its stage, its part of the previous level, and its coverage.
+    candidates: BTreeMap<(usize, u32, Coverage), Vec<Candidate>>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Candidate {
+    ranges: Ranges,
+    holder: WorkerIdx,
+    attempt: AttemptId,
+    run_bytes: u64,
+}
+
+/// What to do with sealed output that no running attempt accounts for.
+pub enum Verdict {
+    /// It is known already, or is part of the result, whose files are never dropped from here.
+    Ignore,
+    /// It is a merged run, and has been kept until the schedule starts.
+    Candidate,
+    Accept(TaskId),
+    Drop,
+}
+
+impl Adoption {
+    pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &Sealed) -> Verdict {
+        let graph = &execution.graph;
+        if sealed.fragment.is_some() {
+            return consider_fragment(graph, holder, sealed);
+        }
+        let task = identify(graph, sealed);
+        if task.is_some_and(|task| graph.accepted(task) == Some((holder, sealed.attempt))) {
+            return Verdict::Ignore;
+        }
+        let stage = usize::from(sealed.stage.0);
+        // This leader's own attempts count only while they run, since a cancelled one may have been deleted.
+        let is_from_earlier_term = graph.age_of(sealed.attempt).is_some_and(|age| age > 0);
+        let is_usable = is_from_earlier_term && execution.workers[holder].state.serves_runs();
+        let merge =
+            graph.stages().get(stage).filter(|it| is_usable && it.is_merge() && !execution.has_started);
+        let ranges = sealed.ranges;
+        if let Some(merge) = merge.filter(|it| ranges.start < ranges.end && ranges.end <= it.ranges) {
+            let run_bytes = sealed.stats.run_bytes.0;
+            let run = Candidate { ranges, holder, attempt: sealed.attempt, run_bytes };
+            let runs = self
+                .candidates
+                .entry((stage, ranges.start / merge.ranges_per_batch(), sealed.covers.clone()))
+                .or_default();
+            if runs.contains(&run) {
+                return Verdict::Ignore;
+            }
+            runs.push(run);
+            return Verdict::Candidate;
+        }
+        match task.filter(|&task| is_usable && graph.awaits_output(task)) {
+            Some(task) => Verdict::Accept(task),
+            None if graph.is_last(stage) => Verdict::Ignore,
+            None => Verdict::Drop,
+        }
+    }
+
+    /// The ranges and the holder of each of a stage's candidates.
+    pub fn merged_runs(&self, stage: usize) -> impl Iterator<Item = (Ranges, WorkerIdx)> + '_ {
+        let runs = self.candidates.iter().filter(move |(key, _)| key.0 == stage).flat_map(|(_, runs)| runs);
+        runs.map(|run| (run.ranges, run.holder))
+    }
+
+    pub fn forget_holder(&mut self, holder: WorkerIdx) {
+        self.candidates.values_mut().for_each(|runs| runs.retain(|run| run.holder != holder));
+    }
+
+    /// Keeps the batches with the most finished work first, as far as they are disjoint.
+    pub fn keep_disjoint_batches(&mut self, execution: &mut Execution) {
+        let mut candidates: Vec<_> = std::mem::take(&mut self.candidates).into_iter().collect();
+        candidates.sort_by_key(|((stage, _, covers), runs)| {
+            (*stage, Reverse(runs.len() * covers.count() as usize))
+        });
+        for ((stage, part, covers), runs) in candidates {
+            keep_batch(execution, stage, part, &covers, runs);
+        }
+    }
+}
+
+/// A fragment's report is only ever a repeat, or else too late.
+fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &Sealed) -> Verdict {
+    let mut fragments = graph.split_tasks().flat_map(|task| graph.fragments(task));
+    let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, sealed.attempt)));
+    if is_known || !sealed.files.is_empty() { Verdict::Ignore } else { Verdict::Drop }
+}
+
+/// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
+fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Coverage, runs: Vec<Candidate>) {
+    let inputs = unbatched_inputs(&execution.graph, stage, part, covers).filter(|_| !runs.is_empty());
+    let batch = inputs.map(|inputs| {
+        let group = execution.nearest_group(runs[0].holder, stage, part);
+        let graph = &mut execution.graph;
+        let first_input = inputs.first().expect("a batch has an input").index as usize;
+        let source_set = graph[stage].source_set_of(graph[stage - 1].records[first_input].holder);
+        let batch = graph[stage].add_batch(part, group as u32, source_set);
+        for input in inputs {
+            graph[input.stage].started.insert(input.index);
+            graph.join_batch(input, batch, graph[input.stage].metrics.mean_run_bytes());
+        }
+        graph[stage].batches[batch as usize].closed = true;
+        batch
+    });
+    let width = execution.graph[stage].width;
+    for run in runs {
+        let graph = &execution.graph;
+        let task = batch
+            .zip(graph[stage].part_named(run.ranges))
+            .map(|(batch, part)| TaskId::whole(stage, batch * width + part % width));
+        match task.filter(|&task| graph.state(task) != TaskState::Done).zip(graph.age_of(run.attempt)) {
+            Some((task, age)) => {
+                execution.mark_done(task, run.holder, run.attempt.serial, age);
+                execution.graph[stage].count_acceptance(task.index, run.run_bytes);
+            }
+            None => execution.drop_run(run.holder, run.attempt),
+        }
+    }
+}
+
+/// The task whose output this is, if it matches one exactly.
+fn identify(graph: &TaskGraph, sealed: &Sealed) -> Option<TaskId> {
+    let number = usize::from(sealed.stage.0);
+    let stage = graph.stages().get(number)?;
+    let part = stage.part_named(sealed.ranges)?;
+    let piece = sealed.covers.iter().next().filter(|&piece| piece < stage.pieces)?;
+    let task = match stage.is_map() {
+        true => TaskId::whole(number, piece),
+        false if stage.is_merge() => task_with_piece(graph, number, part, piece)?,
+        false => TaskId::whole(number, part),
+    };
+    let is_fixed = !stage.is_merge() || stage.batch_of(task.index).is_some_and(|batch| batch.closed);
+    (is_fixed && graph.covers(task) == sealed.covers).then_some(task)
+}
+
+/// The task of a stage whose run holds one part of a piece, if the piece has been batched that far.
+fn task_with_piece(graph: &TaskGraph, stage: usize, part: u32, piece: u32) -> Option<TaskId> {
+    if !graph[stage].is_merge() {
+        return graph[stage].tasks().contains(&piece).then_some(TaskId::whole(stage, piece));
+    }
+    let width = graph[stage].width;
+    let input = task_with_piece(graph, stage - 1, part / width, piece)?;
+    let batch = graph[stage - 1].reader_of(input.index)?;
+    Some(TaskId::whole(stage, batch * width + part % width))
+}
+
+/// The tasks of the previous stage that make up exactly this coverage, if none is in a batch yet.
+fn unbatched_inputs(
+    graph: &TaskGraph,
+    stage: usize,
+    part: u32,
+    covers: &Coverage,
+) -> Option<BTreeSet<TaskId>> {
+    let producers = &graph[stage - 1];
+    let inputs: BTreeSet<_> =
+        covers.iter().map(|piece| task_with_piece(graph, stage - 1, part, piece)).collect::<Option<_>>()?;
+    let pieces: u32 = inputs.iter().map(|input| producers.pieces_of(input.index)).sum();
+    let are_unbatched = inputs.iter().all(|input| producers.reader_of(input.index).is_none());
+    (are_unbatched && pieces > 0 && pieces == covers.count()).then_some(inputs)
+}

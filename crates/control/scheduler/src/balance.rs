@@ -1,0 +1,204 @@
+//! Load balancing: evening out the tasks between locality groups, and the bytes between workers.
+//!
+//! A worker that has run out of tasks may be assigned to another group, as a *remote worker*. It then reads
+//! its input over the network, at a cost to the group's members. So remote workers go only
+//! where they shorten the job, or where no member is left to run the tasks.
+
+use std::time::Duration;
+
+use tidewater_types::ByteCount;
+
+use crate::execution::Execution;
+use crate::graph::{Membership, TaskGraph, TaskId};
+use crate::workers::{WorkerIdx, Workers};
+
+/// Sending a split can cost its holder as much as mapping it. So a split is read remotely only if every
+/// holder has more than this many tasks left for each slot.
+const MIN_BACKLOG_FOR_REMOTE_MAP: f64 = 4.0;
+/// With less than this left, a column's own members start its last tasks about as soon as a remote worker.
+const MIN_BACKLOG_FOR_REMOTE_REDUCE: f64 = 0.5;
+/// A fast worker stops reducing when it has received this many times what the median worker will.
+const MAX_RECEIVED_OVER_MEDIAN: f64 = 1.35;
+/// While the median is below this, an uneven share costs nothing that is worth waiting for.
+const MIN_BYTES_TO_BALANCE: ByteCount = ByteCount::mib(8);
+
+#[derive(Debug, Default)]
+pub struct LoadBalancer {
+    /// The bytes that the median worker has received for each slot, as of the last tick.
+    median_received: u64,
+}
+
+/// A group that could use remote workers.
+struct OverloadedGroup {
+    stage: usize,
+    group: usize,
+    is_open: bool,
+}
+
+impl LoadBalancer {
+    /// Assigns idle workers to the overloaded groups of the first `open_stages` stages, and wakes every
+    /// idle worker that has something to do.
+    pub fn rebalance(&mut self, execution: &mut Execution, open_stages: usize, now: Duration) {
+        let mut overloaded = Vec::new();
+        for stage in 0..open_stages {
+            for group in 0..execution.graph[stage].groups.len() {
+                if needs_remote_workers(execution, stage, group, now) {
+                    let is_open = is_open_to_all(execution, stage, group, now);
+                    overloaded.push(OverloadedGroup { stage, group, is_open });
+                }
+            }
+        }
+        let workers = &execution.workers;
+        let is_free = |&worker: &WorkerIdx| workers[worker].idle && workers[worker].remote_group.is_none();
+        let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
+        while !free.is_empty()
+            && let Some(worst) = most_overloaded(&execution.graph, &overloaded)
+        {
+            if !Self::assign_remote_worker(execution, &overloaded[worst], &mut free, now) {
+                overloaded.swap_remove(worst);
+            }
+        }
+        wake_workers_with_tasks(execution, now);
+        self.median_received = median_received(&execution.workers);
+    }
+
+    /// Assigns one of the free workers to a group. Returns whether one could go.
+    fn assign_remote_worker(
+        execution: &mut Execution,
+        overloaded: &OverloadedGroup,
+        free: &mut Vec<WorkerIdx>,
+        now: Duration,
+    ) -> bool {
+        let &OverloadedGroup { stage, group, is_open } = overloaded;
+        let target = &execution.graph[stage].groups[group];
+        // Its members must serve whatever is read, so more remote workers would gain nothing.
+        let is_full = stage > 0 && !is_open && target.remote_slots >= target.slots;
+        if is_full
+            || target.ready <= target.remote_slots
+            || !needs_remote_workers(execution, stage, group, now)
+        {
+            return false;
+        }
+        let may_go = |worker| {
+            !execution.workers[worker].is_in(stage, group)
+                && (is_open || has_finished_stage(execution, worker, stage))
+        };
+        let Some(at) = free.iter().position(|&worker| may_go(worker)) else { return false };
+        let worker = free.swap_remove(at);
+        execution.assign_remote_group(worker, stage, group);
+        true
+    }
+
+    /// Whether one more range would put a worker too far above the median in bytes received.
+    pub fn has_received_enough(
+        &self,
+        execution: &Execution,
+        worker: WorkerIdx,
+        membership: Membership,
+    ) -> bool {
+        let worker = &execution.workers[worker];
+        let stage = &execution.graph[usize::from(membership.stage)];
+        let group = execution.graph.group(membership);
+        if stage.is_map() || group.running == 0 || self.median_received < MIN_BYTES_TO_BALANCE.0 {
+            return false;
+        }
+        let range_bytes = stage.input_bytes(stage.tasks_of(membership.group).start) as f64;
+        let median = self.median_received as f64 + range_bytes * (group.tasks_per_slot() + 1.0);
+        let own = worker.received.0 as f64 + range_bytes * (worker.attempts.len() + 1) as f64;
+        own / f64::from(worker.slots) > median * MAX_RECEIVED_OVER_MEDIAN
+    }
+}
+
+/// A task of the group that a worker has been assigned to help.
+///
+/// A worker that is helping a column already has connections to it, so it stays until that column has no
+/// tasks left. Each remote read of a split has its own cost, so in the map the need is checked every time,
+/// as it is after a reduce-side merge.
+pub fn take_remote_task(
+    execution: &mut Execution,
+    worker: WorkerIdx,
+    open_stages: usize,
+    now: Duration,
+) -> Option<TaskId> {
+    let (stage, group) = execution.workers[worker].remote_group?;
+    execution.clear_remote_group(worker);
+    let stays = match stage {
+        0 => needs_remote_workers(execution, stage, group, now),
+        _ if execution.graph.stays_with_owners(stage) => {
+            stage < open_stages && needs_remote_workers(execution, stage, group, now)
+        }
+        _ => stage < open_stages && !is_throttled(execution, stage, group),
+    };
+    let index = stays.then(|| execution.graph[stage].pop_any(group))??;
+    execution.assign_remote_group(worker, stage, group);
+    Some(TaskId::whole(stage, index))
+}
+
+/// Whether a column is limited to a third of its slots, because a member is recomputing a map task.
+/// A worker serves its readers before it runs its own task, so they could starve a task that another
+/// column is waiting for.
+pub fn is_throttled(execution: &Execution, stage: usize, group: usize) -> bool {
+    let stage = &execution.graph[stage];
+    let column = &stage.groups[group];
+    !(stage.is_map() || stage.is_merge())
+        && execution.attempts().next().is_some_and(|(task, ..)| task.stage == 0)
+        && 3 * column.running > column.slots
+        && column.workers().any(|worker| execution.workers[worker].runs_stage(0))
+}
+
+fn most_overloaded(graph: &TaskGraph, groups: &[OverloadedGroup]) -> Option<usize> {
+    let backlog = |at: usize| graph[groups[at].stage].groups[groups[at].group].tasks_per_slot();
+    (0..groups.len()).max_by(|&a, &b| backlog(a).total_cmp(&backlog(b)))
+}
+
+fn wake_workers_with_tasks(execution: &mut Execution, now: Duration) {
+    for index in execution.workers.all() {
+        let worker = &execution.workers[index];
+        let is_assigned = worker.remote_group.is_some() || !worker.pinned.is_empty();
+        let has_ready_tasks = |&membership: &Membership| execution.graph.group(membership).ready > 0;
+        if worker.idle && (is_assigned || worker.memberships.iter().any(has_ready_tasks)) {
+            execution.wake(index, now);
+        }
+    }
+}
+
+/// Whether a worker's own columns have no task left to start, not even one that is blocked now.
+fn has_finished_stage(execution: &Execution, worker: WorkerIdx, stage: usize) -> bool {
+    let tasks = &execution.graph[stage];
+    let is_finished =
+        |group: usize| tasks.batches.get(group).is_none_or(|it| it.wanted <= tasks.groups[group].running);
+    execution.workers[worker].memberships_in(stage).all(|membership| is_finished(membership.group as usize))
+}
+
+fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
+    let tasks = &execution.graph[stage];
+    let target = &tasks.groups[group];
+    if target.ready == 0 || is_throttled(execution, stage, group) {
+        return false;
+    }
+    let is_behind = |worker| {
+        !execution.workers[worker].is_usable() || execution.backlog(worker, 0) > MIN_BACKLOG_FOR_REMOTE_MAP
+    };
+    let is_overloaded = match tasks.is_map() {
+        true => target.workers().all(is_behind),
+        false => !tasks.is_merge() && target.tasks_per_slot() > MIN_BACKLOG_FOR_REMOTE_REDUCE,
+    };
+    (is_overloaded && !execution.graph.stays_with_owners(stage))
+        || is_open_to_all(execution, stage, group, now)
+}
+
+/// Whether no member is present, or the members are no closer to the input than other workers.
+fn is_open_to_all(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
+    let timeout = execution.absence_timeout();
+    execution.graph.has_left_its_owner(stage, group)
+        || execution.graph[stage].groups[group]
+            .workers()
+            .all(|worker| execution.workers[worker].is_absent(now, timeout))
+}
+
+fn median_received(workers: &Workers) -> u64 {
+    let per_slot = |worker| workers[worker].received.0 / u64::from(workers[worker].slots);
+    let mut shares: Vec<u64> = workers.usable().map(per_slot).collect();
+    let middle = shares.len() / 2;
+    if shares.is_empty() { 0 } else { *shares.select_nth_unstable(middle).1 }
+}

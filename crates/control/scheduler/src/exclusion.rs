@@ -1,0 +1,208 @@
+//! The evidence against workers that are alive, and which of them to exclude for it.
+//!
+//! Overload must exclude nobody, so waiting is never evidence, and any success outweighs earlier failures.
+//!
+//! - A worker whose own attempts fail or stall three times in a row gets no tasks. Its runs are still read.
+//! - A failure to reach a peer counts against the link. Once it is confirmed, the end with more broken links is
+//!   excluded, so that the workers that remain can all reach each other. Runs are given up only if they are what
+//!   could not be reached.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_types::ExcludedWorkerReport;
+
+use crate::workers::{Worker, WorkerIdx, WorkerState, Workers};
+
+const MAX_FAILURES: usize = 3;
+const LINK_FAILURE_WINDOW: Duration = Duration::from_secs(120);
+/// Refused or broken connections count only after this long. If the peer is dead, that is declared sooner.
+const LINK_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// Excluding a source suspends its readers, which may be about to report other unresponsive peers.
+const LINK_TIMEOUT_BATCHING: Duration = Duration::from_secs(1);
+/// Doubled each time that the same worker is excluded.
+const MIN_EXCLUSION: Duration = Duration::from_secs(60);
+/// Finding that a link is still broken costs the whole job another timeout, so that is seldom tried.
+const MIN_EXCLUSION_AFTER_LINK_TIMEOUT: Duration = Duration::from_secs(600);
+/// A report goes into the replicated log, so it lists only this many exclusions, with reasons this long.
+const MAX_REPORTED_EXCLUSIONS: usize = 64;
+const MAX_REASON_BYTES: usize = 512;
+
+/// A decision to do without a worker for a while.
+#[derive(Debug)]
+pub struct Exclusion {
+    pub worker: WorkerIdx,
+    pub state: WorkerState,
+    pub reason: String,
+    pub evidence: Evidence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// Overload can cause these too, so they never exclude more than half of the workers.
+    RepeatedFailures,
+    /// A peer answered no ping.
+    LinkTimeout,
+    /// Another worker ran a task that this one said it could not.
+    Unfit,
+}
+
+#[derive(Debug)]
+pub struct LinkFailure {
+    /// The worker whose attempt failed.
+    pub caller: WorkerIdx,
+    pub peer: WorkerIdx,
+    pub at: Duration,
+    pub is_timeout: bool,
+    pub error: String,
+}
+
+#[derive(Debug, Default)]
+pub struct ExclusionTracker {
+    /// For each worker, when its attempts have failed since its last success.
+    streaks: BTreeMap<WorkerIdx, Vec<Duration>>,
+    /// Oldest first. They are kept when one end is excluded, or one worker with many broken links could have
+    /// all its peers excluded in turn.
+    link_failures: Vec<LinkFailure>,
+    /// How often each worker has been excluded.
+    counts: BTreeMap<WorkerIdx, u32>,
+    /// The exclusions that are in force, with when each ends.
+    current: BTreeMap<WorkerIdx, (Duration, ExcludedWorkerReport)>,
+    history: Vec<ExcludedWorkerReport>,
+}
+
+impl LinkFailure {
+    fn has_end(&self, worker: WorkerIdx) -> bool {
+        self.caller == worker || self.peer == worker
+    }
+
+    /// Whether the job still uses the link.
+    fn is_open(&self, workers: &Workers) -> bool {
+        workers[self.caller].state.keeps_attempts() && workers[self.peer].state.serves_runs()
+    }
+}
+
+impl ExclusionTracker {
+    /// An attempt has failed or stalled on its own worker. Attempts that overlap count once, because one
+    /// incident fails them all.
+    pub fn record_failure(
+        &mut self,
+        worker: WorkerIdx,
+        started: Duration,
+        error: &str,
+        now: Duration,
+    ) -> Option<Exclusion> {
+        let streak = self.streaks.entry(worker).or_default();
+        if streak.last().is_none_or(|&last| started >= last) {
+            streak.push(now);
+        }
+        (streak.len() >= MAX_FAILURES).then(|| Exclusion {
+            worker,
+            state: WorkerState::Excluded,
+            reason: format!("{} attempts in a row failed on it, the last because {error}", streak.len()),
+            evidence: Evidence::RepeatedFailures,
+        })
+    }
+
+    pub fn record_link_failure(&mut self, failure: LinkFailure) {
+        self.link_failures.push(failure);
+    }
+
+    /// An attempt that began at `started` has succeeded, and has read from or written to the `reached` peers.
+    /// A link may be broken in one direction, so only its caller can show that it works.
+    pub fn record_success(
+        &mut self,
+        worker: WorkerIdx,
+        started: Duration,
+        reached: impl Fn(WorkerIdx) -> bool,
+    ) {
+        self.streaks.remove(&worker);
+        self.link_failures.retain(|it| !(it.caller == worker && it.at <= started && reached(it.peer)));
+    }
+
+    /// The worker to exclude for the oldest link failure that is confirmed, if there is one.
+    pub fn review_links(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
+        self.link_failures.retain(|failure| now < failure.at + LINK_FAILURE_WINDOW);
+        let mut broken_links = BTreeMap::<WorkerIdx, BTreeSet<WorkerIdx>>::new();
+        let mut open_failures = BTreeMap::<WorkerIdx, usize>::new();
+        for failure in &self.link_failures {
+            for (end, other_end) in [(failure.caller, failure.peer), (failure.peer, failure.caller)] {
+                broken_links.entry(end).or_default().insert(other_end);
+                *open_failures.entry(end).or_default() += usize::from(failure.is_open(workers));
+            }
+        }
+        let open = || self.link_failures.iter().filter(|failure| failure.is_open(workers));
+        let (failure, worker) = open().find_map(|failure| {
+            let ends = [failure.caller, failure.peer];
+            let worse_end = ends.into_iter().max_by_key(|end| broken_links[end].len())?;
+            let is_confirmed = match failure.is_timeout {
+                true => now >= failure.at + LINK_TIMEOUT_BATCHING,
+                false => {
+                    now >= failure.at + LINK_GRACE_PERIOD
+                        && open_failures[&worse_end] >= MAX_FAILURES
+                        && has_room_for_exclusion(workers)
+                }
+            };
+            (is_confirmed && workers.any_usable_besides(worse_end)).then_some((failure, worse_end))
+        })?;
+        let is_source = open().any(|failure| failure.peer == worker);
+        let links = broken_links[&worker].len();
+        Some(Exclusion {
+            worker,
+            state: if is_source { WorkerState::Unreachable } else { WorkerState::Excluded },
+            reason: format!(
+                "{links} of its links failed, and on {}: {}",
+                workers[failure.caller].id, failure.error
+            ),
+            evidence: if failure.is_timeout { Evidence::LinkTimeout } else { Evidence::RepeatedFailures },
+        })
+    }
+
+    /// `age` is that of the schedule.
+    pub fn begin(&mut self, workers: &Workers, exclusion: Exclusion, age: Duration, now: Duration) {
+        let Exclusion { worker, state, mut reason, evidence } = exclusion;
+        let base =
+            if evidence == Evidence::LinkTimeout { MIN_EXCLUSION_AFTER_LINK_TIMEOUT } else { MIN_EXCLUSION };
+        let count = self.counts.entry(worker).or_default();
+        let until = now + base * (1 << (*count).min(16));
+        reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+        let id = workers[worker].id.to_string();
+        let report = ExcludedWorkerReport {
+            id,
+            reason,
+            are_runs_recomputed: !state.serves_runs(),
+            at_s: age.as_secs_f64(),
+        };
+        if self.history.len() < MAX_REPORTED_EXCLUSIONS {
+            self.history.push(report.clone());
+        }
+        *count += 1;
+        self.current.insert(worker, (until, report));
+    }
+
+    /// Gives a worker that has died, or whose exclusion is over, a clean record.
+    pub fn forget(&mut self, worker: WorkerIdx) {
+        self.current.remove(&worker);
+        self.streaks.remove(&worker);
+        self.link_failures.retain(|failure| !failure.has_end(worker));
+    }
+
+    pub fn is_excluded(&self, worker: WorkerIdx) -> bool {
+        self.current.contains_key(&worker)
+    }
+
+    /// The exclusions that are in force, with when each ends.
+    pub fn current(&self) -> impl Iterator<Item = (WorkerIdx, Duration, &ExcludedWorkerReport)> {
+        self.current.iter().map(|(&worker, (until, report))| (worker, *until, report))
+    }
+
+    pub fn history(&self) -> &[ExcludedWorkerReport] {
+        &self.history
+    }
+}
+
+/// When many workers fail, the cause is not in each of them.
+pub fn has_room_for_exclusion(workers: &Workers) -> bool {
+    let is_candidate = |worker: &&Worker| worker.state.holds_replicas() && worker.normal_state.takes_tasks();
+    2 * workers.usable().count().saturating_sub(1) >= workers.iter().filter(is_candidate).count()
+}

@@ -1,0 +1,261 @@
+//! Tasks that have been split, and their fragments.
+//!
+//! A split task keeps its place in its batch and in its reader's. It is done when its *output fragments* are,
+//! and its readers then get their runs in place of one. A split is never undone, and a lost fragment is
+//! recomputed exactly as it was.
+//!
+//! | Step   | In a merge stage       | In a reduce stage                      |
+//! |--------|------------------------|----------------------------------------|
+//! | first  | merges some inputs     | repartitions some inputs               |
+//! | second | none                   | reduces some buckets of the first step |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_types::{Coverage, Fragment, Partitioning};
+
+use super::{TaskGraph, TaskId, TaskRecord, TaskState};
+
+#[derive(Debug, Default)]
+pub struct SplitTasks {
+    /// By the id of the whole task.
+    tasks: BTreeMap<TaskId, SplitTask>,
+    ready: BTreeSet<TaskId>,
+}
+
+/// A run of the previous stage: its task's index, and its fragment's number.
+pub type InputId = (u32, u16);
+
+/// How a task is to be split.
+#[derive(Debug)]
+pub struct SplitPlan {
+    /// All that the task reads. The split tasks of one batch share this list.
+    pub inputs: Arc<[InputId]>,
+    /// For each fragment of the first step: its positions in `inputs`, and about how many bytes it reads.
+    pub first_step: Vec<(Range<u32>, u64)>,
+    /// Present in a reduce stage.
+    pub second_step: Option<SecondStep>,
+}
+
+/// Its fragments are made once the first step has shown how much data they have.
+#[derive(Clone, Copy, Debug)]
+pub struct SecondStep {
+    pub partitioning: Partitioning,
+    pub fragment_bytes: u64,
+    pub max_fragments: u32,
+}
+
+#[derive(Debug)]
+struct SplitTask {
+    inputs: Arc<[InputId]>,
+    second_step: Option<SecondStep>,
+    /// The first step's, and then the second's. A fragment's number is its position plus one.
+    fragments: Vec<FragmentRecord>,
+    first_step_len: usize,
+    /// For each step, its fragments that are not done.
+    missing: [usize; 2],
+}
+
+#[derive(Debug)]
+pub struct FragmentRecord {
+    pub record: TaskRecord,
+    /// Its positions in the task's inputs, or in the second step its buckets.
+    span: Range<u32>,
+    pub input_bytes: u64,
+    pub was_started: bool,
+    /// Known from its first acceptance on.
+    run_bytes: Option<u64>,
+}
+
+impl FragmentRecord {
+    fn new((span, input_bytes): (Range<u32>, u64)) -> Self {
+        Self { record: TaskRecord::BLOCKED, span, input_bytes, was_started: false, run_bytes: None }
+    }
+}
+
+impl SplitTask {
+    fn is_second_step(&self, fragment: TaskId) -> bool {
+        usize::from(fragment.fragment) > self.first_step_len
+    }
+
+    /// The positions of the output fragments. A reduce task has none until its first step is done.
+    fn outputs(&self) -> Range<usize> {
+        self.second_step.map_or(0, |_| self.first_step_len)..self.fragments.len()
+    }
+
+    /// None unless all these fragments have been accepted.
+    fn run_bytes(&self, positions: Range<usize>) -> Option<u64> {
+        self.fragments[positions].iter().try_fold(0, |sum: u64, it| Some(sum.saturating_add(it.run_bytes?)))
+    }
+
+    fn add_second_step(&mut self, step: SecondStep, bytes: u64) {
+        let buckets = step.partitioning.buckets;
+        let count =
+            bytes.div_ceil(step.fragment_bytes).clamp(1, step.max_fragments.min(buckets).into()) as u32;
+        let spans = (0..count).map(|at| at * buckets / count..(at + 1) * buckets / count);
+        self.fragments.extend(spans.map(|span| FragmentRecord::new((span, bytes / u64::from(count)))));
+        self.missing[1] = count as usize;
+    }
+}
+
+fn ids(task: TaskId, positions: Range<usize>) -> impl Iterator<Item = TaskId> {
+    positions.map(move |position| TaskId { fragment: position as u16 + 1, ..task })
+}
+
+impl TaskGraph {
+    pub fn split(&mut self, task: TaskId, SplitPlan { inputs, first_step, second_step }: SplitPlan) {
+        let fragments: Vec<_> = first_step.into_iter().map(FragmentRecord::new).collect();
+        let first_step_len = fragments.len();
+        let split =
+            SplitTask { inputs, second_step, fragments, first_step_len, missing: [first_step_len, 0] };
+        assert!(self.splits.tasks.insert(task, split).is_none(), "a task is split at most once");
+        self.set_state(task, TaskState::Split);
+    }
+
+    /// Whether this is a whole task that has been split.
+    pub fn is_split(&self, task: TaskId) -> bool {
+        self.splits.tasks.contains_key(&task)
+    }
+
+    pub fn split_tasks(&self) -> impl Iterator<Item = TaskId> + '_ {
+        self.splits.tasks.keys().copied()
+    }
+
+    /// The list of inputs that another split task of the same batch has.
+    pub fn shared_inputs(&self, task: TaskId) -> Option<Arc<[InputId]>> {
+        let batch = self[task.stage].tasks_of(self[task.stage].batch_number(task.index));
+        let ids = TaskId::whole(task.stage, batch.start)..TaskId::whole(task.stage, batch.end);
+        self.splits.tasks.range(ids).next().map(|(_, split)| split.inputs.clone())
+    }
+
+    /// Those of the earliest stage come first.
+    pub fn ready_fragments(&self) -> &BTreeSet<TaskId> {
+        &self.splits.ready
+    }
+
+    /// A task's fragments, if it has been split.
+    pub fn fragments(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
+        ids(task, 0..self.splits.tasks.get(&task).map_or(0, |split| split.fragments.len()))
+    }
+
+    /// What reads the inputs of a whole task: the task itself, or its first step.
+    pub fn first_step(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
+        let split = self.splits.tasks.get(&task);
+        ids(task, 0..split.map_or(0, |it| it.first_step_len)).chain(split.is_none().then_some(task))
+    }
+
+    /// What makes a task's output: the task itself, or its output fragments.
+    pub fn outputs(&self, task: TaskId) -> impl Iterator<Item = TaskId> + use<> {
+        let split = self.splits.tasks.get(&task);
+        ids(task, split.map_or(0..0, SplitTask::outputs)).chain(split.is_none().then_some(task))
+    }
+
+    /// Whether it reads the first step's runs, and not those of the previous stage.
+    pub fn is_second_step(&self, task: TaskId) -> bool {
+        task.is_fragment() && self.split_of(task).is_second_step(task)
+    }
+
+    /// Whether its run is only for the second step of its own task.
+    pub fn is_repartition(&self, task: TaskId) -> bool {
+        task.is_fragment() && !self[task.stage].is_merge() && !self.is_second_step(task)
+    }
+
+    pub fn is_first_step_done(&self, task: TaskId) -> bool {
+        self.split_of(task).missing[0] == 0
+    }
+
+    /// The size of a split task's output, if all its output fragments are done.
+    pub fn completed_bytes(&self, task: TaskId) -> Option<u64> {
+        let split = self.split_of(task);
+        let is_complete = split.missing[usize::from(split.second_step.is_some())] == 0;
+        (is_complete && !split.outputs().is_empty()).then(|| split.run_bytes(split.outputs()))?
+    }
+
+    /// What a worker is told about a fragment.
+    pub fn describe_fragment(&self, task: TaskId) -> Option<Fragment> {
+        let split = task.is_fragment().then(|| self.split_of(task))?;
+        Some(match split.second_step {
+            None => Fragment::Merge,
+            Some(step) if split.is_second_step(task) => {
+                Fragment::Reduce(step.partitioning, self.fragment(task).span.clone())
+            }
+            Some(step) => Fragment::Repartition(step.partitioning),
+        })
+    }
+
+    /// Notes the size of a fragment's run, and returns whether this is its first acceptance. The last fragment
+    /// of a step to be accepted makes the second step, or counts as the whole task's acceptance.
+    pub fn count_fragment_acceptance(&mut self, task: TaskId, run_bytes: u64) -> bool {
+        if self.fragment(task).run_bytes.is_some() {
+            return false;
+        }
+        self.fragment_mut(task).run_bytes = Some(run_bytes);
+        let is_repartition = self.is_repartition(task);
+        let split = self.split_mut(task);
+        match split.second_step.filter(|_| is_repartition) {
+            Some(step) => {
+                if let Some(bytes) = split.run_bytes(0..split.first_step_len) {
+                    split.add_second_step(step, bytes);
+                }
+            }
+            None => {
+                if let Some(bytes) = split.run_bytes(split.outputs()) {
+                    self[task.stage].count_acceptance(task.index, bytes);
+                }
+            }
+        }
+        true
+    }
+
+    pub fn fragment(&self, task: TaskId) -> &FragmentRecord {
+        &self.split_of(task).fragments[usize::from(task.fragment - 1)]
+    }
+
+    /// Its state may change only by [`TaskGraph::set_state`].
+    pub fn fragment_mut(&mut self, task: TaskId) -> &mut FragmentRecord {
+        &mut self.split_mut(task).fragments[usize::from(task.fragment - 1)]
+    }
+
+    pub(super) fn set_fragment_state(&mut self, task: TaskId, new: TaskState) {
+        let old = std::mem::replace(&mut self.fragment_mut(task).record.state, new);
+        let split = self.split_mut(task);
+        let missing = &mut split.missing[usize::from(split.is_second_step(task))];
+        *missing = *missing + usize::from(old == TaskState::Done) - usize::from(new == TaskState::Done);
+        match new {
+            TaskState::Ready => self.splits.ready.insert(task),
+            _ => self.splits.ready.remove(&task),
+        };
+    }
+
+    /// The tasks that a fragment reads. Some may have been split since it was made.
+    pub(super) fn fragment_inputs(&self, task: TaskId) -> Vec<TaskId> {
+        if self.is_second_step(task) {
+            return self.first_step(task.parent()).collect();
+        }
+        let Range { start, end } = self.fragment(task).span;
+        let inputs = &self.split_of(task).inputs[start as usize..end as usize];
+        inputs.iter().map(|&(index, fragment)| TaskId { stage: task.stage - 1, index, fragment }).collect()
+    }
+
+    /// What a fragment of the first step reads.
+    pub(super) fn first_step_covers(&self, task: TaskId) -> Coverage {
+        let output_coverage = |input: TaskId| match self.describe_fragment(input) {
+            Some(Fragment::Reduce(partitioning, buckets)) => {
+                Coverage::partial(input.index, partitioning, buckets)
+            }
+            _ if self[input.stage].is_merge() => self.covers(input),
+            _ => Coverage::one(input.index),
+        };
+        let inputs: Vec<Coverage> = self.fragment_inputs(task).into_iter().map(output_coverage).collect();
+        Coverage::disjoint_union(&inputs).expect("a batch's inputs are disjoint")
+    }
+
+    fn split_of(&self, task: TaskId) -> &SplitTask {
+        &self.splits.tasks[&task.parent()]
+    }
+
+    fn split_mut(&mut self, task: TaskId) -> &mut SplitTask {
+        self.splits.tasks.get_mut(&task.parent()).expect("a split is never undone")
+    }
+}

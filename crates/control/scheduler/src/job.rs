@@ -1,0 +1,53 @@
+//! What stays the same for as long as one leader runs a job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_types::{ByteCount, JobId, JobPlan, Splits};
+
+use crate::graph::{TaskGraph, TaskId};
+
+/// A job gets this long, plus the time for each worker to group its share of the input at this rate.
+const MIN_JOB_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+
+#[derive(Debug)]
+pub struct Job {
+    pub id: JobId,
+    pub plan: Arc<JobPlan>,
+    pub splits: Splits,
+    pub input_size: ByteCount,
+    pub created: Duration,
+    pub timeout: Duration,
+}
+
+impl Job {
+    pub fn new(id: JobId, plan: Arc<JobPlan>, workers: usize, now: Duration) -> Self {
+        let input_size = plan.input.size();
+        let bytes_per_worker = input_size.0 / workers.max(1) as u64;
+        let work = bytes_per_worker.saturating_mul(plan.grouping_sets.max(1).into());
+        let timeout = MIN_JOB_TIMEOUT + time_for(work, MIN_BYTES_PER_SECOND);
+        Self { id, splits: Splits::of(&plan.input), plan, input_size, created: now, timeout }
+    }
+
+    pub fn split_bytes(&self, split: u32) -> u64 {
+        let slices = self.splits.get(&self.plan.input, split);
+        slices.iter().map(|slice| slice.bytes.end.saturating_sub(slice.bytes.start)).sum()
+    }
+
+    /// What to call a task in a message.
+    pub fn describe(&self, graph: &TaskGraph, task: TaskId) -> String {
+        let stage = &graph[task.stage];
+        let slices = stage.is_map().then(|| self.splits.get(&self.plan.input, task.index));
+        let subject = match slices.iter().flatten().next() {
+            Some(slice) => self.plan.input.files.get(slice.file).name(),
+            None => stage.ranges_of(task.index).to_string(),
+        };
+        format!("the {} task for {subject}", self.plan.stage_name(stage.kind))
+    }
+}
+
+/// The result is capped at some years, so that no size in a plan or a report can overflow a sum of times.
+pub fn time_for(bytes: u64, bytes_per_second: u64) -> Duration {
+    Duration::from_secs((bytes / bytes_per_second).min(1 << 28))
+}

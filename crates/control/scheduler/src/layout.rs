@@ -1,0 +1,225 @@
+//! Forming the locality groups: for the map by where the input is stored, and then the grid's rows and columns.
+//!
+//! An exchange starts with one *team* of all the workers. Each level cuts every team into rows of about
+//! `fan_in` workers, and gives each of its parts to one member of each row. The members for one part, one
+//! from each row, are a team of the next level. The teams that are left at the end are the columns.
+//!
+//! Every exchange starts from the same order of workers, so exchanges of one shape share their connections.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_types::{FileId, InputFile, Location, WorkerId};
+
+use crate::adoption::Adoption;
+use crate::compact::{TaskQueue, mix};
+use crate::execution::Execution;
+use crate::graph::{LocalityGroup, MemberQueue, Membership, QueueKind, TaskState};
+use crate::job::Job;
+use crate::workers::WorkerIdx;
+
+#[derive(Debug, Default)]
+pub struct Layout {
+    /// The map stage's group for each set of replica holders. With no holders, every worker is a member.
+    map_groups: BTreeMap<Vec<WorkerIdx>, u32>,
+    /// Each file's index in `split_groups`, sorted. It is built when a file first moves, which is rare.
+    spans: Vec<(FileId, u32)>,
+    /// The files that moved before the groups were formed, with their new holders.
+    early_moves: BTreeMap<FileId, Vec<WorkerId>>,
+}
+
+#[derive(Clone, Copy)]
+struct TeamMember {
+    worker: Option<WorkerIdx>,
+    /// The group of the previous stage, and the slice that this member owns there.
+    from: Option<(usize, usize)>,
+}
+
+impl Layout {
+    /// Forms every stage's groups from the workers that are usable now.
+    pub fn form_groups(&mut self, job: &Job, execution: &mut Execution, adoption: &Adoption, now: Duration) {
+        for (split, file) in job.splits.starts(&job.plan.input) {
+            let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
+            execution.graph[0].split_groups.push((split, group));
+        }
+        execution.graph[0].split_groups.shrink_to_fit();
+        execution.graph[0].groups.shrink_to_fit();
+
+        let mut order: Vec<WorkerIdx> = execution.workers.usable().collect();
+        // Without this, small jobs and the roots of trees would all go to the same few workers.
+        let rotation = mix(job.id.0) as usize % order.len().max(1);
+        order.rotate_left(rotation);
+        let everyone: Vec<_> =
+            order.iter().map(|&worker| TeamMember { worker: Some(worker), from: None }).collect();
+        let mut teams = Vec::new();
+        for stage in 1..execution.graph.stage_count() {
+            if !execution.graph[stage - 1].is_merge() {
+                teams = vec![everyone.clone()];
+            }
+            execution.graph.restore_parts(stage, adoption.merged_runs(stage).map(|(ranges, _)| ranges));
+            teams = form_stage_groups(execution, adoption, stage, &teams);
+        }
+        order.iter().for_each(|&worker| self.add_worker(execution, worker));
+        for (file, holders) in std::mem::take(&mut self.early_moves) {
+            self.reassign_splits(job, execution, file, &holders, now);
+        }
+    }
+
+    /// Puts a worker into the smallest row and column of each exchange in which it has none yet.
+    pub fn add_worker(&self, execution: &mut Execution, worker: WorkerIdx) {
+        if let Some(&anywhere) = self.map_groups.get(&Vec::new()) {
+            join_group(execution, worker, 0, anywhere as usize);
+        }
+        for stage in 1..execution.graph.stage_count() {
+            let is_inner_level = execution.graph[stage].is_merge() && execution.graph[stage - 1].is_merge();
+            if !is_inner_level && execution.workers[worker].memberships_in(stage).next().is_none() {
+                let groups = &execution.graph[stage].groups;
+                let smallest = (0..groups.len()).min_by_key(|&group| groups[group].slots);
+                smallest.into_iter().for_each(|group| join_group(execution, worker, stage, group));
+            }
+        }
+    }
+
+    pub fn file_moved(
+        &mut self,
+        job: &Job,
+        execution: &mut Execution,
+        file: FileId,
+        holders: &[WorkerId],
+        now: Duration,
+    ) {
+        if execution.has_started {
+            self.reassign_splits(job, execution, file, holders, now);
+        } else {
+            self.early_moves.insert(file, holders.to_vec());
+        }
+    }
+
+    /// Gives a file's splits to the group of its new holders.
+    fn reassign_splits(
+        &mut self,
+        job: &Job,
+        execution: &mut Execution,
+        file: FileId,
+        holders: &[WorkerId],
+        now: Duration,
+    ) {
+        let Some(span) = self.span_of(job, file) else { return };
+        let group = self.map_group(execution, holders, now);
+        let map = &mut execution.graph[0];
+        let end = map.split_groups.get(span + 1).map_or(map.tasks().end, |next| next.0);
+        let splits = map.split_groups[span].0..end;
+        let ready: Vec<u32> = splits.filter(|&split| map.state(split) == TaskState::Ready).collect();
+        // The change of state moves each task from the old group's count of ready tasks to the new one's.
+        ready.iter().for_each(|&split| map.set_state(split, TaskState::Blocked));
+        map.split_groups[span].1 = group;
+        for split in ready {
+            map.set_state(split, TaskState::Ready);
+            let kind =
+                if map.ever_accepted.contains(split) { QueueKind::Recovery } else { QueueKind::Shared };
+            map.groups[group as usize].queue(kind).push(split);
+        }
+    }
+
+    fn span_of(&mut self, job: &Job, file: FileId) -> Option<usize> {
+        if self.spans.is_empty() {
+            let starts = (0..).zip(job.splits.starts(&job.plan.input));
+            let stored = starts.filter_map(|(span, (_, file))| match file?.location {
+                Location::Stored { id, .. } => Some((id, span)),
+                Location::Path { .. } | Location::Object { .. } => None,
+            });
+            self.spans = stored.collect();
+            self.spans.sort_unstable();
+        }
+        let found = self.spans.binary_search_by_key(&file, |&(id, _)| id).ok()?;
+        Some(self.spans[found].1 as usize)
+    }
+
+    fn map_group(&mut self, execution: &mut Execution, holders: &[WorkerId], now: Duration) -> u32 {
+        let mut holders: Vec<WorkerIdx> =
+            holders.iter().filter_map(|&id| execution.workers.find_or_add(id, now)).collect();
+        holders.sort_unstable();
+        holders.dedup();
+        if let Some(&group) = self.map_groups.get(&holders) {
+            return group;
+        }
+        let group = execution.graph[0].groups.len();
+        execution.graph[0].groups.push(LocalityGroup::default());
+        let members = if holders.is_empty() { execution.workers.usable().collect() } else { holders.clone() };
+        members.into_iter().for_each(|worker| join_group(execution, worker, 0, group));
+        self.map_groups.insert(holders, group as u32);
+        group as u32
+    }
+}
+
+/// Divides each map group's splits among its members in contiguous spans, so that a worker reads on
+/// through one file.
+pub fn distribute_splits(job: &Job, execution: &mut Execution) {
+    let Execution { graph, workers, .. } = execution;
+    for (number, group) in graph[0].groups.iter_mut().enumerate() {
+        let mut members: Vec<_> =
+            group.members.iter_mut().filter(|it| workers[it.worker].is_usable()).collect();
+        let rotation = mix(job.id.0 ^ number as u64) as usize % members.len().max(1);
+        members.rotate_left(rotation);
+        while let Some(member) = members.pop() {
+            member.queue = group.shared.split_off(group.shared.len() / (members.len() as u32 + 1));
+        }
+        // This frees the memory of the queue that held them all.
+        group.shared = group.shared.split_off(u32::MAX);
+    }
+}
+
+/// Forms a stage's groups from one team for each part of the previous level, and returns the teams for its
+/// own parts.
+fn form_stage_groups(
+    execution: &mut Execution,
+    adoption: &Adoption,
+    stage: usize,
+    teams: &[Vec<TeamMember>],
+) -> Vec<Vec<TeamMember>> {
+    let is_merge = execution.graph[stage].is_merge();
+    let width = if is_merge { execution.graph[stage].width as usize } else { 0 };
+    let mut next_teams = vec![Vec::new(); teams.len() * width];
+    for (part, team) in teams.iter().enumerate() {
+        let rows = execution.graph[stage].rows_for(team.len());
+        for row in 0..rows {
+            let group = execution.graph[stage].groups.len();
+            let open_batches = vec![(!is_merge).then_some(part as u32); execution.graph[stage].source_sets()];
+            execution.graph[stage].groups.push(LocalityGroup {
+                part: part as u32,
+                open_batches,
+                ..LocalityGroup::default()
+            });
+            for member in &team[row * team.len() / rows..(row + 1) * team.len() / rows] {
+                member.worker.into_iter().for_each(|worker| join_group(execution, worker, stage, group));
+                if let Some((previous, slice)) = member.from {
+                    execution.graph[stage - 1].groups[previous].next_groups[slice] = group as u32;
+                }
+            }
+            let owners =
+                is_merge.then(|| execution.graph[stage].owners_in(group, adoption.merged_runs(stage)));
+            let formed = &mut execution.graph[stage].groups[group];
+            formed.owners = owners.unwrap_or_default();
+            formed.next_groups = vec![0; width];
+            for (slice, &owner) in formed.owners.iter().enumerate() {
+                let worker = formed.members.get(owner as usize).map(|member| member.worker);
+                next_teams[part * width + slice].push(TeamMember { worker, from: Some((group, slice)) });
+            }
+        }
+    }
+    next_teams
+}
+
+fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: usize) {
+    let worker = &mut execution.workers[index];
+    if worker.is_in(stage, group) {
+        return;
+    }
+    let joined = &mut execution.graph[stage].groups[group];
+    let membership =
+        Membership { stage: stage as u8, group: group as u32, member: joined.members.len() as u32 };
+    let position = worker.memberships.partition_point(|other| other.stage <= membership.stage);
+    worker.memberships.insert(position, membership);
+    joined.members.push(MemberQueue { worker: index, queue: TaskQueue::default() });
+    joined.slots += if worker.is_usable() { worker.slots } else { 0 };
+}

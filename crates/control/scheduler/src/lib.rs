@@ -1,0 +1,517 @@
+//! One job's scheduler, as the leader runs it: which worker runs which task, and what is recomputed after a
+//! fault.
+//!
+//! There is no I/O and no clock here. Events come in as calls that carry `now`, and tasks and
+//! [`SchedulerAction`]s go out, so the same calls always give the same answers. Failure detection, messages
+//! and sharing slots between jobs are left to the caller.
+//!
+//! - One attempt at each task is accepted, and only if it covers exactly what was asked for.
+//! - A run joins one batch, after it is accepted, and stays there. So nothing is counted twice.
+//! - A lost run is recomputed only while something needs it, from the same inputs, and before other tasks.
+//! - Retries have a limit, every attempt has a timeout, and the job has a [`Schedule::time_bound`].
+//! - A job succeeds only when each range covers each piece once, the rows add up, and the result has its
+//!   replicas.
+//!
+//! [`Schedule`] only passes events to its parts, here, in `faults` and in `transitions`. No part refers back to it.
+//!
+//! | Module | Owns or decides |
+//! |---|---|
+//! | `job` | The plan and the time bound, which never change |
+//! | `graph`, `workers` | Each task's state and queue; each worker's state, and what that allows |
+//! | `execution` | Both of those, the running attempts, and lineage. The parts below act on it |
+//! | `layout` | Which workers are in which locality group |
+//! | `adoption` | Which runs from earlier leaders are kept |
+//! | `dispatch` | Which task a worker gets next, with work stealing |
+//! | `balance` | Which workers help other groups |
+//! | `speculation` | Speculative attempts and timeouts |
+//! | `splitting` | When a task is split into fragments, for its size or to use idle slots |
+//! | `slow` | Doing without slow workers, and whether to fetch or recompute their runs |
+//! | `retry`, `exclusion`, `crashes` | The failure history of tasks, of workers, and of tasks that crash workers |
+//! | `result` | The result's files and their replicas |
+//! | `metrics` | The counts for the receipt, the report and the progress bar |
+
+mod adoption;
+mod balance;
+mod compact;
+mod connections;
+mod crashes;
+mod dispatch;
+mod exclusion;
+mod execution;
+mod faults;
+mod graph;
+mod job;
+mod layout;
+mod metrics;
+mod placement;
+mod result;
+mod retry;
+mod slow;
+mod speculation;
+mod splitting;
+mod transitions;
+mod workers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use placement::Placement;
+use tidewater_types::{
+    AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Manifest, Member,
+    MemoryPlan, Receipt, RedoneReport, RunMove, Sealed, StageId, Task, TaskError, TaskKey, TaskStats,
+    WorkerId,
+};
+
+use crate::adoption::{Adoption, Verdict};
+use crate::balance::LoadBalancer;
+pub use crate::crashes::Crash;
+use crate::crashes::CrashTracker;
+use crate::dispatch::Dispatcher;
+use crate::exclusion::ExclusionTracker;
+use crate::execution::Execution;
+use crate::graph::{Stage, TaskGraph, TaskId, TaskState};
+use crate::job::Job;
+use crate::layout::Layout;
+use crate::metrics::JobMetrics;
+use crate::result::ResultFiles;
+use crate::retry::RetryTracker;
+use crate::slow::SlowWorkers;
+use crate::workers::WorkerIdx;
+
+/// Something for the caller to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SchedulerAction {
+    /// This worker was refused a task, and may now get one: call [`Schedule::next_task`] again.
+    Wake(WorkerId),
+    /// Stop this attempt. The schedule has already forgotten it, and its end need not be reported.
+    Cancel(WorkerId, AttemptId),
+    /// Tell this attempt where its lost input now is. An empty list comes first, when the input is lost, and
+    /// tells it to wait for that.
+    Redirect(WorkerId, AttemptId, Arc<[RunMove]>),
+    /// Delete this attempt's run, and forget that it was sealed. Never given for files of the result.
+    Drop(WorkerId, AttemptId),
+}
+
+/// A job whose coverage adds up, ready to commit.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Finished {
+    pub manifest: Manifest,
+    pub receipt: Receipt,
+}
+
+/// A schedule *starts* at the first call of [`Schedule::next_task`] or [`Schedule::tick`]. Until then it
+/// only collects what it is told about workers and about runs from earlier terms.
+#[derive(Debug)]
+pub struct Schedule {
+    job: Job,
+    execution: Execution,
+    layout: Layout,
+    adoption: Adoption,
+    balancer: LoadBalancer,
+    retries: RetryTracker,
+    exclusions: ExclusionTracker,
+    slow: SlowWorkers,
+    crashes: CrashTracker,
+    result: ResultFiles,
+    metrics: JobMetrics,
+    outcome: Option<Result<Finished, Failure>>,
+}
+
+impl Schedule {
+    /// Pass every member, and then call [`Schedule::worker_lost`] for those that are down. They too count
+    /// for the copysets, and for whether the result needs two failure domains.
+    pub fn new<'a>(
+        id: JobId,
+        term: u32,
+        plan: Arc<JobPlan>,
+        members: impl IntoIterator<Item = &'a Member>,
+        now: Duration,
+    ) -> Self {
+        let members: Vec<_> = members.into_iter().collect();
+        let job = Job::new(id, plan, members.len(), now);
+        // Any member may become the leader, and must then have room for the tasks.
+        let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
+        let (stages, outcome) =
+            match Stage::all(&job.plan, job.splits.count(), cap.max(MemoryPlan::SMALLEST_CAP)) {
+                Ok(stages) => (stages, None),
+                Err(failure) => (Vec::new(), Some(Err(failure))),
+            };
+        let mut schedule = Self {
+            execution: Execution::new(TaskGraph::new(stages, term), term),
+            layout: Layout::default(),
+            adoption: Adoption::default(),
+            balancer: LoadBalancer::default(),
+            retries: RetryTracker::default(),
+            exclusions: ExclusionTracker::default(),
+            slow: SlowWorkers::default(),
+            crashes: CrashTracker::default(),
+            result: ResultFiles::new(&job.plan.destination),
+            metrics: JobMetrics::new(&job.plan.input),
+            job,
+            outcome,
+        };
+        members.into_iter().for_each(|member| schedule.add_member(member, now));
+        schedule.recompute_unreplicated_results(now);
+        schedule
+    }
+
+    /// The longest that this schedule runs before it fails the job: 15 minutes, and a second for each
+    /// MiB of input per worker and grouping set.
+    pub fn time_bound(&self) -> Duration {
+        self.job.timeout
+    }
+
+    /// Keeps output that was sealed under an earlier leader, if it matches a task. Merged runs that are
+    /// reported after the start seldom do.
+    pub fn adopt(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        match self.adoption.consider(&self.execution, worker, &sealed) {
+            Verdict::Ignore => {}
+            Verdict::Candidate => {
+                self.metrics.count_traffic(&mut self.execution, sealed.stage.0.into(), worker, &sealed.stats)
+            }
+            Verdict::Accept(task) => self.accept(task, worker, sealed, now),
+            Verdict::Drop => self.execution.drop_run(worker, sealed.attempt),
+        }
+    }
+
+    /// A task for a worker. `is_queued` says that its slots are all busy, so that the task would wait.
+    ///
+    /// After a refusal, ask again when one of the worker's attempts ends, or on [`SchedulerAction::Wake`].
+    pub fn next_task(&mut self, worker: WorkerId, is_queued: bool, now: Duration) -> Option<Task> {
+        self.start(now);
+        let index = self.find_if_running(worker)?;
+        let can_take_task = self.execution.workers[index].can_take_task(now);
+        let mut task = can_take_task.then(|| self.choose_task(index, is_queued, now)).flatten();
+        while let Some(whole) = task
+            && splitting::split_for_idle_slots(&mut self.execution, whole, now)
+        {
+            self.metrics.count_start(&self.job, &mut self.execution.graph, whole, now);
+            task = self.choose_task(index, is_queued, now);
+        }
+        let worker = &mut self.execution.workers[index];
+        if !is_queued || task.is_some() {
+            worker.seen_at = now;
+        }
+        worker.idle = !is_queued && task.is_none();
+        Some(self.start_attempt(task?, index, is_queued, now))
+    }
+
+    /// Repeats, and reports of attempts that were cancelled or belong to other terms, are safe.
+    pub fn sealed(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
+        let Some(index) = self.find_if_running(worker) else { return };
+        match self.execution.task_of(index, sealed.attempt) {
+            Some(task) => self.complete_attempt(task, index, sealed, now),
+            None => self.adopt(worker, sealed, now),
+        }
+    }
+
+    /// Whether a worker runs an attempt, or holds a run or a replica that the job may need.
+    pub fn uses(&self, id: WorkerId) -> bool {
+        let Some(worker) = self.find_if_running(id) else { return false };
+        let worker = &self.execution.workers[worker];
+        worker.runs > 0
+            || !worker.attempts.is_empty()
+            || self.execution.workers.suspects.contains(&id)
+            || self.execution.attempts().any(|(.., attempt)| attempt.replicas.contains(&id))
+            || self.result.iter().any(|file| file.holders.contains(&id))
+    }
+
+    /// Repair has changed which workers hold a file. A file that is not in the input is ignored.
+    pub fn file_moved(&mut self, file: FileId, holders: &[WorkerId], now: Duration) {
+        if !holders.is_empty() {
+            self.layout.file_moved(&self.job, &mut self.execution, file, holders, now);
+        }
+    }
+
+    /// Checks timeouts, and assigns retries, speculative attempts and remote workers. Call it about every
+    /// 100 ms.
+    pub fn tick(&mut self, now: Duration) {
+        self.start(now);
+        if self.outcome.is_some() {
+            return;
+        }
+        self.check_health(now);
+        self.assign_retries(now);
+        self.execution.close_idle_batches(now);
+        self.execution.preempt_waiting_readers(now);
+        let open_stages = self.open_stages();
+        self.balancer.rebalance(&mut self.execution, open_stages, now);
+        self.execution.wake_for_fragments(now);
+        self.metrics.update_progress(&self.job, &self.execution.graph);
+        if let Err(failure) = self.result.check_stall(&self.execution.workers, now) {
+            self.fail(failure);
+        }
+        if now > self.job.created + self.job.timeout {
+            let message = format!("the job did not end within its bound of {} s", self.job.timeout.as_secs());
+            self.fail(Failure::new(FailureKind::Faults, message));
+        }
+    }
+
+    /// If none of the job's attempts can make progress: the workers that could start one of its tasks, if they
+    /// had a free slot.
+    pub fn wanted_workers(&self) -> Vec<WorkerId> {
+        let Execution { graph, workers, .. } = &self.execution;
+        if self.outcome.is_some() || self.execution.working_attempts().next().is_some() {
+            return Vec::new();
+        }
+        let stages = &graph.stages()[..self.open_stages()];
+        let group = stages.iter().flat_map(|stage| &stage.groups).find(|group| group.ready > 0);
+        let has_fragments = graph.ready_fragments().first().is_some_and(|task| task.stage < stages.len());
+        let members = group.into_iter().flat_map(|group| group.workers()).map(|worker| &workers[worker]);
+        let others = workers.iter().filter(|worker| has_fragments || !worker.pinned.is_empty());
+        members.chain(others).filter(|worker| worker.is_usable()).map(|worker| worker.id).collect()
+    }
+
+    /// Frees a slot on one of `workers` for a job that has none, and returns whether it could.
+    pub fn yield_slot(&mut self, workers: &[WorkerId], now: Duration) -> bool {
+        self.outcome.is_none() && self.execution.yield_slot(workers, now)
+    }
+
+    /// Drain these after every other call.
+    pub fn poll_action(&mut self) -> Option<SchedulerAction> {
+        self.execution.poll_action()
+    }
+
+    /// Only [`Schedule::reconsider`] changes an outcome. The caller drops all of the job's attempts and runs.
+    pub fn outcome(&self) -> Option<&Result<Finished, Failure>> {
+        self.outcome.as_ref()
+    }
+
+    /// Tells the schedule something even if it has succeeded, for a caller that has not committed the
+    /// result yet. The success stands unless `change` leaves a file with too few replicas.
+    pub fn reconsider(&mut self, change: impl FnOnce(&mut Self)) {
+        let had_succeeded = self.outcome.take_if(|outcome| outcome.is_ok()).is_some();
+        change(self);
+        if had_succeeded {
+            self.finish_if_complete();
+        }
+    }
+
+    /// From 0 to 1, roughly in step with time. It never falls, and is 1 only for a job that succeeded.
+    pub fn progress(&self) -> f64 {
+        if matches!(self.outcome, Some(Ok(_))) { 1.0 } else { self.metrics.progress() }
+    }
+
+    /// The input of every map attempt that this schedule has begun, including repeated ones.
+    pub fn input_begun(&self) -> ByteCount {
+        self.metrics.input_begun()
+    }
+
+    /// Including the speculative ones.
+    pub fn attempts_begun(&self) -> u64 {
+        self.execution.attempts_started()
+    }
+
+    pub fn speculative_attempts_begun(&self) -> u64 {
+        self.metrics.speculative_attempts()
+    }
+
+    pub fn redone(&self) -> RedoneReport {
+        self.metrics.redone(&self.execution.workers, self.outcome.is_some())
+    }
+
+    /// Everything but `state`, `error`, `seconds`, `timed_from_s` and the workers' `peak_rss_bytes`.
+    pub fn report(&self) -> JobReport {
+        let receipt = self.outcome.as_ref().and_then(|outcome| Some(&outcome.as_ref().ok()?.receipt));
+        let report = self.metrics.report(&self.job, &self.execution, &self.result, receipt);
+        let excluded_workers = self.exclusions.history().to_vec();
+        JobReport { progress: self.progress(), redone: self.redone(), excluded_workers, ..report }
+    }
+
+    /// What to call the task with this key in a message.
+    fn describe_task(&self, key: TaskKey) -> String {
+        let graph = &self.execution.graph;
+        match graph.tasks_with_key(key).first() {
+            Some(&task) => self.job.describe(graph, task),
+            None => format!("a task of stage {}", key.stage.0),
+        }
+    }
+
+    /// The worker's index, if it is known and the job has not ended.
+    fn find_if_running(&self, worker: WorkerId) -> Option<WorkerIdx> {
+        self.execution.workers.find(worker).filter(|_| self.outcome.is_none())
+    }
+
+    /// How many stages may start tasks. The last may not while its files could not be replicated.
+    fn open_stages(&self) -> usize {
+        self.execution.graph.stage_count() - usize::from(!self.result.can_replicate())
+    }
+
+    /// Forms the locality groups from the workers that are usable now, and queues what is left to do.
+    fn start(&mut self, now: Duration) {
+        if self.execution.has_started || self.outcome.is_some() {
+            return;
+        }
+        let execution = &mut self.execution;
+        self.layout.form_groups(&self.job, execution, &self.adoption, now);
+        self.adoption.keep_disjoint_batches(execution);
+        execution.start(now);
+        layout::distribute_splits(&self.job, execution);
+        self.assign_retries(now);
+        self.finish_if_complete();
+    }
+
+    fn assign_retries(&mut self, now: Duration) {
+        let open_stages = self.open_stages();
+        self.crashes.retry_first(&mut self.execution, &mut self.retries, now);
+        self.retries.assign_due(&mut self.execution, &self.crashes, open_stages, now);
+    }
+
+    fn choose_task(&mut self, worker: WorkerIdx, is_queued: bool, now: Duration) -> Option<TaskId> {
+        let open_stages = self.open_stages();
+        let takes_only_retries =
+            self.crashes.awaits_retry(&self.execution, self.execution.workers[worker].id);
+        loop {
+            let mut dispatcher = Dispatcher {
+                execution: &mut self.execution,
+                balancer: &mut self.balancer,
+                worker,
+                open_stages,
+                now,
+            };
+            let task = match (takes_only_retries, is_queued) {
+                (false, false) => dispatcher.take_for_free_slot()?,
+                (false, true) => dispatcher.take_for_queue()?,
+                (true, false) => dispatcher.take_pinned()?,
+                (true, true) => return None,
+            };
+            let execution = &mut self.execution;
+            if !self.crashes.must_move(execution, execution.graph.key_of(task), execution.workers[worker].id)
+            {
+                return Some(task);
+            }
+            // A speculative attempt is simply not started.
+            if execution.graph.state(task) != TaskState::Running {
+                self.retries.hold(execution, task, now);
+            }
+        }
+    }
+
+    fn start_attempt(&mut self, task: TaskId, worker: WorkerIdx, is_queued: bool, now: Duration) -> Task {
+        let execution = &mut self.execution;
+        let mut copies = Vec::new();
+        if execution.graph.writes_result(task) {
+            // A worker takes its copysets in turn, so they hold equal shares and a retry gets another one.
+            let serial = u64::from(worker) + execution.workers[worker].result_attempts;
+            execution.workers[worker].result_attempts += 1;
+            copies = self.result.choose_replicas(&execution.workers, worker, serial);
+        }
+        let inputs = execution.inputs_of(task);
+        self.metrics.connections.add(worker, &inputs.holders);
+        self.metrics.count_start(&self.job, &mut execution.graph, task, now);
+        Task {
+            job: self.job.id,
+            attempt: execution.start_attempt(task, worker, copies.clone(), is_queued, now),
+            stage: StageId(task.stage as u8),
+            ranges: execution.graph[task.stage].ranges_of(task.index),
+            fragment: execution.graph.describe_fragment(task),
+            covers: inputs.covers.clone(),
+            sources: inputs.sources_for(worker),
+            input_bytes: ByteCount(execution.graph.input_bytes(task)),
+            max_input_bytes: splitting::max_input_bytes(execution, task),
+            copies,
+        }
+    }
+
+    /// Takes the output of a running attempt. It fails the job unless it is exactly what was asked for.
+    fn complete_attempt(&mut self, task: TaskId, worker: WorkerIdx, sealed: Sealed, now: Duration) {
+        let execution = &mut self.execution;
+        let attempt = execution.end_attempt(task, worker, now);
+        let ranges = execution.graph[task.stage].ranges_of(task.index);
+        let covers = execution.covers(task);
+        let is_same_task = usize::from(sealed.stage.0) == task.stage
+            && sealed.fragment == execution.graph.describe_fragment(task);
+        if !is_same_task || sealed.ranges != ranges || sealed.covers != covers {
+            let message = format!(
+                "{} on {} was to cover {covers} in {ranges}, but covers {} in {}",
+                self.job.describe(&execution.graph, task),
+                execution.workers[worker].id,
+                sealed.covers,
+                sealed.ranges
+            );
+            return self.fail(Failure::internal(message));
+        }
+        let took = now.saturating_sub(attempt.started);
+        let metrics = &mut execution.graph[task.stage].metrics;
+        match task.is_fragment() {
+            true => metrics.record_fragment_end(now),
+            false => metrics.record_task_time(task.index, worker, took, now),
+        }
+        execution.graph.record_speed(task, worker, sealed.stats.run_bytes.0, took);
+        let stuck = speculation::stuck_runners(execution, task, took, now);
+        execution.workers[worker].reset_backoff();
+        let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));
+        let reached = |peer: WorkerIdx| {
+            inputs.as_ref().is_some_and(|inputs| inputs.holders.contains(peer.into()))
+                || attempt.replicas.contains(&execution.workers[peer].id)
+        };
+        self.exclusions.record_success(worker, attempt.started, reached);
+        self.accept(task, worker, sealed, now);
+        if self.execution.graph.state(task) == TaskState::Running {
+            let error = TaskError::Local("its result has too few copies".into());
+            self.handle_error(task, worker, error, attempt.started, now);
+        }
+        for (other, started) in stuck {
+            self.count_worker_failure(other, started, "another worker ran its task far faster", now);
+        }
+    }
+
+    /// Splits a task whose attempt has found it oversize. One that has lost an input meanwhile finds out again.
+    fn hand_back(
+        &mut self,
+        task: TaskId,
+        worker: WorkerIdx,
+        bytes_by_holder: &[(WorkerId, ByteCount)],
+        received_bytes: ByteCount,
+        now: Duration,
+    ) {
+        let execution = &mut self.execution;
+        let traffic = TaskStats { received_bytes, ..TaskStats::default() };
+        self.metrics.count_traffic(execution, task.stage, worker, &traffic);
+        match execution.graph.has_inputs(task) {
+            true => splitting::split_oversize(execution, task, bytes_by_holder, now),
+            false => execution.requeue_if_stopped(task, now),
+        }
+    }
+
+    /// Makes sealed output count, unless it is part of the result and has already lost too many replicas.
+    fn accept(&mut self, task: TaskId, worker: WorkerIdx, sealed: Sealed, now: Duration) {
+        let execution = &mut self.execution;
+        let Some(age) = execution.graph.age_of(sealed.attempt) else { return };
+        if execution.graph.writes_result(task) && !self.result.add(&execution.workers, task, sealed.files) {
+            return;
+        }
+        let is_recomputation = execution.graph[task.stage].ever_accepted.contains(task.index);
+        execution.cancel_all(task, now);
+        execution.mark_done(task, worker, sealed.attempt.serial, age);
+        self.metrics.count_sealed(execution, task, worker, &sealed.stats);
+        if execution.has_started {
+            execution.publish_run(task, sealed.stats.run_bytes.0, now);
+            if is_recomputation {
+                execution.preempt_waiting_readers(now);
+            }
+        }
+        self.exclude_unfit_workers(task, worker, now);
+        self.retries.task_succeeded(task);
+        if !is_recomputation {
+            self.retries.record_progress();
+        }
+        if self.execution.has_started {
+            self.finish_if_complete();
+        }
+    }
+
+    fn finish_if_complete(&mut self) {
+        let Some(receipt) = self.metrics.receipt(&self.job, &self.execution.graph) else { return };
+        let manifest = || Manifest {
+            schema: self.job.plan.result_schema.clone(),
+            files: self.result.iter().cloned().collect(),
+        };
+        self.outcome.get_or_insert(receipt.map(|receipt| Finished { manifest: manifest(), receipt }));
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.outcome.get_or_insert(Err(failure));
+    }
+}

@@ -1,0 +1,124 @@
+//! The result's files: where their replicas go, and whether enough of those are still alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_types::{Destination, Failure, FailureKind, StoredFile, WorkerId};
+
+use crate::Placement;
+use crate::graph::TaskId;
+use crate::workers::{Worker, WorkerIdx, Workers};
+
+/// How long a job waits for workers to come back, when those that are left cannot finish it.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub struct ResultFiles {
+    files: BTreeMap<TaskId, Vec<StoredFile>>,
+    replicas_wanted: usize,
+    /// Built when it is first needed after a change of labels.
+    placement: Option<Placement>,
+    /// Whether there are two failure domains among all the workers, and among those that are alive.
+    has_two_domains: bool,
+    has_two_live_domains: bool,
+    stalled_since: Option<Duration>,
+}
+
+impl ResultFiles {
+    /// A table is never confirmed with one replica, whatever the plan says.
+    pub fn new(destination: &Destination) -> Self {
+        Self {
+            files: BTreeMap::new(),
+            replicas_wanted: usize::from(destination.copies)
+                .max(1 + usize::from(destination.table.is_some())),
+            placement: None,
+            has_two_domains: false,
+            has_two_live_domains: false,
+            stalled_since: None,
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &StoredFile> {
+        self.files.values().flatten()
+    }
+
+    /// Whether a task of the last stage could make enough replicas now.
+    pub fn can_replicate(&self) -> bool {
+        !self.needs_two_replicas() || self.has_two_live_domains
+    }
+
+    fn needs_two_replicas(&self) -> bool {
+        self.replicas_wanted > 1 && self.has_two_domains
+    }
+
+    pub fn labels_changed(&mut self) {
+        self.placement = None;
+    }
+
+    /// Call this whenever a worker comes or goes. It removes the files that no longer have enough
+    /// replicas, and returns their tasks.
+    pub fn workers_changed(&mut self, workers: &Workers) -> Vec<TaskId> {
+        self.has_two_domains = workers.span_domains(|_| true);
+        self.has_two_live_domains = workers.span_domains(is_alive);
+        let needs_two = self.needs_two_replicas();
+        let lost = self.files.extract_if(.., |_, files| !retain_live_replicas(workers, files, needs_two));
+        lost.map(|(task, _)| task).collect()
+    }
+
+    /// Keeps a task's files if each has enough live replicas, and returns whether it did.
+    pub fn add(&mut self, workers: &Workers, task: TaskId, mut files: Vec<StoredFile>) -> bool {
+        let has_enough = retain_live_replicas(workers, &mut files, self.needs_two_replicas());
+        if has_enough && !files.is_empty() {
+            files.shrink_to_fit();
+            self.files.insert(task, files);
+        }
+        has_enough
+    }
+
+    /// The workers besides the writer that get a replica. They are usable ones, but if there are none, any
+    /// live worker takes the second replica. Each `serial` gives another copyset.
+    pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx, serial: u64) -> Vec<WorkerId> {
+        let placement = self.placement.get_or_insert_with(|| {
+            Placement::of(workers.iter().filter_map(|it| Some((it.id, it.label.as_deref()?))).collect())
+        });
+        let mut holders = vec![workers[writer].id];
+        let mut add = |replicas: usize, admits: fn(&Worker) -> bool| {
+            let usable = |id| workers.find(id).is_some_and(|worker| admits(&workers[worker]));
+            holders.extend(placement.choose(&holders, replicas, serial, usable));
+        };
+        add(self.replicas_wanted, Worker::is_usable);
+        add(self.replicas_wanted.min(2), is_alive);
+        holders.split_off(1)
+    }
+
+    /// Fails once the remaining workers have been unable to finish the result for too long.
+    pub fn check_stall(&mut self, workers: &Workers, now: Duration) -> Result<(), Failure> {
+        let cause = if workers.usable().next().is_none() {
+            "no worker could take its tasks"
+        } else if !self.can_replicate() {
+            "its result needs a second copy, and the living workers were all in one failure domain"
+        } else {
+            self.stalled_since = None;
+            return Ok(());
+        };
+        if now < *self.stalled_since.get_or_insert(now) + STALL_TIMEOUT {
+            return Ok(());
+        }
+        let message = format!("the job was given up after {} s in which {cause}", STALL_TIMEOUT.as_secs());
+        Err(Failure::new(FailureKind::Faults, message))
+    }
+}
+
+fn is_alive(worker: &Worker) -> bool {
+    worker.state.holds_replicas()
+}
+
+/// Removes dead holders from the files, and returns whether each file is still in enough failure domains.
+fn retain_live_replicas(workers: &Workers, files: &mut [StoredFile], needs_two: bool) -> bool {
+    let alive = |id: WorkerId| workers.find(id).map(|worker| &workers[worker]).filter(|it| is_alive(it));
+    files.iter_mut().all(|file| {
+        file.holders.retain(|&id| alive(id).is_some());
+        let labels: BTreeSet<_> = file.holders.iter().filter_map(|&id| Some(&alive(id)?.label)).collect();
+        labels.len() > usize::from(needs_two)
+    })
+}

@@ -1,0 +1,244 @@
+//! Each task's failures, its backoff, and the choice of the worker that retries it.
+//!
+//! A task that fails wherever it goes fails the job. Failures that a lost or excluded worker explains are
+//! forgotten, so no number of machine losses can use up a task's retries.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_types::{Failure, FailureKind};
+
+use crate::compact::mix;
+use crate::crashes::CrashTracker;
+use crate::execution::Execution;
+use crate::graph::{TaskId, TaskState};
+use crate::workers::{PinnedTask, Worker, WorkerIdx, Workers};
+
+/// With the backoff between them, these take about 20 s, which is time for a restart or a repair.
+pub const MAX_TASK_FAILURES: usize = 24;
+/// A job fails if over this time most workers fail, each this many times on average and for each success.
+const FAILURE_WINDOW: Duration = Duration::from_secs(20);
+const HOPELESS_FAILURE_RATIO: usize = 3;
+const MIN_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// This many retries stay in the task's locality group. After that every other one may leave it, since
+/// the whole group can be at fault.
+const LOCAL_RETRIES: usize = 3;
+
+#[derive(Debug)]
+pub struct TaskFailure {
+    pub worker: WorkerIdx,
+    pub cause: FailureCause,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum FailureCause {
+    /// The worker could not reach this peer.
+    Unreachable(WorkerIdx),
+    /// The worker no longer had the task's run when a reader asked for it.
+    RunLost,
+    /// No replica of the input, or no object store, could be read.
+    InputUnavailable,
+    /// The worker said that it cannot run the task, though another may.
+    Unfit(Failure),
+    TimedOut,
+    Other,
+}
+
+/// The local errors of the last while. When most workers' disks are full, failures spread over so many tasks, and
+/// retries wait for so few healthy workers, that no task reaches its own limit.
+#[derive(Debug)]
+struct FailureWindow {
+    since: Duration,
+    workers: BTreeSet<WorkerIdx>,
+    failures: usize,
+    /// Tasks that have succeeded for the first time.
+    successes: usize,
+    last_error: String,
+}
+
+#[derive(Debug, Default)]
+pub struct RetryTracker {
+    window: Option<FailureWindow>,
+    failures: BTreeMap<TaskId, Vec<TaskFailure>>,
+    /// Held tasks, by the time at which their backoff ends.
+    due: BTreeSet<(Duration, TaskId)>,
+    lost_before: BTreeSet<WorkerIdx>,
+}
+
+pub fn backoff(failures: usize) -> Duration {
+    MAX_BACKOFF.min(MIN_BACKOFF * (1 << failures.min(16)))
+}
+
+impl RetryTracker {
+    pub fn failures(&self, task: TaskId) -> &[TaskFailure] {
+        self.failures.get(&task).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn timeouts(&self, task: TaskId) -> usize {
+        self.failures(task).iter().filter(|failure| failure.cause == FailureCause::TimedOut).count()
+    }
+
+    /// The workers that have said that they cannot run a task, and why.
+    pub fn unfit_workers(&self, task: TaskId) -> BTreeMap<WorkerIdx, &Failure> {
+        let unfit = self.failures(task).iter().filter_map(|failure| match &failure.cause {
+            FailureCause::Unfit(reason) => Some((failure.worker, reason)),
+            _ => None,
+        });
+        unfit.collect()
+    }
+
+    /// Returns how many failures the task now has.
+    pub fn record(&mut self, task: TaskId, failure: TaskFailure) -> usize {
+        let failures = self.failures.entry(task).or_default();
+        failures.push(failure);
+        failures.len()
+    }
+
+    pub fn record_local_error(&mut self, worker: WorkerIdx, error: &str, now: Duration) {
+        let window = self.window.get_or_insert_with(|| FailureWindow {
+            since: now,
+            workers: BTreeSet::new(),
+            failures: 0,
+            successes: 0,
+            last_error: String::new(),
+        });
+        window.workers.insert(worker);
+        window.failures += 1;
+        error.clone_into(&mut window.last_error);
+    }
+
+    pub fn record_progress(&mut self) {
+        self.window.iter_mut().for_each(|window| window.successes += 1);
+    }
+
+    /// Fails if most workers have kept failing, or are `excluded` for it, while the job made little progress.
+    pub fn check_progress(
+        &mut self,
+        workers: &Workers,
+        excluded: impl Iterator<Item = WorkerIdx>,
+        now: Duration,
+    ) -> Result<(), Failure> {
+        let Some(mut window) = self.window.take_if(|window| now >= window.since + FAILURE_WINDOW) else {
+            return Ok(());
+        };
+        let is_persistent =
+            window.failures >= HOPELESS_FAILURE_RATIO * window.successes.max(window.workers.len());
+        window.workers.extend(excluded);
+        let failing = window.workers.len();
+        let members = workers.iter().filter(|worker| worker.label.is_some()).count();
+        if is_persistent && 2 * failing > members {
+            let message =
+                format!("tasks keep failing on {failing} of {members} workers: {}", window.last_error);
+            return Err(Failure::new(FailureKind::Faults, message));
+        }
+        Ok(())
+    }
+
+    /// Takes a task out of its queue, to be pinned to a worker at the given time.
+    pub fn hold(&mut self, execution: &mut Execution, task: TaskId, until: Duration) {
+        if !execution.graph.has_inputs(task) {
+            return execution.graph.set_state(task, TaskState::Blocked);
+        }
+        execution.graph.set_state(task, TaskState::Held);
+        self.due.insert((until, task));
+    }
+
+    /// Has a task retried at this time if it is held then.
+    fn retry_at(&mut self, time: Duration, task: TaskId) {
+        self.due.insert((time, task));
+    }
+
+    /// Pins each task whose backoff is over to the worker that is least likely to fail it again. Tasks
+    /// beyond the first `open_stages` stages wait.
+    pub fn assign_due(
+        &mut self,
+        execution: &mut Execution,
+        crashes: &CrashTracker,
+        open_stages: usize,
+        now: Duration,
+    ) {
+        while let Some(&(due, task)) = self.due.first()
+            && due <= now
+        {
+            self.due.pop_first();
+            if execution.graph.state(task) != TaskState::Held {
+                continue;
+            }
+            match self.choose_worker(execution, crashes, task, now).filter(|_| task.stage < open_stages) {
+                // It goes ahead of older retries, so that a doomed job soon has one task at its limit.
+                Some(worker) => {
+                    execution.workers[worker].pinned.push_front(PinnedTask { task, is_speculative: false })
+                }
+                None => self.retry_at(now + MAX_BACKOFF, task),
+            }
+        }
+    }
+
+    fn choose_worker(
+        &self,
+        execution: &Execution,
+        crashes: &CrashTracker,
+        task: TaskId,
+        now: Duration,
+    ) -> Option<WorkerIdx> {
+        let failures = self.failures(task);
+        let unfit = self.unfit_workers(task);
+        let group = execution.graph.group_of(task);
+        let key = execution.graph.key_of(task);
+        let absence_timeout = execution.absence_timeout();
+        let prefers_local = failures.len() < LOCAL_RETRIES || failures.len().is_multiple_of(2);
+        let salt = mix(u64::from(task.index) << 8 | failures.len() as u64);
+        execution.workers.usable().min_by_key(|&index| {
+            let worker = &execution.workers[index];
+            let is_hopeless = crashes.has_crashed(key, worker.id) || unfit.contains_key(&index);
+            let is_absent = worker.is_absent(now, absence_timeout);
+            let is_remote = prefers_local && !worker.is_in(task.stage, group);
+            let failures_there = failures.iter().filter(|failure| failure.worker == index).count();
+            let load = worker.pinned.len() + worker.consecutive_failures();
+            (is_hopeless, is_absent, is_remote, failures_there, load, mix(salt ^ u64::from(index)))
+        })
+    }
+
+    /// Takes back the retries that were pinned to a worker. Its speculative attempts are dropped.
+    pub fn unpin_all(&mut self, worker: &mut Worker, now: Duration) {
+        let retries = std::mem::take(&mut worker.pinned).into_iter().filter(|pinned| !pinned.is_speculative);
+        self.due.extend(retries.map(|pinned| (now, pinned.task)));
+    }
+
+    /// A task that has succeeded has read its input, so any outage before that is over.
+    pub fn task_succeeded(&mut self, task: TaskId) {
+        if let Some(failures) = self.failures.get_mut(&task) {
+            failures.retain(|failure| {
+                !matches!(failure.cause, FailureCause::InputUnavailable | FailureCause::Unfit(_))
+            });
+        }
+    }
+
+    /// Forgets the failures that a broken link to or from this worker explains.
+    pub fn forget_link_failures(&mut self, worker: WorkerIdx) {
+        self.forget(
+            |it| matches!(it.cause, FailureCause::Unreachable(peer) if peer == worker || it.worker == worker),
+        );
+    }
+
+    /// Forgets the failures that the loss of a worker explains: its missing runs, and the errors that it
+    /// reported while its machine was going down.
+    ///
+    /// The latter are forgotten only at its first loss. A worker whose disk is full drops its runs, which
+    /// looks like a restart, and a job that keeps filling every disk must still run out of retries.
+    pub fn worker_lost(&mut self, worker: WorkerIdx) {
+        let is_first_loss = self.lost_before.insert(worker);
+        self.forget(|it| {
+            it.worker == worker
+                && (is_first_loss || matches!(it.cause, FailureCause::RunLost | FailureCause::Unfit(_)))
+        });
+    }
+
+    fn forget(&mut self, is_explained: impl Fn(&TaskFailure) -> bool) {
+        self.failures.retain(|_, failures| {
+            failures.retain(|failure| !is_explained(failure));
+            !failures.is_empty()
+        });
+    }
+}

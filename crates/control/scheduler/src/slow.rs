@@ -1,0 +1,108 @@
+//! Doing without workers that the caller has found slow.
+//!
+//! A slow worker is [`WorkerState::Excluded`]. Its runs are recomputed only if that is expected to be faster than
+//! fetching what is still needed of them. The comparison is repeated, because a later loss can make more of them needed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_types::{Slowness, WorkerId};
+
+use crate::execution::Execution;
+use crate::graph::{TaskId, TaskState};
+use crate::job::Job;
+use crate::workers::{WorkerIdx, WorkerState};
+use crate::{Schedule, speculation};
+
+/// With fewer other workers than this, slow ones are used like any other.
+const MIN_HEALTHY_WORKERS: usize = 2;
+/// A comparison reads every task's record.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
+/// Map tasks are recomputed by the workers that have replicas of their input, which are about this many.
+const MAX_RECOMPUTING_WORKERS: usize = 8;
+
+/// The workers that the job does without, each with when to compare its costs next.
+#[derive(Debug, Default)]
+pub struct SlowWorkers(BTreeMap<WorkerIdx, Duration>);
+
+impl Schedule {
+    /// Gives all the workers that are slow now. Call it before the schedule starts, and with every tick.
+    pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowness)], now: Duration) {
+        if self.outcome.is_some() || (slow.is_empty() && self.slow.0.is_empty()) {
+            return;
+        }
+        let workers = &self.execution.workers;
+        let mut slow: BTreeMap<WorkerIdx, Slowness> =
+            slow.iter().filter_map(|&(id, slowness)| Some((workers.find(id)?, slowness))).collect();
+        slow.retain(|&worker, _| workers[worker].state.serves_runs());
+        let is_healthy = |worker: &WorkerIdx| {
+            let state = workers[*worker].state;
+            let has_recovered = state == WorkerState::Excluded && self.slow.0.contains_key(worker);
+            (state.takes_tasks() || has_recovered) && !slow.contains_key(worker)
+        };
+        if workers.all().filter(is_healthy).count() < MIN_HEALTHY_WORKERS {
+            slow.clear();
+        }
+        let recovered: Vec<_> = self.slow.0.extract_if(.., |worker, _| !slow.contains_key(worker)).collect();
+        for (worker, _) in recovered {
+            if self.execution.workers[worker].state == WorkerState::Excluded {
+                self.reinstate(worker, now);
+            }
+        }
+        for (worker, slowness) in slow {
+            self.slow.0.entry(worker).or_insert(now);
+            self.restrict(worker, WorkerState::Excluded, now);
+            self.recompute_runs_if_faster(worker, slowness.serving_bytes_per_second, now);
+        }
+    }
+
+    fn recompute_runs_if_faster(&mut self, worker: WorkerIdx, bytes_per_second: u64, now: Duration) {
+        let execution = &mut self.execution;
+        if !execution.has_started || execution.workers[worker].runs == 0 || now < self.slow.0[&worker] {
+            return;
+        }
+        self.slow.0.insert(worker, now + COMPARISON_INTERVAL);
+        let costs = Costs::of(&self.job, execution, worker);
+        if costs.unread_bytes > costs.recomputing.as_secs_f64() * bytes_per_second as f64 {
+            // The runs are not dropped, so that their readers keep their progress until they are redirected.
+            execution.invalidate_worker(worker, now);
+        }
+    }
+}
+
+/// Estimates for the two ways to get what is still needed of one worker's runs.
+#[derive(Default)]
+struct Costs {
+    unread_bytes: f64,
+    recomputing: Duration,
+}
+
+impl Costs {
+    fn of(job: &Job, execution: &Execution, worker: WorkerIdx) -> Self {
+        let graph = &execution.graph;
+        let recomputers = execution.workers.usable().count().clamp(1, MAX_RECOMPUTING_WORKERS) as u32;
+        let mut costs = Self::default();
+        // Recomputing a run needs the worker's runs of the earlier stages again, so those count as well.
+        let mut time_so_far = Duration::ZERO;
+        for held in graph.runs_held_by(worker).chunk_by(|(a, _), (b, _)| a.stage == b.stage) {
+            let (first, _) = held[0];
+            let stage = first.stage;
+            let task_time = speculation::expected_time(job, graph, first);
+            time_so_far += task_time.saturating_mul((held.len() as u32).div_ceil(recomputers));
+            let unread_share = |&(task, _): &(TaskId, _)| match graph[stage].reader_of(task.index) {
+                _ if graph.is_repartition(task) => f64::from(graph.state(task.parent()) == TaskState::Split),
+                Some(batch) => {
+                    let readers = &graph[stage + 1];
+                    f64::from(readers.batches[batch as usize].wanted) / readers.tasks_of(batch).len() as f64
+                }
+                None => 1.0,
+            };
+            let unread_runs: f64 = held.iter().map(unread_share).sum();
+            if unread_runs > 0.0 {
+                costs.unread_bytes += unread_runs * graph[stage].metrics.mean_run_bytes().max(1) as f64;
+                costs.recomputing = time_so_far;
+            }
+        }
+        costs
+    }
+}

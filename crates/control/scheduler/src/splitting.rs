@@ -1,0 +1,201 @@
+//! When a task is split, and into how many fragments.
+//!
+//! - **It is oversize.** Each task is given a limit on its input. It learns its exact size from its sources, and
+//!   hands itself back if that is over the limit. So a job with no skew sends the leader no sizes at all.
+//! - **Most slots would be idle beside it,** as when a few ranges are recomputed after a late loss.
+//!
+//! A split needs no entry in the replicated log, because nothing outside the task depends on it: the next stage
+//! reads all of a task's fragments or none. A new leader drops the fragments that it finds, and decides again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_types::{ByteCount, Partitioning, WorkerId};
+
+use crate::compact::mix;
+use crate::execution::Execution;
+use crate::graph::{InputId, SecondStep, SplitPlan, TaskGraph, TaskId, TaskState};
+use crate::workers::WorkerIdx;
+
+/// A reduce task may exceed the usual size by this much of a slot's *share*: the bytes that each slot
+/// receives in the job's largest exchange.
+const MAX_EXCESS_OF_SHARE: f64 = 0.1;
+/// A worker runs all the merges of its slice, so their excesses add up. Each is limited against the mean.
+const MAX_MERGE_OVER_MEAN: f64 = 1.2;
+/// Smaller tasks end too soon to be worth splitting.
+const MIN_OVERSIZE_REDUCE: ByteCount = ByteCount::mib(4);
+const MIN_OVERSIZE_MERGE: ByteCount = ByteCount::mib(1);
+/// A smaller job is meant to have fewer tasks than slots.
+const MIN_SHARE_TO_DIVIDE_EVENLY: ByteCount = ByteCount::mib(12);
+const FRAGMENTS_PER_SHARE: f64 = 32.0;
+const MIN_FRAGMENT_BYTES: ByteCount = ByteCount::mib(1);
+/// A fragment of the second step reads about this much from each of its sources, or more.
+const MIN_TRANSFER_BYTES: ByteCount = ByteCount::kib(256);
+/// In one step of one task.
+const MAX_FRAGMENTS_PER_SLOT: u32 = 4;
+const MAX_FRAGMENTS: u32 = 4096;
+/// A fragment of the second step finishes one bucket before the next, so it needs several.
+const BUCKETS_PER_FRAGMENT: u32 = 16;
+const MAX_BUCKETS: u32 = 4096;
+/// Buckets are numbered through the whole exchange, and a reduce task may divide them further.
+const MAX_BUCKETS_IN_EXCHANGE: u32 = 1 << 24;
+
+/// Two steps double a task's work, so fewer fragments than this would save little time.
+const MIN_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 4;
+const MAX_FRAGMENTS_FOR_IDLE_SLOTS: u32 = 16;
+const MIN_FRAGMENT_TIME: Duration = Duration::from_millis(100);
+
+/// The size over which an attempt hands its task back. None if the task cannot be split.
+pub fn max_input_bytes(execution: &Execution, task: TaskId) -> Option<ByteCount> {
+    let graph = &execution.graph;
+    let stage = &graph[task.stage];
+    if task.is_fragment() || !stage.is_splittable {
+        return None;
+    }
+    if stage.is_merge() {
+        let limit = graph.input_bytes(task) as f64 * MAX_MERGE_OVER_MEAN;
+        return Some(ByteCount(limit as u64).max(MIN_OVERSIZE_MERGE));
+    }
+    let (mean, share) = (mean_range_bytes(graph, task.stage), share(execution));
+    // With far fewer ranges than slots, even a range of the mean size may be too much for one worker.
+    let slots = execution.usable_slots();
+    let usual = match 2 * stage.ranges < slots && share >= MIN_SHARE_TO_DIVIDE_EVENLY.0 as f64 {
+        true => (mean * f64::from(stage.ranges) / f64::from(slots)).max(share * MAX_EXCESS_OF_SHARE),
+        false => mean,
+    };
+    Some(ByteCount((usual + share * MAX_EXCESS_OF_SHARE) as u64).max(MIN_OVERSIZE_REDUCE))
+}
+
+/// Splits a task that has been handed back. Its inputs must all be done.
+pub fn split_oversize(
+    execution: &mut Execution,
+    task: TaskId,
+    bytes_by_holder: &[(WorkerId, ByteCount)],
+    now: Duration,
+) {
+    let graph = &execution.graph;
+    let inputs = ordered_inputs(graph, task);
+    let sizes = input_sizes(execution, task, &inputs, bytes_by_holder);
+    let fragment_bytes = (share(execution) / FRAGMENTS_PER_SHARE).max(MIN_FRAGMENT_BYTES.0 as f64);
+    let slots = execution.usable_slots();
+    let max_fragments = slots.saturating_mul(MAX_FRAGMENTS_PER_SLOT).min(MAX_FRAGMENTS);
+    let bytes: f64 = sizes.iter().sum();
+    let count = ((bytes / fragment_bytes).ceil() as u32).clamp(1, max_fragments);
+    let first_step = divide(&sizes, count);
+    let sources = u64::from(slots).min(first_step.len() as u64);
+    // A range that is no larger than the others has no hot value. An only range may have.
+    let spreads_values = graph[task.stage].ranges == 1
+        || bytes > mean_range_bytes(graph, task.stage) + share(execution) * MAX_EXCESS_OF_SHARE;
+    let second_step = (!graph[task.stage].is_merge()).then(|| SecondStep {
+        partitioning: partitioning(graph, task, count, spreads_values),
+        fragment_bytes: (fragment_bytes as u64).max(sources * MIN_TRANSFER_BYTES.0),
+        max_fragments,
+    });
+    execution.split(task, SplitPlan { inputs, first_step, second_step }, now);
+}
+
+/// Splits a reduce task that is about to start, if enough slots would otherwise be idle. Returns whether it did.
+pub fn split_for_idle_slots(execution: &mut Execution, task: TaskId, now: Duration) -> bool {
+    let Some(count) = fragments_for_idle_slots(execution, task) else { return false };
+    let graph = &execution.graph;
+    let inputs = ordered_inputs(graph, task);
+    let bytes = graph.input_bytes(task);
+    let first_step = divide(&vec![bytes as f64 / inputs.len() as f64; inputs.len()], count);
+    let partitioning = partitioning(graph, task, count, false);
+    let second_step = Some(SecondStep { partitioning, fragment_bytes: 1, max_fragments: count });
+    execution.split(task, SplitPlan { inputs, first_step, second_step }, now);
+    true
+}
+
+fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId) -> Option<u32> {
+    let graph = &execution.graph;
+    let stage = &graph[task.stage];
+    if task.is_fragment() || !stage.is_splittable || stage.is_merge() || graph.state(task) != TaskState::Ready
+    {
+        return None;
+    }
+    let worthwhile = |count: u32| Some(count).filter(|&count| count >= MIN_FRAGMENTS_FOR_IDLE_SLOTS);
+    let by_time = worthwhile(stage.metrics.mean_task_time()?.div_duration_f64(MIN_FRAGMENT_TIME) as u32)?;
+    // An attempt that waits for a lost input gives up its slot when that is needed.
+    let busy = execution.working_attempts().count();
+    let idle =
+        worthwhile(execution.usable_slots().saturating_sub((busy + graph.ready_fragments().len()) as u32))?;
+    let ready: u32 = graph.stages().iter().flat_map(|stage| &stage.groups).map(|group| group.ready).sum();
+    // The stage's other tasks will want slots too, even if they cannot start yet.
+    let has_begun = |&other: &TaskId| other.stage == task.stage && !other.is_fragment();
+    let split = graph.split_tasks().filter(|&other| graph.state(other) == TaskState::Split);
+    let begun = execution.working_attempts().chain(split).filter(has_begun).count() as u32;
+    let to_begin = stage.batches.iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(begun);
+    let by_slots = worthwhile(idle / ready.max(to_begin))?;
+    // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.
+    let by_holders = worthwhile(execution.inputs_of(task).source_count() as u32)?;
+    Some(by_time.min(by_slots).min(by_holders).min(MAX_FRAGMENTS_FOR_IDLE_SLOTS))
+}
+
+fn share(execution: &Execution) -> f64 {
+    let graph = &execution.graph;
+    let producers = graph.stages_with_runs().map(|stage| &graph[stage]).filter(|stage| !stage.is_merge());
+    producers.map(|stage| stage.projected_run_bytes()).fold(0.0, f64::max)
+        / f64::from(execution.usable_slots())
+}
+
+fn mean_range_bytes(graph: &TaskGraph, stage: usize) -> f64 {
+    graph[stage - 1].projected_run_bytes() / f64::from(graph[stage].ranges)
+}
+
+fn partitioning(graph: &TaskGraph, task: TaskId, fragments: u32, spreads_values: bool) -> Partitioning {
+    let ranges = if spreads_values { 1 } else { graph[task.stage].ranges };
+    let buckets = (fragments * BUCKETS_PER_FRAGMENT).min(MAX_BUCKETS).min(MAX_BUCKETS_IN_EXCHANGE / ranges);
+    Partitioning { buckets, spreads_values }
+}
+
+/// A task's inputs by their holders, so that a fragment asks few sources. One holder's are shuffled, because
+/// a hot value is often in consecutive splits.
+fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputId]> {
+    graph.shared_inputs(task).unwrap_or_else(|| {
+        let mut inputs: Vec<TaskId> = graph.input_runs(task).collect();
+        inputs.sort_by_key(|&input| (graph.record(input).holder, mix(input.index.into())));
+        inputs.iter().map(|input| (input.index, input.fragment)).collect()
+    })
+}
+
+/// Divides each holder's bytes evenly among its runs.
+fn input_sizes(
+    execution: &Execution,
+    task: TaskId,
+    inputs: &[InputId],
+    bytes_by_holder: &[(WorkerId, ByteCount)],
+) -> Vec<f64> {
+    let holder_of = |&(index, fragment): &InputId| {
+        execution.graph.record(TaskId { stage: task.stage - 1, index, fragment }).holder
+    };
+    let mut holders = BTreeMap::<WorkerIdx, (ByteCount, u32)>::new();
+    inputs.iter().for_each(|input| holders.entry(holder_of(input)).or_default().1 += 1);
+    for &(id, bytes) in bytes_by_holder {
+        if let Some((total, _)) = execution.workers.find(id).and_then(|holder| holders.get_mut(&holder)) {
+            *total += bytes;
+        }
+    }
+    let size = |&(bytes, runs): &(ByteCount, u32)| (bytes.0 as f64 / f64::from(runs)).max(1.0);
+    inputs.iter().map(|input| size(&holders[&holder_of(input)])).collect()
+}
+
+/// Cuts a list into at most `count` spans of about equal size, none of them empty. Gives each with its size.
+/// They are shuffled, or the fragments that run together would all read from the same few holders.
+fn divide(sizes: &[f64], count: u32) -> Vec<(Range<u32>, u64)> {
+    let span_size = (sizes.iter().sum::<f64>() / f64::from(count)).max(1.0);
+    let mut spans = BTreeMap::<u32, (Range<u32>, u64)>::new();
+    let mut before = 0.0;
+    for (position, &size) in (0..).zip(sizes) {
+        let number = (((before + size / 2.0) / span_size) as u32).min(count - 1);
+        let (span, bytes) = spans.entry(number).or_insert((position..position, 0));
+        span.end = position + 1;
+        *bytes = bytes.saturating_add(size as u64);
+        before += size;
+    }
+    let mut spans: Vec<_> = spans.into_values().collect();
+    spans.sort_by_key(|(span, _)| mix(span.start.into()));
+    spans
+}

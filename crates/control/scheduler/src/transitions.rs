@@ -1,0 +1,190 @@
+//! The events that change a worker's [`WorkerState`], and what follows from the table of what each allows.
+//!
+//! Recovery starts before a worker's death is certain. A silent worker is *unreachable*: its attempts are
+//! cancelled, and its runs are recomputed while their readers wait. If it turns out to be alive, every run that
+//! has not been recomputed by then is taken back. A wrong suspicion therefore costs little.
+
+use std::time::Duration;
+
+use tidewater_types::{ExcludedWorkerReport, Member, WorkerId};
+
+use crate::Schedule;
+use crate::exclusion::{Evidence, Exclusion, has_room_for_exclusion};
+use crate::workers::{Worker, WorkerIdx, WorkerState};
+
+impl Schedule {
+    /// A worker has joined, has come back after being lost, or no longer drains.
+    pub fn worker_up(&mut self, member: &Member, now: Duration) {
+        if self.outcome.is_none() {
+            self.add_member(member, now);
+            self.recompute_unreplicated_results(now);
+        }
+    }
+
+    /// A worker takes no new tasks or replicas, but still serves its runs.
+    pub fn worker_draining(&mut self, worker: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(worker) else { return };
+        self.execution.workers[worker].normal_state = WorkerState::Draining;
+        self.restrict(worker, WorkerState::Draining, now);
+    }
+
+    /// A worker may be dead. Follow this with [`Schedule::worker_lost`] or [`Schedule::worker_cleared`].
+    /// Repeats are safe.
+    pub fn worker_suspected(&mut self, id: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(id).filter(|_| self.execution.has_started) else { return };
+        let workers = &mut self.execution.workers;
+        let is_news = !workers[worker].has_been_suspected && workers[worker].state.serves_runs();
+        if is_news && workers.any_usable_besides(worker) {
+            workers[worker].has_been_suspected = true;
+            workers.suspects.push(id);
+            self.restrict(worker, WorkerState::Unreachable, now);
+        }
+    }
+
+    /// A suspected worker has been heard from, and has not restarted.
+    pub fn worker_cleared(&mut self, id: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(id) else { return };
+        if self.execution.workers.suspects.contains(&id) {
+            self.execution.workers.suspects.retain(|&suspect| suspect != id);
+            self.reinstate(worker, now);
+        }
+    }
+
+    /// A worker is dead or has restarted: its attempts, its runs and its replicas of the result are gone.
+    pub fn worker_lost(&mut self, id: WorkerId, now: Duration) {
+        let Some(worker) = self.find_if_running(id) else { return };
+        if !self.restrict(worker, WorkerState::Dead, now) {
+            return;
+        }
+        let workers = &mut self.execution.workers;
+        workers[worker].set_aside_runs.clear();
+        workers.suspects.retain(|&suspect| suspect != id);
+        if self.execution.has_started && !workers.lost.contains(&id) {
+            workers.lost.push(id);
+        }
+        self.exclusions.forget(worker);
+        self.retries.forget_link_failures(worker);
+        self.retries.worker_lost(worker);
+        self.recompute_unreplicated_results(now);
+    }
+
+    /// The workers that the job does without now although they are alive. Slow workers are not among them.
+    pub fn excluded_workers(&self) -> impl Iterator<Item = (WorkerId, &ExcludedWorkerReport)> {
+        self.exclusions.current().map(|(worker, _, report)| (self.execution.workers[worker].id, report))
+    }
+
+    pub(crate) fn add_member(&mut self, member: &Member, now: Duration) {
+        let Some(index) = self.execution.workers.find_or_add(member.id, now) else { return };
+        let worker = &mut self.execution.workers[index];
+        if worker.label.as_ref() != Some(&member.label) {
+            worker.label = Some(member.label.clone());
+            self.result.labels_changed();
+        }
+        worker.memory = member.memory;
+        worker.normal_state = WorkerState::Up;
+        let was_away = matches!(worker.state, WorkerState::Draining | WorkerState::Dead);
+        let state = if was_away { WorkerState::Up } else { worker.state };
+        if was_away || worker.slots != member.slots() {
+            self.update_worker(index, now, |worker| {
+                worker.state = state;
+                worker.slots = member.slots();
+            });
+        }
+    }
+
+    pub(crate) fn recompute_unreplicated_results(&mut self, now: Duration) {
+        for task in self.result.workers_changed(&self.execution.workers) {
+            self.execution.invalidate(task, now);
+        }
+    }
+
+    /// The last usable worker is never excluded.
+    pub(crate) fn exclude(&mut self, exclusion: Exclusion, now: Duration) {
+        let Exclusion { worker, state, evidence, .. } = exclusion;
+        let workers = &self.execution.workers;
+        let has_room = evidence != Evidence::RepeatedFailures || has_room_for_exclusion(workers);
+        if has_room && workers.any_usable_besides(worker) && self.restrict(worker, state, now) {
+            let age = now.saturating_sub(self.job.created);
+            self.exclusions.begin(&self.execution.workers, exclusion, age, now);
+            self.retries.forget_link_failures(worker);
+        }
+    }
+
+    /// Uses excluded workers again when their time is up, or when no other worker is left.
+    pub(crate) fn end_exclusions(&mut self, now: Duration) {
+        let is_none_usable = self.execution.workers.usable().next().is_none();
+        let over = self.exclusions.current().filter(|&(_, until, _)| is_none_usable || now >= until);
+        for worker in over.map(|(worker, ..)| worker).collect::<Vec<_>>() {
+            self.exclusions.forget(worker);
+            if !self.execution.workers.suspects.contains(&self.execution.workers[worker].id) {
+                self.reinstate(worker, now);
+            }
+        }
+    }
+
+    /// Moves a worker to `state` if that allows less than its present one, and returns whether it did.
+    pub(crate) fn restrict(&mut self, worker: WorkerIdx, state: WorkerState, now: Duration) -> bool {
+        let before = self.execution.workers[worker].state;
+        if state <= before {
+            return false;
+        }
+        self.update_worker(worker, now, |worker| worker.state = state);
+        if !state.serves_runs() {
+            let runs = self.execution.invalidate_worker(worker, now);
+            self.execution.workers[worker].set_aside_runs.extend(runs);
+            self.adoption.forget_holder(worker);
+        } else if !state.keeps_attempts() {
+            let cancelled = self.execution.cancel_attempts_involving(worker, now);
+            cancelled.into_iter().for_each(|task| self.execution.requeue_if_stopped(task, now));
+        }
+        true
+    }
+
+    /// Uses a living worker as before, and takes back those of its runs that have not been recomputed.
+    pub(crate) fn reinstate(&mut self, worker: WorkerIdx, now: Duration) {
+        let is_excluded = self.exclusions.is_excluded(worker);
+        self.update_worker(worker, now, |worker| {
+            worker.state = if is_excluded { WorkerState::Excluded } else { worker.normal_state };
+        });
+        let execution = &mut self.execution;
+        for (task, run) in std::mem::take(&mut execution.workers[worker].set_aside_runs) {
+            match execution.graph.age_of(run).filter(|_| execution.graph.awaits_output(task)) {
+                Some(age) => {
+                    execution.cancel_all(task, now);
+                    execution.mark_done(task, worker, run.serial, age);
+                    // The run is in a batch already, so its size is not needed.
+                    execution.publish_run(task, 0, now);
+                }
+                None => execution.drop_run(worker, run),
+            }
+        }
+    }
+
+    /// Makes a change that may affect whether a worker is usable. If it no longer is, the tasks that wait
+    /// for it go to the other members of its groups.
+    fn update_worker(&mut self, index: WorkerIdx, now: Duration, change: impl FnOnce(&mut Worker)) {
+        let execution = &mut self.execution;
+        execution.clear_remote_group(index);
+        let worker = &mut execution.workers[index];
+        let usable_slots = |worker: &Worker| if worker.is_usable() { worker.slots } else { 0 };
+        let before = usable_slots(worker);
+        change(worker);
+        let after = usable_slots(worker);
+        for membership in worker.memberships.clone() {
+            let stage = usize::from(membership.stage);
+            let group = &mut execution.graph[stage].groups[membership.group as usize];
+            group.slots = group.slots + after - before;
+            if after == 0 {
+                group.shared.append(std::mem::take(&mut group.members[membership.member as usize].queue));
+                execution.wake_group(stage, membership.group as usize, now);
+            }
+        }
+        if after == 0 {
+            self.retries.unpin_all(&mut execution.workers[index], now);
+        } else if before == 0 && execution.has_started {
+            self.layout.add_worker(execution, index);
+            execution.workers[index].idle = true;
+            execution.wake(index, now);
+        }
+    }
+}

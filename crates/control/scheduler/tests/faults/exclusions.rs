@@ -1,0 +1,151 @@
+//! What does and does not exclude a worker, with every event scripted.
+
+use std::time::Duration;
+
+use tidewater_scheduler::Schedule;
+use tidewater_types::{ByteCount, Failure, JobId, JobReport, Member, Task, TaskError, WorkerId};
+
+use crate::common::{exchange, member, plan, table};
+use crate::slow::Script;
+
+fn members(count: u64) -> Vec<Member> {
+    (0..count).map(|id| member(id, id, 1)).collect()
+}
+
+/// Runs the job to its end. An attempt fails if `error_of` gives an error for its worker and its task.
+fn run(members: &[Member], error_of: impl Fn(u64, &Task) -> Option<TaskError>) -> Result<JobReport, Failure> {
+    let mut script = Script::with_members(members);
+    while script.schedule.outcome().is_none() {
+        let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
+        script.pass(Duration::from_millis(100));
+        for (worker, task) in tasks {
+            match error_of(worker.0, &task) {
+                Some(error) => script.schedule.failed(worker, task.attempt, error, script.now),
+                None => script.seal(worker, &task),
+            }
+        }
+    }
+    assert!(script.now < Duration::from_secs(30), "{:?}", script.now);
+    script.schedule.outcome().unwrap().clone().map(|_| script.schedule.report())
+}
+
+fn excluded(report: &JobReport) -> Vec<u64> {
+    let mut ids: Vec<_> =
+        report.excluded_workers.iter().map(|it| it.id.parse::<WorkerId>().unwrap().0).collect();
+    ids.sort_unstable();
+    ids
+}
+
+fn missing() -> TaskError {
+    TaskError::Unfit(Failure::data("cannot read scans"))
+}
+
+#[test]
+fn any_minority_that_lacks_the_input_is_excluded_with_the_reason() {
+    for workers in [3, 5, 9, 39] {
+        let minority = workers / 2;
+        let report =
+            run(&members(workers), |id, task| (id < minority && task.stage.0 == 0).then(missing)).unwrap();
+        assert_eq!(excluded(&report), Vec::from_iter(0..minority));
+        assert!(report.excluded_workers.iter().all(|it| it.reason.contains("cannot read scans")));
+        assert_eq!(report.redone.lost_workers, [""; 0]);
+    }
+}
+
+#[test]
+fn a_minority_with_a_stale_view_of_one_file_does_not_fail_the_job() {
+    for workers in [3, 9, 101] {
+        let is_stale = |id, task: &Task| id < workers / 2 && task.stage.0 == 0 && task.covers.iter().eq([0]);
+        run(&members(workers), |id, task| is_stale(id, task).then(missing)).unwrap();
+    }
+}
+
+#[test]
+fn a_file_that_no_worker_can_read_fails_the_job_and_names_the_workers() {
+    for workers in [1, 3, 101] {
+        let failure = run(&members(workers), |_, task| task.covers.iter().eq([7]).then(missing)).unwrap_err();
+        assert!(failure.message.starts_with("cannot read scans (tried on w"), "{failure}");
+    }
+}
+
+#[test]
+fn only_workers_with_the_usual_memory_can_fail_a_job() {
+    let mut members = members(5);
+    members[..2].iter_mut().for_each(|member| member.memory = ByteCount(member.memory.0 - 1));
+    for error in
+        [TaskError::Fatal(Failure::invalid("too wide")), TaskError::Crashed(Failure::data("too wide"))]
+    {
+        assert_eq!(excluded(&run(&members, |id, _| (id < 2).then(|| error.clone())).unwrap()), [0, 1]);
+        assert!(run(&members, |_, _| Some(error.clone())).unwrap_err().message.contains("too wide"));
+    }
+}
+
+#[test]
+fn one_connection_reset_during_a_long_attempt_excludes_nobody() {
+    let mut script = Script::new();
+    (0..10).for_each(|_| _ = script.round(&[0, 1, 2, 3]));
+    let task = script.take(WorkerId(1)).unwrap();
+    script.pass(Duration::from_secs(40));
+    let error = TaskError::Peer { peer: WorkerId(0), detail: "connection reset".into() };
+    script.schedule.failed(WorkerId(1), task.attempt, error, script.now);
+    script.pass(Duration::from_secs(10));
+    script.finish(&[0, 1, 2, 3]);
+    script.check_that_nobody_was_dropped();
+}
+
+#[test]
+fn attempts_that_time_out_on_every_worker_exclude_nobody() {
+    let mut script = Script::new();
+    for _ in 0..600 {
+        (0..4)
+            .map(WorkerId)
+            .filter(|&id| !script.schedule.uses(id))
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|id| _ = script.take(id));
+        script.pass(Duration::from_secs(1));
+    }
+    assert!(script.schedule.redone().tasks >= 12);
+    script.check_that_nobody_was_dropped();
+}
+
+#[test]
+fn failures_on_every_worker_exclude_at_most_half() {
+    let mut script = Script::with_members(&members(10));
+    while script.schedule.outcome().is_none() {
+        for id in (0..10).map(WorkerId) {
+            if let Some(task) = script.take(id) {
+                script.schedule.failed(id, task.attempt, TaskError::Local("no space".into()), script.now);
+            }
+        }
+        script.pass(Duration::from_millis(100));
+        assert!(script.schedule.excluded_workers().count() <= 5);
+    }
+}
+
+/// The healthy workers are busy, so retries wait for them, and no task reaches its own limit.
+#[test]
+fn a_job_fails_soon_when_nearly_every_disk_is_full() {
+    let members = members(100);
+    let input = table(&members, 100, 100, ByteCount::mib(1));
+    let plan = plan(input, vec![exchange(100, &[])]);
+    let mut schedule = Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut now = Duration::ZERO;
+    (0..10).for_each(|healthy| _ = schedule.next_task(WorkerId(healthy), false, now));
+    while schedule.outcome().is_none() {
+        for full in (10..100).map(WorkerId) {
+            if let Some(task) = schedule.next_task(full, false, now) {
+                schedule.failed(full, task.attempt, TaskError::Local("no space left".into()), now);
+            }
+        }
+        // A worker that cannot write its log drops its runs, which looks like a restart.
+        let restarted = &members[10 + now.as_millis() as usize / 100 % 90];
+        schedule.worker_lost(restarted.id, now);
+        schedule.worker_up(restarted, now);
+        now += Duration::from_millis(100);
+        schedule.tick(now);
+        assert!(now < Duration::from_secs(25));
+    }
+    let failure = schedule.outcome().unwrap().clone().unwrap_err();
+    assert_eq!(failure.message, "tasks keep failing on 90 of 100 workers: no space left");
+}

@@ -1,0 +1,186 @@
+//! What lost machines and crashed workers do to one task, with every event scripted.
+
+use std::time::Duration;
+
+use tidewater_scheduler::{Crash, Schedule};
+use tidewater_types::{
+    ByteCount, Failure, FileId, InputFile, JobId, Location, Member, Sealed, Task, TaskError, TaskKey,
+    TaskStats, WorkerId,
+};
+
+use crate::common::{exchange, member, plan, table};
+
+const TICK: Duration = Duration::from_millis(100);
+/// More than the failures that one task is allowed.
+const ROUNDS: u64 = 40;
+
+/// A job of one map task and one reduce task, whose input every worker can read.
+struct Script {
+    schedule: Schedule,
+    members: Vec<Member>,
+    now: Duration,
+}
+
+impl Script {
+    fn new(workers: u64) -> Self {
+        let members: Vec<_> = (0..workers).map(|id| member(id, id, 1)).collect();
+        let mut input = table(&members, 1, 1, ByteCount::mib(1));
+        let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
+        input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
+        let plan = plan(input, vec![exchange(1, &[])]);
+        let schedule = Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+        Self { schedule, members, now: Duration::ZERO }
+    }
+
+    /// Lets time pass until some worker is given a task.
+    #[track_caller]
+    fn next_task(&mut self) -> (WorkerId, Task) {
+        loop {
+            assert_eq!(self.schedule.outcome(), None);
+            for member in &self.members {
+                if let Some(task) = self.schedule.next_task(member.id, false, self.now) {
+                    return (member.id, task);
+                }
+            }
+            self.now += TICK;
+            self.schedule.tick(self.now);
+        }
+    }
+
+    fn seal(&mut self, worker: WorkerId, task: &Task) {
+        let sealed = Sealed {
+            attempt: task.attempt,
+            stage: task.stage,
+            ranges: task.ranges,
+            fragment: None,
+            covers: task.covers.clone(),
+            files: Vec::new(),
+            stats: TaskStats::default(),
+        };
+        self.schedule.sealed(worker, sealed, self.now);
+    }
+
+    fn restart(&mut self, worker: WorkerId) {
+        self.schedule.worker_lost(worker, self.now);
+        self.schedule.worker_up(&self.members[worker.0 as usize], self.now);
+    }
+
+    #[track_caller]
+    fn finish(mut self) {
+        while self.schedule.outcome().is_none() {
+            let (worker, task) = self.next_task();
+            self.seal(worker, &task);
+        }
+        assert!(self.schedule.outcome().unwrap().is_ok(), "{:?}", self.schedule.outcome());
+    }
+}
+
+/// A reader can learn that a restarted worker has no runs before the leader learns of the restart.
+#[test]
+fn runs_lost_to_restarts_do_not_use_up_the_retries() {
+    let mut script = Script::new(5);
+    for _ in 0..ROUNDS {
+        let (holder, map) = script.next_task();
+        script.seal(holder, &map);
+        let (reader, reduce) = script.next_task();
+        let error = TaskError::RunLost { holder, run: map.attempt, detail: "no such run".into() };
+        script.schedule.failed(reader, reduce.attempt, error, script.now);
+        script.restart(holder);
+    }
+    script.finish();
+}
+
+#[test]
+fn errors_from_machines_that_are_going_down_do_not_use_up_the_retries() {
+    let mut script = Script::new(2 * ROUNDS + 1);
+    for _ in 0..ROUNDS {
+        let (worker, task) = script.next_task();
+        script.schedule.failed(worker, task.attempt, TaskError::Local("I/O error".into()), script.now);
+        script.schedule.worker_lost(worker, script.now);
+    }
+    script.finish();
+}
+
+#[test]
+fn separate_outages_of_the_input_do_not_add_up() {
+    let mut script = Script::new(2 * ROUNDS + 1);
+    for _ in 0..ROUNDS / 10 {
+        for _ in 0..10 {
+            let (worker, task) = script.next_task();
+            let error = TaskError::FileUnreadable { file: FileId(1), detail: "its holders are down".into() };
+            script.schedule.failed(worker, task.attempt, error, script.now);
+        }
+        let (holder, map) = script.next_task();
+        script.seal(holder, &map);
+        script.schedule.worker_lost(holder, script.now);
+    }
+    script.finish();
+}
+
+#[test]
+fn a_task_that_has_crashed_a_worker_goes_to_another() {
+    let mut script = Script::new(3);
+    let mut crashed = Vec::new();
+    for _ in 0..3 {
+        let (worker, task) = script.next_task();
+        assert!(!crashed.contains(&worker));
+        crashed.push(worker);
+        script.restart(worker);
+        script.schedule.task_crashed(task.key(), crash(worker.0, worker.0, false), script.now);
+    }
+    script.finish();
+}
+
+/// Each worker disappears for good as soon as it has started the task.
+#[test]
+fn a_task_whose_workers_keep_disappearing_does_not_fail() {
+    let mut script = Script::new(100);
+    for _ in 0..ROUNDS {
+        let (worker, _) = script.next_task();
+        script.schedule.worker_lost(worker, script.now);
+    }
+    assert!(script.now < Duration::from_secs(3));
+    script.finish();
+}
+
+fn crash(worker: u64, id: u64, is_conclusive: bool) -> Crash {
+    Crash { worker: WorkerId(worker), id, cause: Failure::internal("it aborted"), is_conclusive }
+}
+
+/// Each crash is its task's position, its worker, its id, and whether it is conclusive.
+fn fails_the_job(workers: u64, crashes: &[(u32, u64, u64, bool)]) -> bool {
+    let mut script = Script::new(workers);
+    let (_, task) = script.next_task();
+    for &(position, worker, id, is_conclusive) in crashes {
+        script.schedule.forget_crashes_of_former_members(|worker| worker.0 < workers);
+        let key = TaskKey { position, ..task.key() };
+        script.schedule.task_crashed(key, crash(worker, id, is_conclusive), script.now);
+    }
+    script.schedule.outcome().is_some()
+}
+
+#[test]
+fn crashes_on_two_workers_fail_the_job_if_one_is_conclusive() {
+    assert!(fails_the_job(5, &[(0, 1, 10, false), (0, 2, 20, true)]));
+    assert!(fails_the_job(1, &[(0, 0, 10, true), (0, 0, 11, true)]));
+}
+
+#[test]
+fn coincidences_of_crashes_do_not_fail_the_job() {
+    assert!(!fails_the_job(5, &[(0, 1, 10, false), (0, 2, 20, false), (0, 3, 30, false)]), "other jobs");
+    assert!(!fails_the_job(5, &[(0, 1, 10, true), (0, 1, 11, true), (0, 1, 12, true)]), "one machine");
+    assert!(!fails_the_job(5, &[(0, 1, 10, true), (1, 2, 20, true)]), "different tasks");
+    assert!(!fails_the_job(5, &[(0, 9, 10, true), (0, 2, 20, true)]), "a worker that was replaced");
+    assert!(!fails_the_job(1, &[(0, 0, 10, true), (0, 0, 10, true)]), "a repeated report");
+}
+
+#[test]
+fn crashes_of_an_executor_and_of_a_worker_count_together() {
+    let mut script = Script::new(5);
+    let (first, task) = script.next_task();
+    let error = TaskError::Crashed(Failure::internal("it panicked"));
+    script.schedule.failed(first, task.attempt, error, script.now);
+    let (second, task) = script.next_task();
+    script.schedule.task_crashed(task.key(), crash(second.0, 1, false), script.now);
+    assert!(script.schedule.outcome().is_some_and(Result::is_err));
+}

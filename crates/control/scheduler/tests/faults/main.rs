@@ -1,0 +1,345 @@
+//! Random plans on random clusters under random faults, and then each fault by itself.
+//!
+//! `SEEDS=10000` runs more seeds, and `SEEDS=7..8` replays one.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod exclusions;
+mod losses;
+mod slow;
+mod splitting;
+mod world;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use common::{exchange, member, plan, table};
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use tidewater_scheduler::{Schedule, SchedulerAction};
+use tidewater_types::{
+    ByteCount, Exchange, FailureKind, InputFile, JobId, JobPlan, Location, Member, WorkerId,
+};
+use world::{Fault, Health, World};
+
+fn seeds(default: u64) -> Range<u64> {
+    let Ok(text) = std::env::var("SEEDS") else { return 0..default };
+    let (first, end) = text.split_once("..").unwrap_or(("0", &text));
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn random_cluster(random: &mut StdRng) -> Vec<Member> {
+    let workers = match random.random_range(0..100) {
+        0 => random.random_range(200..=1000),
+        1..15 => random.random_range(20..120),
+        _ => random.random_range(1..20),
+    };
+    let (per_label, most_slots) = (*[1, 1, 2].choose(random).unwrap(), *[1, 1, 4].choose(random).unwrap());
+    (0..workers).map(|id| member(id, id / per_label, random.random_range(1..=most_slots))).collect()
+}
+
+fn random_exchange(random: &mut StdRng, workers: u32) -> Exchange {
+    let (mut parts, mut levels) = (1, Vec::new());
+    for _ in 0..random.random_range(u32::from(workers > 150)..=3) {
+        parts *= *[1, 1, 2, 3, workers.isqrt().min(64 / parts).max(1)].choose(random).unwrap();
+        let batch_pieces = random.random_range(1 + workers / 20..2 * workers + 8);
+        levels.push((parts, random.random_range(1..workers.isqrt() + 4), batch_pieces));
+    }
+    exchange(parts * random.random_range(1..=(3 * workers / parts).max(1)), &levels)
+}
+
+fn random_plan(random: &mut StdRng, members: &[Member]) -> JobPlan {
+    let workers = members.len() as u32;
+    let (files, splits) = (random.random_range(0..=2 * workers), random.random_range(1..5));
+    let mut input = table(members, files.into(), splits, ByteCount::mib(1));
+    if random.random_bool(0.3) {
+        let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
+        input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
+    }
+    plan(input, (0..random.random_range(1..=3)).map(|_| random_exchange(random, workers)).collect())
+}
+
+/// Lasting harm comes to a minority at most, and never to all but one failure domain.
+fn plan_random_faults(random: &mut StdRng, members: &[Member], world: &mut World) {
+    let count = members.len();
+    let mut victims: Vec<usize> = (0..count).collect();
+    victims.shuffle(random);
+    victims.truncate(if count < 5 {
+        usize::from(count == 4)
+    } else {
+        random.random_range(0..=(count - 1) / 2)
+    });
+    let span_ms = *[2_000, 8_000, 40_000].choose(random).unwrap();
+    for worker in victims {
+        let (at_ms, other) = (random.random_range(0..span_ms), random.random_range(0..count));
+        let faults = match random.random_range(0..10) {
+            0..3 => vec![Fault::Death { worker, silent: random.random() }],
+            3 => vec![Fault::Drain(worker)],
+            4 => vec![Fault::Illness(worker, Health::FullDisk)],
+            5 => vec![Fault::Illness(worker, Health::HungDisk)],
+            6 => vec![Fault::Illness(worker, Health::Slow)],
+            7 => vec![Fault::Cut(worker, other), Fault::Cut((other + 1) % count, worker)],
+            8 => (0..count).map(|other| Fault::Cut(worker, other)).collect(),
+            _ => (0..count).map(|other| Fault::Cut(other, worker)).collect(),
+        };
+        let is_real = |fault: &Fault| !matches!(fault, Fault::Cut(from, to) if from == to);
+        faults.into_iter().filter(is_real).for_each(|fault| world.plan_fault(at_ms, fault));
+    }
+    for _ in 0..random.random_range(0..8) {
+        let worker = random.random_range(0..count);
+        let fault = match random.random_range(0..8) {
+            0 => Fault::Restart(worker),
+            1 => Fault::Join(member(0, worker as u64, 1)),
+            2 => Fault::Heal,
+            3 | 4 => Fault::Corruption(worker),
+            _ => Fault::NewLeader,
+        };
+        world.plan_fault(random.random_range(0..span_ms), fault);
+    }
+}
+
+fn random_world(seed: u64, has_faults: bool) -> World {
+    let mut random = StdRng::seed_from_u64(seed);
+    let members = random_cluster(&mut random);
+    let mut world = World::new(seed, &members, random_plan(&mut random, &members));
+    if has_faults {
+        plan_random_faults(&mut random, &members, &mut world);
+    }
+    world
+}
+
+#[test]
+fn a_minority_of_faults_costs_time_but_never_the_answer() {
+    for seed in seeds(1500) {
+        println!("seed {seed}");
+        let mut world = random_world(seed, true);
+        if let Err(failure) = world.run() {
+            assert!(
+                world.has_lost_input() && failure.message.contains("table file"),
+                "seed {seed}: {failure}"
+            );
+        }
+    }
+}
+
+#[test]
+fn suspicions_right_or_wrong_never_change_the_answer() {
+    for seed in seeds(700) {
+        println!("seed {seed}");
+        let (mut world, mut random) = (random_world(seed, seed % 2 == 0), StdRng::seed_from_u64(seed));
+        let workers = random_cluster(&mut random).len();
+        for _ in 0..workers.min(20) {
+            let suspicion = Fault::Suspicion(random.random_range(0..workers), random.random_range(1..2_000));
+            world.plan_fault(random.random_range(0..6_000), suspicion);
+        }
+        if let Err(failure) = world.run() {
+            let is_excused = world.has_lost_input() && failure.message.contains("table file");
+            assert!(is_excused, "seed {seed}: {failure}");
+        }
+    }
+}
+
+/// It is planned for a few more or fewer workers than there are.
+fn reduce_side_exchange(random: &mut StdRng, workers: u32) -> Exchange {
+    let parts = (workers + random.random_range(0..=4)).saturating_sub(2).max(1);
+    let level =
+        (parts, random.random_range(1..=parts), random.random_range(1 + workers / 4..4 * workers + 4));
+
+    Exchange { merges_on_reducers: true, ..exchange(parts * random.random_range(1..=4), &[level]) }
+}
+
+/// Most exchanges are reduce-side merges.
+fn reduce_side_world(seed: u64, has_faults: bool) -> World {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut members = random_cluster(&mut random);
+    members.truncate(100);
+    let workers = members.len() as u32;
+    let mut plan = random_plan(&mut random, &members);
+    for shape in plan.exchanges.iter_mut().filter(|_| !seed.is_multiple_of(5)) {
+        *shape = reduce_side_exchange(&mut random, workers);
+    }
+    let mut world = World::new(seed, &members, plan);
+    if has_faults {
+        plan_random_faults(&mut random, &members, &mut world);
+        let suspect = random.random_range(0..members.len());
+        world.plan_fault(
+            random.random_range(0..6_000),
+            Fault::Suspicion(suspect, random.random_range(1..2_000)),
+        );
+    }
+    world
+}
+
+#[test]
+fn faults_during_a_reduce_side_merge_never_change_the_answer() {
+    for seed in seeds(800) {
+        println!("seed {seed}");
+        let mut world = reduce_side_world(seed, !seed.is_multiple_of(8));
+        if let Err(failure) = world.run() {
+            let is_excused = world.has_lost_input() && failure.message.contains("table file");
+            assert!(is_excused, "seed {seed}: {failure}");
+        }
+    }
+}
+
+#[test]
+fn a_clean_run_does_nothing_twice() {
+    for seed in seeds(500) {
+        let mut world = random_world(seed, false);
+        world.run().unwrap();
+        assert_eq!(world.schedule.report().redone, Default::default(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let trace = |seed| {
+        let mut world = random_world(seed, true);
+        (world.run(), world.trace)
+    };
+    (0..30).for_each(|seed| assert_eq!(trace(seed), trace(seed)));
+}
+
+/// A grid of four by four. Its clean run takes about 12 s.
+fn grid() -> World {
+    let members: Vec<_> = (0..16).map(|id| member(id, id, 1)).collect();
+    let exchanges = vec![exchange(128, &[(4, 4, 4)]), exchange(16, &[(4, 4, 16)])];
+    World::new(1, &members, plan(table(&members, 32, 4, ByteCount::mib(1)), exchanges))
+}
+
+#[test]
+fn a_new_leader_keeps_the_sealed_work() {
+    let mut clean = grid();
+    clean.run().unwrap();
+    for at_ms in (500..clean.now_ms).step_by(1000) {
+        let mut world = grid();
+        world.plan_fault(at_ms, Fault::NewLeader);
+        world.run().unwrap();
+        assert!(world.now_ms < clean.now_ms + 2_000, "{} ms after a change at {at_ms}", world.now_ms);
+        assert_eq!(world.schedule.report().redone.tasks, 0);
+    }
+}
+
+#[test]
+fn a_minority_lost_one_by_one_does_not_use_up_the_retries() {
+    let members: Vec<_> = (0..101).map(|id| member(id, id, 1)).collect();
+    let input = table(&members, 101, 20, ByteCount::mib(1));
+    let mut world = World::new(1, &members, plan(input, vec![exchange(1010, &[]), exchange(1, &[])]));
+    for worker in 0..50 {
+        world.plan_fault(8_000 + 2_500 * worker as u64, Fault::Death { worker, silent: false });
+    }
+    world.run().unwrap();
+    assert_eq!(world.schedule.report().redone.lost_workers.len(), 50);
+}
+
+#[test]
+fn a_worker_with_a_bad_disk_is_given_up() {
+    for (health, within_ms, are_runs_recomputed) in
+        [(Health::FullDisk, 20_000, false), (Health::HungDisk, 50_000, true)]
+    {
+        let mut world = grid();
+        world.plan_fault(2_000, Fault::Illness(5, health));
+        world.run().unwrap();
+        let report = world.schedule.report();
+        let excluded = report.excluded_workers.iter().map(|it| (&*it.id, it.are_runs_recomputed));
+        assert_eq!(Vec::from_iter(excluded), [("w5", are_runs_recomputed)]);
+        assert_eq!(report.redone.lost_workers, [""; 0]);
+        assert!(world.now_ms < within_ms, "{health:?} took {} ms", world.now_ms);
+    }
+}
+
+#[test]
+fn a_straggler_gets_a_backup() {
+    let mut world = grid();
+    world.plan_fault(10_000, Fault::Illness(5, Health::Slow));
+    world.run().unwrap();
+    assert!(world.schedule.report().redone.backup_attempts > 0 && world.now_ms < 19_000, "{}", world.now_ms);
+}
+
+#[test]
+fn a_job_that_cannot_succeed_names_the_cause() {
+    let check = |fault: fn(usize) -> Option<Fault>, cause: &str| {
+        let mut world = grid();
+        (0..16).filter_map(fault).for_each(|fault| world.plan_fault(100, fault));
+        let failure = world.run().unwrap_err();
+        assert!(failure.kind == FailureKind::Faults && failure.message.contains(cause), "{failure}");
+        assert!(u128::from(world.now_ms) <= world.schedule.time_bound().as_millis() + 100);
+    };
+    check(|worker| Some(Fault::Illness(worker, Health::FullDisk)), "the disk is full");
+    check(|worker| Some(Fault::Illness(worker, Health::HungDisk)), "within its bound");
+    check(|worker| (worker > 1).then_some(Fault::Death { worker, silent: true }), "no copy of file");
+    check(|worker| Some(Fault::Drain(worker)), "no worker could take its tasks");
+}
+
+#[test]
+fn a_result_is_not_saved_in_one_failure_domain_of_two() {
+    let members = [member(0, 0, 1), member(1, 0, 1), member(2, 1, 1)];
+    let mut world =
+        World::new(1, &members, plan(table(&members, 6, 4, ByteCount::mib(1)), vec![exchange(30, &[])]));
+    world.plan_fault(4_000, Fault::Death { worker: 2, silent: true });
+    assert!(world.run().unwrap_err().message.contains("needs a second copy"));
+}
+
+#[test]
+fn work_that_does_not_add_up_is_never_committed() {
+    let check = |tamper, cause: &str| {
+        let mut world = grid();
+        world.tamper = tamper;
+        let failure = world.run().unwrap_err();
+        assert!(failure.kind == FailureKind::Internal && failure.message.contains(cause), "{failure}");
+    };
+    check(|sealed| sealed.stats.kept_rows += 1, "the rows do not add up");
+    check(|sealed| sealed.ranges.end += u32::from(sealed.stage.0 == 1), "was to cover");
+    check(|sealed| sealed.covers = tidewater_types::Coverage::one(0), "was to cover");
+}
+
+#[test]
+fn a_malformed_plan_is_refused() {
+    let members = [member(0, 0, 1)];
+    for exchanges in
+        [vec![], vec![exchange(0, &[])], vec![exchange(9, &[(2, 2, 2)])], vec![exchange(4, &[(0, 2, 2)])]]
+    {
+        let mut world = World::new(1, &members, plan(table(&members, 1, 1, ByteCount::mib(1)), exchanges));
+        assert_eq!(world.run().unwrap_err().kind, FailureKind::Invalid);
+        world.schedule.report();
+    }
+}
+
+/// It had been counted as help, so that no other guest was asked, and the job waited for its bound.
+#[test]
+fn a_guest_that_never_comes_is_replaced() {
+    let members: Vec<_> = (0..5).map(|id| member(id, id, 1)).collect();
+    let plan = plan(table(&members[..3], 1, 1, ByteCount::mib(1)), vec![exchange(1, &[])]);
+    let mut schedule = Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    (0..3).for_each(|holder| schedule.worker_draining(WorkerId(holder), Duration::ZERO));
+    (3..5).for_each(|other| assert!(schedule.next_task(WorkerId(other), false, Duration::ZERO).is_none()));
+    let mut woken = Vec::new();
+    for second in 0..10 {
+        schedule.tick(Duration::from_secs(second));
+        woken.extend(schedule.poll_action());
+    }
+    assert_eq!(woken, [SchedulerAction::Wake(WorkerId(3)), SchedulerAction::Wake(WorkerId(4))]);
+    assert!(schedule.next_task(WorkerId(4), false, Duration::from_secs(10)).is_some());
+}
+
+/// The first reader's report once cancelled all the others, so each silence found only one of them.
+#[test]
+fn many_unreachable_workers_are_found_together() {
+    let members: Vec<_> = (0..60).map(|id| member(id, id, 1)).collect();
+    let input = table(&members, 60, 4, ByteCount::mib(1));
+    let mut world = World::new(1, &members, plan(input, vec![exchange(120, &[])]));
+    for (from, to) in (0..60).flat_map(|from| (0..20).map(move |to| (from, 3 * to))).filter(|(a, b)| a != b) {
+        world.plan_fault(0, Fault::Cut(from, to));
+    }
+    world.run().unwrap();
+    assert!(world.now_ms < 60_000, "{} ms", world.now_ms);
+}
+
+#[test]
+fn a_job_fails_soon_when_every_disk_is_full() {
+    let mut world = grid();
+    (0..16).for_each(|worker| world.plan_fault(2_000, Fault::Illness(worker, Health::FullDisk)));
+    assert!(world.run().unwrap_err().message.contains("the disk is full"));
+    assert!(world.now_ms < 40_000, "{} ms", world.now_ms);
+}

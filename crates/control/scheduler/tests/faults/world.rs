@@ -1,0 +1,523 @@
+//! Workers that do what a schedule says, on virtual time, and suffer faults meanwhile.
+//!
+//! The model keeps its own account of what is counted. Each piece has a random value, a merge adds up
+//! the values of the runs that it was told to read, and a reduce task hashes its sum into the value of
+//! its own piece. A result is exact only if it equals the same sums made directly from the plan.
+//! The fragments of a split range get parts of its value, which add up only if they have each bucket once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use tidewater_scheduler::{Finished, Placement, Schedule, SchedulerAction};
+use tidewater_types::{
+    AttemptId, ByteCount, Coverage, Failure, FileId, Fragment, JobId, JobPlan, Location, Member,
+    Partitioning, Sealed, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
+};
+
+const TICK_MS: u64 = 100;
+const DEATH_NOTICED_MS: u64 = 3_000;
+const NETWORK_PATIENCE_MS: u64 = 15_000;
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// It goes silent, or its connections are refused at once.
+    Death {
+        worker: usize,
+        silent: bool,
+    },
+    Restart(usize),
+    Join(Member),
+    Drain(usize),
+    Illness(usize, Health),
+    /// The first cannot reach the second. Both still reach the leader.
+    Cut(usize, usize),
+    Heal,
+    Corruption(usize),
+    NewLeader,
+    /// It is suspected, and cleared after this many milliseconds if it is alive then.
+    Suspicion(usize, u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Health {
+    Sound,
+    Slow,
+    FullDisk,
+    /// Its tasks never end, even when cancelled, and its runs cannot be read.
+    HungDisk,
+}
+
+enum Event {
+    Tick,
+    Fault(Fault),
+    End(usize, AttemptId),
+    Report(usize, AttemptId, Result<Sealed, TaskError>),
+    Declare(usize),
+    Clear(usize),
+    Return(usize),
+}
+
+struct Machine {
+    member: Member,
+    is_alive: bool,
+    is_declared: bool,
+    is_draining: bool,
+    refuses: bool,
+    health: Health,
+    /// Those past its slots are queued.
+    tasks: Vec<Task>,
+    runs: BTreeMap<AttemptId, (Sealed, u64)>,
+}
+
+pub struct World {
+    pub schedule: Schedule,
+    pub now_ms: u64,
+    /// A hash of every task that was handed out.
+    pub trace: u64,
+    /// Lets a test spoil what workers report.
+    pub tamper: fn(&mut Sealed),
+    /// Multiplies the time that a task takes.
+    pub task_length: u64,
+    /// How often a running attempt was redirected from one run to several.
+    pub redirects_to_fragments: u32,
+    /// The first and the end of the ranges of every merge that was handed out.
+    pub merged_ranges: BTreeSet<(u32, u32)>,
+    plan: Arc<JobPlan>,
+    splits: Splits,
+    term: u32,
+    random: StdRng,
+    events: BTreeMap<(u64, u64), Event>,
+    machines: Vec<Machine>,
+    cuts: BTreeSet<(usize, usize)>,
+    holders: BTreeMap<FileId, Vec<WorkerId>>,
+    progress: f64,
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+fn rows_of(split: u32) -> u64 {
+    hash(split) % 1000
+}
+
+/// The part of a range's value that lies in the buckets before `bucket`.
+fn value_before(value: u64, partitioning: Partitioning, bucket: u32) -> u64 {
+    match bucket {
+        0 => 0,
+        _ if bucket == partitioning.buckets => value,
+        _ => hash((value, partitioning, bucket)),
+    }
+}
+
+impl World {
+    /// A member's id is its position.
+    pub fn new(seed: u64, members: &[Member], plan: JobPlan) -> Self {
+        let plan = Arc::new(plan);
+        let stored = plan.input.files.iter().filter_map(|file| match &file.location {
+            Location::Stored { id, holders } => Some((*id, holders.clone())),
+            Location::Path { .. } | Location::Object { .. } => None,
+        });
+        let mut world = Self {
+            schedule: Schedule::new(JobId(seed), 1, plan.clone(), members, Duration::ZERO),
+            now_ms: 0,
+            trace: 0,
+            tamper: |_| {},
+            task_length: 1,
+            redirects_to_fragments: 0,
+            merged_ranges: BTreeSet::new(),
+            splits: Splits::of(&plan.input),
+            holders: stored.collect(),
+            plan,
+            term: 1,
+            random: StdRng::seed_from_u64(seed),
+            events: BTreeMap::new(),
+            machines: members.iter().cloned().map(Machine::new).collect(),
+            cuts: BTreeSet::new(),
+            progress: 0.0,
+        };
+        world.after(0, Event::Tick);
+        world
+    }
+
+    pub fn plan_fault(&mut self, at_ms: u64, fault: Fault) {
+        self.after(at_ms, Event::Fault(fault));
+    }
+
+    /// Runs the job to its end. One that succeeds is checked to be exact and saved.
+    pub fn run(&mut self) -> Result<Finished, Failure> {
+        (0..self.machines.len()).for_each(|worker| self.fill(worker));
+        loop {
+            self.obey();
+            if let Some(outcome) = self.schedule.outcome() {
+                return outcome.clone().inspect(|finished| self.check(finished));
+            }
+            let ((at, _), event) = self.events.pop_first().expect("there is always a tick");
+            self.now_ms = at;
+            self.handle(event);
+        }
+    }
+
+    pub fn has_lost_input(&self) -> bool {
+        self.holders.values().any(|holders| holders.iter().all(|id| !self.machines[id.0 as usize].is_alive))
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_millis(self.now_ms)
+    }
+
+    fn after(&mut self, delay_ms: u64, event: Event) {
+        self.events.insert((self.now_ms + delay_ms, self.random.random()), event);
+    }
+
+    fn handle(&mut self, event: Event) {
+        let now = self.now();
+        match event {
+            Event::Tick => {
+                self.schedule.tick(now);
+                assert!(self.schedule.progress() >= self.progress && self.schedule.progress() <= 1.0);
+                self.progress = self.schedule.progress();
+                self.after(TICK_MS, Event::Tick);
+            }
+            Event::Fault(fault) => self.suffer(fault),
+            Event::End(worker, attempt) => self.end(worker, attempt),
+            Event::Report(worker, attempt, result) => {
+                match result {
+                    Ok(sealed) => self.schedule.sealed(WorkerId(worker as u64), sealed, now),
+                    Err(error) => self.schedule.failed(WorkerId(worker as u64), attempt, error, now),
+                }
+                self.obey();
+                self.fill(worker);
+            }
+            Event::Declare(worker) if !self.machines[worker].is_alive => {
+                self.machines[worker].is_declared = true;
+                self.schedule.worker_lost(WorkerId(worker as u64), now);
+                self.repair();
+            }
+            Event::Clear(worker) if self.machines[worker].is_alive => {
+                self.schedule.worker_cleared(WorkerId(worker as u64), now)
+            }
+            Event::Declare(_) | Event::Clear(_) => {}
+            Event::Return(worker) => {
+                self.machines[worker] = Machine::new(self.machines[worker].member.clone());
+                self.schedule.worker_lost(WorkerId(worker as u64), now);
+                self.schedule.worker_up(&self.machines[worker].member, now);
+            }
+        }
+    }
+
+    fn suffer(&mut self, fault: Fault) {
+        match fault {
+            Fault::Death { worker, silent } => {
+                let machine = &mut self.machines[worker];
+                (machine.is_alive, machine.refuses) = (false, !silent);
+                machine.tasks.clear();
+                machine.runs.clear();
+                self.after(DEATH_NOTICED_MS, Event::Declare(worker));
+            }
+            Fault::Restart(worker) => {
+                self.suffer(Fault::Death { worker, silent: false });
+                let away = self.random.random_range(100..8_000);
+                self.after(away, Event::Return(worker));
+            }
+            Fault::Join(member) => {
+                let member = Member { id: WorkerId(self.machines.len() as u64), ..member };
+                self.schedule.worker_up(&member, self.now());
+                self.machines.push(Machine::new(member));
+            }
+            Fault::Drain(worker) => {
+                self.machines[worker].is_draining = true;
+                self.schedule.worker_draining(WorkerId(worker as u64), self.now());
+            }
+            Fault::Illness(worker, health) => self.machines[worker].health = health,
+            Fault::Cut(from, to) => _ = self.cuts.insert((from, to)),
+            Fault::Heal => self.cuts.clear(),
+            Fault::Corruption(worker) => {
+                self.machines[worker].runs.retain(|_, _| self.random.random_bool(0.7))
+            }
+            Fault::NewLeader => self.elect(),
+            Fault::Suspicion(worker, lasts_ms) => {
+                self.schedule.worker_suspected(WorkerId(worker as u64), self.now());
+                self.after(lasts_ms, Event::Clear(worker));
+            }
+        }
+    }
+
+    fn repair(&mut self) {
+        let (now, placement) = (self.now(), Placement::new(self.machines.iter().map(|it| &it.member)));
+        let is_alive = |id: WorkerId| self.machines[id.0 as usize].is_alive;
+        for (&file, holders) in &mut self.holders {
+            if holders.iter().any(|&id| is_alive(id)) && !holders.iter().all(|&id| is_alive(id)) {
+                holders.retain(|&id| is_alive(id));
+                holders.extend(placement.choose(holders, 3, file.0, is_alive));
+                self.schedule.file_moved(file, holders, now);
+            }
+        }
+    }
+
+    /// The old leader's attempts run on, and some workers tell the new one of their runs too late.
+    fn elect(&mut self) {
+        let now = self.now();
+        self.term += 1;
+        self.progress = 0.0;
+        let members = self.machines.iter().map(|machine| &machine.member);
+        self.schedule = Schedule::new(JobId(0), self.term, self.plan.clone(), members, now);
+        let mut work = Vec::new();
+        for (worker, machine) in self.machines.iter().enumerate() {
+            match machine {
+                Machine { is_declared: true, .. } => self.schedule.worker_lost(machine.member.id, now),
+                Machine { is_draining: true, .. } => self.schedule.worker_draining(machine.member.id, now),
+                _ => {}
+            }
+            let is_late = self.term > 2 && self.random.random_bool(0.2);
+            work.extend(machine.runs.values().map(|(sealed, _)| (worker, is_late, sealed.clone())));
+        }
+        self.holders.iter().for_each(|(&file, holders)| self.schedule.file_moved(file, holders, now));
+        work.shuffle(&mut self.random);
+        for (worker, is_late, sealed) in work {
+            match is_late {
+                true => self.after(2_000, Event::Report(worker, sealed.attempt, Ok(sealed))),
+                false => self.schedule.adopt(WorkerId(worker as u64), sealed, now),
+            }
+        }
+        (0..self.machines.len()).for_each(|worker| self.fill(worker));
+    }
+
+    fn obey(&mut self) {
+        while let Some(order) = self.schedule.poll_action() {
+            match order {
+                SchedulerAction::Wake(worker) => self.fill(worker.0 as usize),
+                SchedulerAction::Cancel(worker, attempt) => {
+                    let worker = worker.0 as usize;
+                    if self.machines[worker].health != Health::HungDisk
+                        && self.remove(worker, attempt).is_some()
+                    {
+                        self.after(1, Event::Report(worker, attempt, Err(TaskError::Cancelled)));
+                    }
+                }
+                SchedulerAction::Redirect(.., moves) if moves.is_empty() => {}
+                SchedulerAction::Redirect(worker, attempt, moves) => {
+                    let worker = worker.0 as usize;
+                    let tasks = &mut self.machines[worker].tasks;
+                    if let Some(position) = tasks.iter().position(|task| task.attempt == attempt) {
+                        self.redirects_to_fragments +=
+                            u32::from(moves.windows(2).any(|pair| pair[0].old == pair[1].old));
+                        tasks[position].sources = tasks[position].sources.redirected(&moves);
+                        self.start(worker, position);
+                    }
+                }
+                SchedulerAction::Drop(worker, run) => {
+                    // The order can be lost with its leader, and the next one then finds the run.
+                    if self.random.random_bool(0.5) {
+                        self.machines[worker.0 as usize].runs.remove(&run);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A worker asks only when the schedule says that it should, so a missed wake-up hangs the job.
+    fn fill(&mut self, worker: usize) {
+        let slots = self.machines[worker].member.cores as usize;
+        while self.machines[worker].tasks.len() <= slots {
+            let queued = self.machines[worker].tasks.len() == slots;
+            let Some(task) = self.schedule.next_task(WorkerId(worker as u64), queued, self.now()) else {
+                return;
+            };
+            assert!(!self.machines[worker].is_declared && !self.machines[worker].is_draining);
+            self.trace = hash((self.trace, worker, task.attempt, task.stage, task.ranges, &task.covers));
+            if matches!(self.plan.stage(task.stage), Stage::Merge { .. }) {
+                self.merged_ranges.insert((task.ranges.start, task.ranges.end));
+            }
+            self.machines[worker].tasks.push(task);
+            if !queued {
+                self.start(worker, self.machines[worker].tasks.len() - 1);
+            }
+        }
+    }
+
+    fn start(&mut self, worker: usize, position: usize) {
+        let machine = &self.machines[worker];
+        let Some(task) = machine.tasks.get(position).filter(|_| machine.is_alive) else { return };
+        let usual = self.random.random_range(200..300) * (2 + hash(worker) % 3) / 2 * self.task_length;
+        let duration = match (machine.health, self.unreachable(worker, task)) {
+            (Health::HungDisk, _) => return,
+            (Health::FullDisk, _) => 1,
+            (_, Some(peer)) if self.machines[peer].refuses => 1,
+            (_, Some(_)) => NETWORK_PATIENCE_MS,
+            (Health::Slow, None) => usual * 40,
+            (Health::Sound, None) => usual,
+        };
+        self.after(duration, Event::End(worker, task.attempt));
+    }
+
+    fn unreachable(&self, worker: usize, task: &Task) -> Option<usize> {
+        let sources = task.sources.iter().map(|source| (source.holder, false));
+        let mut peers = sources.chain(task.copies.iter().map(|&peer| (peer, true)));
+        let fails = |&(peer, writes): &(WorkerId, bool)| {
+            let machine = &self.machines[peer.0 as usize];
+            let is_ill = machine.health == Health::HungDisk || (writes && machine.health == Health::FullDisk);
+            !machine.is_alive || is_ill || self.cuts.contains(&(worker, peer.0 as usize))
+        };
+        peers.find(fails).map(|(peer, _)| peer.0 as usize)
+    }
+
+    fn remove(&mut self, worker: usize, attempt: AttemptId) -> Option<Task> {
+        let machine = &mut self.machines[worker];
+        let (position, slots) =
+            (machine.tasks.iter().position(|it| it.attempt == attempt)?, machine.member.cores);
+        let task = machine.tasks.remove(position);
+        if position < slots as usize {
+            self.start(worker, slots as usize - 1);
+        }
+        Some(task)
+    }
+
+    fn end(&mut self, worker: usize, attempt: AttemptId) {
+        if self.machines[worker].health == Health::HungDisk || !self.machines[worker].is_alive {
+            return;
+        }
+        let Some(task) = self.remove(worker, attempt) else { return };
+        let result = self.execute(worker, &task).map(|(mut sealed, value)| {
+            (self.tamper)(&mut sealed);
+            self.machines[worker].runs.insert(attempt, (sealed.clone(), value));
+            sealed
+        });
+        let (delay, repeat) = (self.random.random_range(1..20), self.random.random_range(20..5_000));
+        if self.random.random_bool(0.05) {
+            self.after(repeat, Event::Report(worker, attempt, result.clone()));
+        }
+        self.after(delay, Event::Report(worker, attempt, result));
+    }
+
+    fn execute(&self, worker: usize, task: &Task) -> Result<(Sealed, u64), TaskError> {
+        if self.machines[worker].health == Health::FullDisk {
+            return Err(TaskError::Local("the disk is full".into()));
+        }
+        if let Some(peer) = self.unreachable(worker, task) {
+            let id = WorkerId(peer as u64);
+            return Err(match self.machines[peer].refuses {
+                true => TaskError::Peer { peer: id, detail: "connection refused".into() },
+                false => TaskError::Unresponsive { peer: id, detail: "no answer".into() },
+            });
+        }
+        let stage = self.plan.stage(task.stage);
+        self.check_size(task)?;
+        let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
+        let (covers, mut value) =
+            if stage == Stage::Map { self.map(task, &mut stats)? } else { self.read(task)? };
+        let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
+        if let (Stage::Reduce { exchange }, false) = (stage, is_repartition) {
+            value = hash((value, task.ranges.start));
+            let mut first_bucket = 0;
+            if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
+                let before = |bucket| value_before(value, *partitioning, bucket);
+                value = before(buckets.end).wrapping_sub(before(buckets.start));
+                first_bucket = buckets.start;
+            }
+            if (exchange, task.ranges.start, first_bucket) == (0, 0, 0) {
+                stats.grouped_rows =
+                    covers.iter().map(rows_of).sum::<u64>() * u64::from(self.plan.grouping_sets);
+            }
+        }
+        let holders = [WorkerId(worker as u64)].into_iter().chain(task.copies.iter().copied()).collect();
+        // A file's rows say which range it is of.
+        let file =
+            StoredFile { id: FileId(value), size: ByteCount(1), rows: task.ranges.start.into(), holders };
+        let files = if self.plan.is_last(stage) && !is_repartition { vec![file] } else { Vec::new() };
+        Ok((Sealed::new(task, covers, files, stats), value))
+    }
+
+    /// A few slices of each stage are oversize, and which they are changes with the leader.
+    fn check_size(&self, task: &Task) -> Result<(), TaskError> {
+        let draw = hash((task.stage, task.ranges.start, task.attempt.term / 2));
+        if task.max_input_bytes.is_none() || !draw.is_multiple_of(2 + self.machines.len() as u64 / 4) {
+            return Ok(());
+        }
+        let bytes = ByteCount(ByteCount::mib(1 + hash(draw) % 8).0 / task.sources.len().max(1) as u64);
+        let bytes_by_holder: Vec<_> = task.sources.iter().map(|source| (source.holder, bytes)).collect();
+        match bytes_by_holder.is_empty() {
+            true => Ok(()),
+            false => Err(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) }),
+        }
+    }
+
+    fn map(&self, task: &Task, stats: &mut TaskStats) -> Result<(Coverage, u64), TaskError> {
+        let split = task.covers.iter().next().expect("a map task has a split");
+        for slice in self.splits.get(&self.plan.input, split) {
+            if let Location::Stored { id, .. } = self.plan.input.files.get(slice.file).location
+                && self.holders[&id].iter().all(|holder| !self.machines[holder.0 as usize].is_alive)
+            {
+                return Err(TaskError::FileUnreadable { file: id, detail: "its holders are dead".into() });
+            }
+        }
+        (stats.input_rows, stats.kept_rows) = (1000, rows_of(split));
+        Ok((Coverage::one(split), hash(split)))
+    }
+
+    fn read(&self, task: &Task) -> Result<(Coverage, u64), TaskError> {
+        let (mut sets, mut sum) = (Vec::new(), 0u64);
+        for (holder, run) in task.sources.iter().flat_map(|it| it.runs.iter().map(|run| (it.holder, run))) {
+            let lost = || TaskError::RunLost { holder, run, detail: "not found".into() };
+            let (sealed, value) = self.machines[holder.0 as usize].runs.get(&run).ok_or_else(lost)?;
+            assert_eq!(sealed.stage, task.input_stage());
+            sets.push(match (self.plan.stage(sealed.stage), &sealed.fragment) {
+                (_, Some(Fragment::Repartition(made))) => {
+                    assert!(matches!(&task.fragment, Some(Fragment::Reduce(read, _)) if read == made));
+                    assert_eq!(sealed.ranges, task.ranges);
+                    sealed.covers.clone()
+                }
+                (_, Some(Fragment::Reduce(partitioning, buckets))) => {
+                    Coverage::partial(sealed.ranges.start, *partitioning, buckets.clone())
+                }
+                (Stage::Reduce { .. }, _) => Coverage::one(sealed.ranges.start),
+                _ if sealed.ranges.contains(task.ranges) => sealed.covers.clone(),
+                _ => panic!("a run of {} was to be read for {}", sealed.ranges, task.ranges),
+            });
+            sum = sum.wrapping_add(*value);
+        }
+        Ok((Coverage::disjoint_union(&sets).expect("sources that do not overlap"), sum))
+    }
+
+    fn check(&self, finished: &Finished) {
+        let mut values: Vec<u64> = (0..self.splits.count()).map(hash).collect();
+        for exchange in &self.plan.exchanges {
+            let sum = values.iter().copied().fold(0, u64::wrapping_add);
+            values = (0..exchange.ranges).map(|range| hash((sum, range))).collect();
+        }
+        let ranges = finished.manifest.files.chunk_by(|a, b| a.rows == b.rows);
+        let saved = ranges.map(|files| files.iter().map(|file| file.id.0).fold(0, u64::wrapping_add));
+        assert!(saved.eq(values), "the result is not exact");
+        assert_eq!(finished.receipt.kept_rows, (0..self.splits.count()).map(rows_of).sum::<u64>());
+        assert_eq!(self.schedule.report().input.rows, u64::from(self.splits.count()) * 1000);
+        let domains: BTreeSet<_> = self.machines.iter().map(|machine| &machine.member.label).collect();
+        for file in &finished.manifest.files {
+            let holders = || file.holders.iter().map(|id| &self.machines[id.0 as usize]);
+            let labels: BTreeSet<_> = holders().map(|machine| &machine.member.label).collect();
+            assert!(holders().all(|machine| !machine.is_declared) && labels.len() == file.holders.len());
+            assert!(labels.len() >= domains.len().min(2), "{file:?} has too few copies");
+        }
+    }
+}
+
+impl Machine {
+    fn new(member: Member) -> Self {
+        Self {
+            member,
+            is_alive: true,
+            is_declared: false,
+            is_draining: false,
+            refuses: false,
+            health: Health::Sound,
+            tasks: Vec::new(),
+            runs: BTreeMap::new(),
+        }
+    }
+}

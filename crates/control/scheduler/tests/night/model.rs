@@ -1,0 +1,404 @@
+//! The time that the nightly rollup takes on one-core machines, as a model of their processors.
+//!
+//! Time moves in small steps. A task spends its own worker's core, and as it goes it puts the workers
+//! that it reads from in debt for the bytes that they send. A worker pays its debt before it runs its
+//! own task, and a reader waits for any source that is too deep in debt, or dead.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
+use rand::{Rng, SeedableRng};
+use tidewater_scheduler::{Schedule, SchedulerAction};
+use tidewater_types::{
+    AttemptId, ByteCount, Exchange, Fragment, JobId, JobPlan, JobReport, Stage, Task, TaskError, TaskStats,
+    WorkerId,
+};
+
+use crate::common::{exchange, member, plan, seal, table};
+
+const STEP_S: f64 = 0.01;
+const STEPS_PER_TICK: u32 = 10;
+const ROWS_PER_WORKER: u64 = 48_000_000;
+const INPUT_BYTES_PER_ROW: u64 = 29;
+const WIRE_BYTES_PER_ROW: f64 = 24.0;
+/// The share of rows that goes on to the second exchange.
+const REDUCTION: f64 = 0.1;
+/// A range that spreads its values leaves this share of its rows as pairs, and each row takes this much longer.
+const PAIRS_PER_ROW: f64 = 0.3;
+const SPREAD_ROW_S: f64 = 200e-9;
+/// Seconds of a core of middling speed. The wire costs this much at each end.
+const WIRE_BYTE_S: f64 = 5e-9;
+const RUN_READ_S: f64 = 40e-6;
+const TASK_S: f64 = 3e-3;
+/// Task threads run at a lower priority, which leaves serving this much of a busy core.
+const SERVING_SHARE: f64 = 0.9;
+/// What sockets can hold: a reader goes on while its source owes less than this.
+const MOST_DEBT_S: f64 = 0.05;
+
+/// Seconds of a core of middling speed. A request costs this much at each end.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    map_row_s: f64,
+    merge_row_s: f64,
+    reduce_row_s: f64,
+    request_s: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Night {
+    pub workers: u32,
+    /// The parts and the fan-in of both exchanges. With 0, they are direct.
+    pub parts: u32,
+    /// For each worker: splits, and the ranges of each exchange.
+    pub splits: u32,
+    pub ranges: [f64; 2],
+    /// Into how many batches a row's share of each exchange is cut.
+    pub batches: [u32; 2],
+    /// The fastest machine's speed over the slowest's.
+    pub spread: f64,
+    /// If above 0, the first exchange is a reduce-side merge with this many source sets.
+    pub source_sets: u32,
+    pub is_splittable: bool,
+    /// The share of the rows that have one DISTINCT value, which the planner has missed.
+    pub hot_share: f64,
+    pub costs: Costs,
+    /// How long after a loss the worker is suspected, and declared dead.
+    pub suspected_s: f64,
+    pub noticed_s: f64,
+    pub seed: u64,
+}
+
+pub struct Outcome {
+    pub seconds: f64,
+    pub report: JobReport,
+    /// The most by which progress differed from the share of the time that had passed.
+    pub progress_error: f64,
+    /// The mean time for which a worker had a task.
+    pub busy_s: f64,
+}
+
+/// A run's rows, which are spread evenly over so many ranges, and its hot rows, which are all in range 0.
+#[derive(Clone, Copy)]
+struct Run {
+    rows: f64,
+    ranges: u32,
+    hot_rows: f64,
+}
+
+struct Job {
+    task: Task,
+    /// Present if it is to be handed back.
+    oversize: Option<TaskError>,
+    stats: TaskStats,
+    own_s: f64,
+    sources: Vec<(usize, f64)>,
+    left: f64,
+}
+
+#[derive(Default)]
+struct Machine {
+    speed: f64,
+    is_dead: bool,
+    jobs: VecDeque<Job>,
+}
+
+struct Cluster {
+    plan: Arc<JobPlan>,
+    schedule: Schedule,
+    random: StdRng,
+    machines: Vec<Machine>,
+    debts_s: Vec<f64>,
+    night: Night,
+    runs: BTreeMap<AttemptId, Run>,
+    busy_s: f64,
+    splits_per_file: u32,
+    now: Duration,
+}
+
+impl Night {
+    pub fn of(workers: u32, seed: u64) -> Self {
+        let parts = if workers <= 250 { 0 } else { workers.isqrt() };
+        Self {
+            workers,
+            parts,
+            splits: 24,
+            ranges: [20.0, 3.0],
+            batches: [16, 3],
+            spread: 2.0,
+            source_sets: 0,
+            is_splittable: false,
+            hot_share: 0.0,
+            costs: Costs { map_row_s: 70e-9, merge_row_s: 25e-9, reduce_row_s: 100e-9, request_s: 200e-6 },
+            suspected_s: f64::INFINITY,
+            noticed_s: 3.0,
+            seed,
+        }
+    }
+
+    /// The planner's shapes for workers of 64 MiB, with costs fitted to the stages of such nights on 188 and
+    /// on 800 workers.
+    pub fn as_planned(workers: u32, seed: u64) -> Self {
+        let costs = Costs { map_row_s: 140e-9, merge_row_s: 80e-9, reduce_row_s: 150e-9, request_s: 1e-3 };
+        let night = Self { is_splittable: true, costs, suspected_s: 1.0, ..Self::of(workers, seed) };
+        let waves = (1600 / workers).clamp(1, 6);
+        match workers <= 250 {
+            true => Self { ranges: [(1128.0 / f64::from(workers)).clamp(6.0, 12.0), 1.0], ..night },
+            false => Self { source_sets: 36 / waves, ranges: [20.0, 1.0], batches: [36, 1], ..night },
+        }
+    }
+
+    /// `loss` is how many workers go silent, and when.
+    pub fn run(&self, loss: Option<(usize, f64)>) -> Outcome {
+        let mut cluster = self.cluster();
+        let (count, lost_s) = loss.unwrap_or_default();
+        let victims = sample(&mut StdRng::seed_from_u64(self.seed), self.workers as usize, count).into_vec();
+        let (mut progress, mut reports) = (Vec::new(), Vec::new());
+        (0..cluster.machines.len()).for_each(|worker| cluster.fill(worker));
+        for step in 1.. {
+            cluster.now = Duration::from_secs_f64(f64::from(step) * STEP_S);
+            for &victim in &victims {
+                cluster.machines[victim].is_dead |= cluster.now.as_secs_f64() >= lost_s;
+                if cluster.now.as_secs_f64() >= lost_s + self.suspected_s {
+                    cluster.schedule.worker_suspected(WorkerId(victim as u64), cluster.now);
+                }
+                if cluster.now.as_secs_f64() >= lost_s + self.noticed_s {
+                    cluster.schedule.worker_lost(WorkerId(victim as u64), cluster.now);
+                }
+            }
+            // Reports arrive a step late, so a worker with nothing queued idles for a round trip.
+            for (worker, Job { task, oversize, stats, .. }) in std::mem::replace(&mut reports, cluster.work())
+            {
+                let id = WorkerId(worker as u64);
+                match oversize {
+                    Some(error) => cluster.schedule.failed(id, task.attempt, error, cluster.now),
+                    None => cluster.schedule.sealed(id, seal(id, task, stats), cluster.now),
+                }
+                cluster.fill(worker);
+            }
+            if step % STEPS_PER_TICK == 0 {
+                cluster.schedule.tick(cluster.now);
+                progress.push(cluster.schedule.progress());
+            }
+            cluster.obey();
+            if let Some(outcome) = cluster.schedule.outcome() {
+                outcome.as_ref().expect("the job succeeds");
+                break;
+            }
+        }
+        let errors =
+            (1..).zip(&progress).map(|(tick, at)| (at - f64::from(tick) / progress.len() as f64).abs());
+        let progress_error = errors.fold(0.0, f64::max);
+        Outcome {
+            seconds: cluster.now.as_secs_f64(),
+            report: cluster.schedule.report(),
+            progress_error,
+            busy_s: cluster.busy_s / f64::from(self.workers),
+        }
+    }
+
+    fn cluster(&self) -> Cluster {
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let members: Vec<_> = (0..self.workers.into()).map(|id| member(id, id, 1)).collect();
+        let split_size = ByteCount(ROWS_PER_WORKER * INPUT_BYTES_PER_ROW / u64::from(self.splits));
+        let splits_per_file = self.splits / 12;
+        let input = table(&members, (self.workers * 12).into(), splits_per_file.into(), split_size);
+        let mut pieces = self.workers * self.splits;
+        let exchanges = (0..2).map(|at| {
+            let is_reduce_side = at == 0 && self.source_sets > 0;
+            let parts = if is_reduce_side { self.workers } else { self.parts.max(1) };
+            let fan_in = if is_reduce_side { parts.div_ceil(self.source_sets) } else { parts };
+            let ranges = (self.ranges[at] * f64::from(self.workers / parts)).round().max(1.0) as u32 * parts;
+            let batch_pieces =
+                std::mem::replace(&mut pieces, ranges).div_ceil(self.workers / parts * self.batches[at]);
+            let shape = exchange(ranges, &[(parts, fan_in, batch_pieces)][..usize::from(parts > 1)]);
+            Exchange { merges_on_reducers: is_reduce_side, is_splittable: self.is_splittable, ..shape }
+        });
+        let plan = Arc::new(plan(input, exchanges.collect()));
+        let slowest = 2.0 / (1.0 + self.spread);
+        let machine =
+            |_| Machine { speed: random.random_range(slowest..=2.0 - slowest), ..Machine::default() };
+        Cluster {
+            schedule: Schedule::new(JobId(self.seed), 1, plan.clone(), &members, Duration::ZERO),
+            machines: members.iter().map(machine).collect(),
+            debts_s: vec![0.0; members.len()],
+            night: *self,
+            runs: BTreeMap::new(),
+            busy_s: 0.0,
+            now: Duration::ZERO,
+            splits_per_file,
+            plan,
+            random,
+        }
+    }
+}
+
+fn wire_bytes(rows: f64) -> ByteCount {
+    ByteCount((rows * WIRE_BYTES_PER_ROW) as u64)
+}
+
+impl Cluster {
+    fn obey(&mut self) {
+        while let Some(order) = self.schedule.poll_action() {
+            match order {
+                SchedulerAction::Wake(worker) => self.fill(worker.0 as usize),
+                SchedulerAction::Cancel(worker, attempt) => {
+                    self.machines[worker.0 as usize].jobs.retain(|job| job.task.attempt != attempt);
+                    self.fill(worker.0 as usize);
+                }
+                SchedulerAction::Redirect(worker, attempt, moves) => {
+                    let worker = worker.0 as usize;
+                    let mut jobs = std::mem::take(&mut self.machines[worker].jobs);
+                    for job in jobs.iter_mut().filter(|job| job.task.attempt == attempt) {
+                        let task = Task { sources: job.task.sources.redirected(&moves), ..job.task.clone() };
+                        *job = Job { left: job.left, ..self.price(worker, task) };
+                    }
+                    self.machines[worker].jobs = jobs;
+                }
+                SchedulerAction::Drop(..) => {}
+            }
+        }
+    }
+
+    fn fill(&mut self, worker: usize) {
+        while let jobs @ (0 | 1) = self.machines[worker].jobs.len()
+            && let Some(task) = self.schedule.next_task(WorkerId(worker as u64), jobs == 1, self.now)
+        {
+            let job = self.price(worker, task);
+            self.machines[worker].jobs.push_back(job);
+        }
+    }
+
+    fn price(&mut self, worker: usize, task: Task) -> Job {
+        let mut job = Job {
+            task,
+            oversize: None,
+            stats: TaskStats::default(),
+            own_s: TASK_S,
+            sources: Vec::new(),
+            left: 1.0,
+        };
+        let stage = self.plan.stage(job.task.stage);
+        let input = if stage == Stage::Map {
+            self.read_split(worker, &mut job)
+        } else {
+            self.read_runs(worker, &mut job)
+        };
+        if job.oversize.is_some() {
+            return job;
+        }
+        let costs = self.night.costs;
+        let rows = input.rows + input.hot_rows;
+        let evenly = |rows, ranges| Run { rows, ranges, hot_rows: 0.0 };
+        let (row_s, made) = match (stage, &job.task.fragment) {
+            (Stage::Map, _) => (costs.map_row_s, input),
+            (Stage::Merge { .. }, _) => (costs.merge_row_s, input),
+            (_, Some(Fragment::Repartition(it))) if it.spreads_values => {
+                (SPREAD_ROW_S, evenly(rows * PAIRS_PER_ROW, 1))
+            }
+            (_, Some(Fragment::Repartition(_))) => (costs.merge_row_s, evenly(rows, 1)),
+            (Stage::Reduce { .. }, _) => {
+                (costs.reduce_row_s, evenly(rows * REDUCTION, self.plan.exchanges[1].ranges))
+            }
+        };
+        self.runs.insert(job.task.attempt, made);
+        job.stats.run_bytes = wire_bytes(made.rows + made.hot_rows);
+        job.own_s = (job.own_s + rows * row_s) * self.random.random_range(0.9..1.1);
+        job
+    }
+
+    fn read_split(&self, worker: usize, job: &mut Job) -> Run {
+        let (input, split) = (&self.plan.input, job.task.covers.iter().next().expect("a split"));
+        let file = input.files.get(split / self.splits_per_file);
+        let holders = || file.holders().iter().map(|id| id.0 as usize);
+        if holders().all(|holder| holder != worker) {
+            let wire_s = input.split_size.0 as f64 * WIRE_BYTE_S;
+            job.sources
+                .extend(holders().find(|&it| !self.machines[it].is_dead).map(|holder| (holder, wire_s)));
+            job.own_s += wire_s;
+        }
+        let rows = (input.split_size.0 / INPUT_BYTES_PER_ROW) as f64;
+        let hot_rows = rows * self.night.hot_share;
+        Run { rows: rows - hot_rows, ranges: job.task.ranges.count(), hot_rows }
+    }
+
+    fn read_runs(&self, worker: usize, job: &mut Job) -> Run {
+        let task = &job.task;
+        let ranges = match &task.fragment {
+            Some(Fragment::Reduce(it, buckets)) => buckets.len() as f64 / f64::from(it.buckets),
+            _ => f64::from(task.ranges.count()),
+        };
+        let mut input = Run { rows: 0.0, ranges: task.ranges.count(), hot_rows: 0.0 };
+        let mut bytes_by_holder = Vec::new();
+        for source in task.sources.iter() {
+            let runs = || source.runs.iter().map(|run| self.runs[&run]);
+            let rows: f64 = runs().map(|run| run.rows * ranges / f64::from(run.ranges)).sum();
+            let hot_rows: f64 = runs().filter(|_| task.ranges.start == 0).map(|run| run.hot_rows).sum();
+            input.rows += rows;
+            input.hot_rows += hot_rows;
+            bytes_by_holder.push((source.holder, wire_bytes(rows + hot_rows)));
+        }
+        let is_oversize =
+            task.max_input_bytes.is_some_and(|limit| wire_bytes(input.rows + input.hot_rows) > limit);
+        for (source, &(_, bytes)) in task.sources.iter().zip(&bytes_by_holder) {
+            let bytes = if is_oversize { ByteCount(0) } else { bytes };
+            let mut wire_s = 0.0;
+            if source.holder.0 as usize != worker {
+                job.stats.count_transfer(bytes);
+                wire_s = self.night.costs.request_s + bytes.0 as f64 * WIRE_BYTE_S;
+            }
+            job.sources.push((source.holder.0 as usize, wire_s + RUN_READ_S * source.runs.len() as f64));
+            job.own_s += wire_s;
+        }
+        job.oversize = is_oversize.then_some(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) });
+        input
+    }
+
+    /// One step of every core. Gives the attempts that ended in it.
+    fn work(&mut self) -> Vec<(usize, Job)> {
+        let is_stuck: Vec<bool> = self
+            .machines
+            .iter()
+            .zip(&self.debts_s)
+            .map(|(it, &debt)| it.is_dead || debt > MOST_DEBT_S)
+            .collect();
+        let mut ended = Vec::new();
+        for (worker, machine) in self.machines.iter_mut().enumerate().filter(|(_, machine)| !machine.is_dead)
+        {
+            let share = if machine.jobs.is_empty() { 1.0 } else { SERVING_SHARE };
+            self.busy_s += if machine.jobs.is_empty() { 0.0 } else { STEP_S };
+            let paid_s = self.debts_s[worker].min(machine.speed * STEP_S * share);
+            self.debts_s[worker] -= paid_s;
+            let mut free_s = machine.speed * STEP_S - paid_s;
+            while free_s > 0.0
+                && let Some(job) = machine.jobs.front_mut()
+                && !job.sources.iter().any(|&(source, _)| is_stuck[source])
+            {
+                let done = free_s / job.own_s;
+                job.sources
+                    .iter()
+                    .for_each(|&(source, cost_s)| self.debts_s[source] += cost_s * done.min(job.left));
+                free_s -= job.own_s * job.left;
+                job.left -= done;
+                ended.extend(machine.jobs.pop_front_if(|job| job.left <= 0.0).map(|job| (worker, job)));
+            }
+            self.debts_s[worker] = (self.debts_s[worker] - free_s.max(0.0)).max(0.0);
+        }
+        ended
+    }
+}
+
+impl Outcome {
+    /// The bytes that the busiest worker received, over the median worker's.
+    pub fn busiest(&self) -> f64 {
+        let mut received: Vec<_> = self.report.workers.iter().map(|worker| worker.received_bytes.0).collect();
+        received.sort_unstable();
+        received[received.len() - 1] as f64 / received[received.len() / 2] as f64
+    }
+
+    pub fn read_again(&self) -> f64 {
+        self.report.redone.input_bytes.0 as f64 / self.report.input.bytes.0 as f64
+    }
+}

@@ -1,0 +1,70 @@
+//! What a schedule costs its leader at 1,000 workers and 320,000 splits.
+
+mod common;
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use common::{exchange, member, plan, seal, table};
+use tidewater_scheduler::{Schedule, SchedulerAction};
+use tidewater_types::{ByteCount, JobId, TaskStats};
+
+static IN_USE: AtomicUsize = AtomicUsize::new(0);
+static PEAK: AtomicUsize = AtomicUsize::new(0);
+
+struct Counting;
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+// SAFETY: every call goes to the system's allocator unchanged.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        PEAK.fetch_max(IN_USE.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        IN_USE.fetch_sub(layout.size(), Relaxed);
+        // SAFETY: as above.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+/// Workers take turns, and seal each task as soon as they are given it.
+#[test]
+fn the_largest_job_fits_in_a_leader() {
+    let members: Vec<_> = (0..1000).map(|id| member(id, id, 1)).collect();
+    let exchanges = vec![exchange(31 * 640, &[(31, 31, 640)]), exchange(31 * 96, &[(31, 31, 210)])];
+    let plan = Arc::new(plan(table(&members, 40_000, 8, ByteCount::mib(128)), exchanges));
+    let mut turns: VecDeque<_> = members.iter().map(|member| member.id).collect();
+    let (before, started) = (IN_USE.load(Relaxed), Instant::now());
+    PEAK.store(0, Relaxed);
+
+    let mut schedule = Schedule::new(JobId(1), 1, plan, &members, Duration::ZERO);
+    let (mut now, mut tasks) = (Duration::ZERO, 0);
+    while schedule.outcome().is_none() {
+        for _ in 0..turns.len() {
+            let worker = turns.pop_front().unwrap();
+            if let Some(task) = schedule.next_task(worker, false, now) {
+                schedule.sealed(worker, seal(worker, task, TaskStats::default()), now);
+                turns.push_back(worker);
+                tasks += 1;
+            }
+        }
+        now += Duration::from_millis(100);
+        schedule.tick(now);
+        while let Some(SchedulerAction::Wake(worker)) = schedule.poll_action() {
+            turns.push_back(worker);
+        }
+    }
+
+    assert!(schedule.outcome().unwrap().is_ok());
+    let peak = ByteCount((PEAK.load(Relaxed) - before) as u64);
+    println!("{tasks} tasks took {:.1?} and at most {peak}", started.elapsed());
+    assert!(peak <= ByteCount::mib(10), "{peak}");
+}

@@ -1,0 +1,58 @@
+//! `min` and `max`.
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use tidewater_types::Failure;
+
+use super::{AggregateFunction, Input, Parameter, State};
+use crate::state::Groups;
+
+const VALUE: Input = Input::Argument(0);
+
+pub struct Min;
+
+impl AggregateFunction for Min {
+    fn names(&self) -> &'static [&'static str] {
+        &["min"]
+    }
+
+    fn parameters(&self) -> &'static [Parameter] {
+        &[Parameter::Any]
+    }
+
+    fn result_type(&self, arguments: &[DataType]) -> DataType {
+        arguments[0].clone()
+    }
+
+    fn states(&self, _: &[DataType]) -> Vec<State> {
+        vec![State::Min(VALUE)]
+    }
+
+    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+        Ok(groups.min(VALUE))
+    }
+}
+
+pub struct Max;
+
+impl AggregateFunction for Max {
+    fn names(&self) -> &'static [&'static str] {
+        &["max"]
+    }
+
+    fn parameters(&self) -> &'static [Parameter] {
+        &[Parameter::Any]
+    }
+
+    fn result_type(&self, arguments: &[DataType]) -> DataType {
+        arguments[0].clone()
+    }
+
+    fn states(&self, _: &[DataType]) -> Vec<State> {
+        vec![State::Max(VALUE)]
+    }
+
+    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+        Ok(groups.max(VALUE))
+    }
+}

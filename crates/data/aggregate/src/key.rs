@@ -1,0 +1,413 @@
+//! A grouping key, or a value to be counted once, as lanes.
+//!
+//! | Class  | Lanes                                                                              |
+//! |--------|------------------------------------------------------------------------------------|
+//! | narrow | one: 0 for NULL, with the values from 0 upwards moved up by one                    |
+//! | wide   | the word, and a flag for NULL                                                      |
+//! | bytes  | a code, and the string itself where the code says that it is not in the dictionary |
+//!
+//! Strings may also have a [`Template`]. The first lane is then negative, the complement of the code, for a
+//! string that does not match. One that matches is its words: in the first lane if the template is short,
+//! and otherwise in lanes of their own after the string's.
+
+use std::sync::{Arc, Weak};
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::{Field, Int32Type};
+use bytes::Bytes;
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+use tidewater_types::Failure;
+
+use crate::ordinal::{self, Class};
+use crate::template::{self, Packed, Position, Template};
+use crate::{CommonWords, Lane};
+
+const NULL: i64 = 0;
+pub const LITERAL: i64 = 1;
+pub const FIRST_ENTRY: i64 = 2;
+/// The codes of a larger Arrow dictionary would take memory that nothing has set aside.
+const MOST_RECODED: usize = 32 << 10;
+
+/// A column's common values, chosen from a sample and fixed in the job's plan.
+///
+/// A string in it is a small number all through the job: cheap to hash, compare and send. One that
+/// the sample missed travels as itself, so a poor dictionary costs time and never a right answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Dictionary {
+    strings: Vec<Bytes>,
+    /// The pattern that most of the other strings match, or nothing.
+    pattern: Vec<Position>,
+    /// For a column whose values are single words. An encoded row names these by their ranks.
+    words: Vec<i64>,
+}
+
+impl Dictionary {
+    /// Every worker holds the dictionaries of every running job, so they stay small.
+    const MOST_BYTES: usize = 96 << 10;
+    const LONGEST_ENTRY: usize = 128;
+    /// A column whose strings are in the dictionary this often has no template, as codes are smaller.
+    const AMPLE_COVERAGE: f64 = 0.95;
+    /// This many rows show a pattern. The job waits while the planner counts strings, on one core.
+    const SUBSAMPLE_ROWS: usize = 8192;
+    /// A string that misses the template costs more than it would without one.
+    const MIN_TEMPLATE_COVERAGE: f64 = 0.75;
+
+    /// Takes the commonest strings of a sample or else their pattern, unless that would cover too little
+    /// of the sample to pay.
+    pub fn learn(field: &Field, sample: &[ArrayRef]) -> Self {
+        if ordinal::class(field.data_type()) != Class::Bytes {
+            return Self::default();
+        }
+        let arrays: Vec<_> = sample.iter().map(|array| ordinal::strings(array)).collect();
+        let strings = || arrays.iter().flatten().flatten();
+        let rows: usize = arrays.iter().map(|array| array.len() - array.null_count()).sum();
+        let subsample = count(strings().step_by(rows.div_ceil(Self::SUBSAMPLE_ROWS).max(1)));
+        // A dictionary that covered half of the rows would show many more repeats than this.
+        if subsample.len() > Self::SUBSAMPLE_ROWS / 4 && subsample.len() * 50 > total_of(&subsample) * 49 {
+            return Self::with_template(&subsample).unwrap_or_default();
+        }
+        let (common, coverage) = Self::of_commonest(count(strings()));
+        if coverage >= Self::AMPLE_COVERAGE {
+            return common;
+        }
+        Self::with_template(&subsample).unwrap_or(common)
+    }
+
+    /// Takes strings with their counts. Also gives the share of other such rows that it is likely to cover.
+    fn of_commonest(mut counts: Vec<(&[u8], usize)>) -> (Self, f64) {
+        let rows = total_of(&counts);
+        let repeats = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count - 1).sum::<usize>();
+        counts.retain(|(string, _)| string.len() <= Self::LONGEST_ENTRY);
+        if repeats(&counts) * 2 < rows {
+            return (Self::default(), 0.0);
+        }
+        counts.sort_unstable_by(|a, b| b.1.cmp(&a.1).then(a.0.cmp(b.0)));
+        let mut bytes = 0;
+        counts.retain(|(string, _)| {
+            bytes += string.len() + 8;
+            bytes <= Self::MOST_BYTES
+        });
+        if repeats(&counts) * 2 < rows {
+            return (Self::default(), 0.0);
+        }
+        let strings = counts.iter().map(|(string, _)| Bytes::copy_from_slice(string)).collect();
+        (Self { strings, ..Self::default() }, repeats(&counts) as f64 / rows.max(1) as f64)
+    }
+
+    /// The pattern of these strings, with the commonest of those that do not match it.
+    fn with_template(counts: &[(&[u8], usize)]) -> Option<Self> {
+        let strings = Vec::from_iter(counts.iter().map(|(string, _)| *string));
+        let pattern = template::learn(&strings)?;
+        let strings = BinaryArray::from_iter_values(strings);
+        let Packed { mismatches, .. } = pack(&Template::new(&pattern)?, &strings, 0..strings.len());
+        let missed = counts.iter().zip(mismatches).filter(|(_, mismatch)| *mismatch != 0);
+        let missed = Vec::from_iter(missed.map(|(entry, _)| *entry));
+        let coverage = 1.0 - total_of(&missed) as f64 / total_of(counts) as f64;
+        let is_worthwhile = coverage >= Self::MIN_TEMPLATE_COVERAGE;
+        is_worthwhile.then(|| Self { pattern, ..Self::of_commonest(missed).0 })
+    }
+
+    /// Adds the commonest words of a sample, unless they would save too little.
+    pub fn learn_words(&mut self, field: &Field, sample: &[ArrayRef], max_words: usize) {
+        let codec = KeyCodec::new(field.clone(), self);
+        let is_one_word =
+            codec.class != Class::Bytes || codec.template.as_ref().is_some_and(Template::is_short);
+        let mut words = Vec::new();
+        for array in sample.iter().filter(|_| is_one_word) {
+            let mut lanes = Vec::new();
+            if codec.encode(array, &mut Recoding::default(), &mut lanes).is_ok() {
+                words.extend_from_slice(&lanes[0].words(array.len()));
+            }
+        }
+        self.words = CommonWords::learn(&words, max_words);
+    }
+
+    pub fn has_words(&self) -> bool {
+        !self.words.is_empty()
+    }
+
+    /// Keeps only so many of its commonest words.
+    pub fn limit_words(&mut self, max_words: usize) {
+        self.words.truncate(max_words);
+    }
+
+    /// About what it takes on a worker, with the tables that are built from it.
+    pub fn memory(&self) -> usize {
+        const ENTRY_BYTES: usize = 160;
+        const WORD_BYTES: usize = 48;
+        let strings: usize = self.strings.iter().map(|string| string.len() + ENTRY_BYTES).sum();
+        strings + (self.words.len() + self.pattern.len()) * WORD_BYTES
+    }
+
+    /// How many more lanes its template gives a key than the usual two.
+    pub fn extra_lanes(&self) -> usize {
+        Template::new(&self.pattern).filter(|template| !template.is_short()).map_or(0, |it| it.words())
+    }
+
+    pub fn has_pattern(&self) -> bool {
+        !self.pattern.is_empty()
+    }
+
+    /// The same strings in ascending order, and nothing else.
+    pub(crate) fn sorted(&self) -> Self {
+        let mut strings = self.strings.clone();
+        strings.sort_unstable();
+        Self { strings, ..Self::default() }
+    }
+
+    /// How many strings it has.
+    pub fn entries(&self) -> usize {
+        self.strings.len()
+    }
+}
+
+/// Each different string, with how often it occurs.
+fn count<'a>(strings: impl Iterator<Item = &'a [u8]>) -> Vec<(&'a [u8], usize)> {
+    let mut counts: HashMap<&[u8], usize> = HashMap::new();
+    strings.for_each(|string| *counts.entry(string).or_default() += 1);
+    Vec::from_iter(counts)
+}
+
+fn total_of(counts: &[(&[u8], usize)]) -> usize {
+    counts.iter().map(|(_, count)| count).sum()
+}
+
+#[derive(Debug)]
+pub struct KeyCodec {
+    pub field: Field,
+    class: Class,
+    entries: Vec<Bytes>,
+    codes: HashMap<Bytes, i64>,
+    template: Option<Template>,
+    /// Of its first lane.
+    pub common: Option<CommonWords>,
+}
+
+/// The codes for the entries of the last Arrow dictionary seen, which many batches in a row share.
+/// It does not keep that dictionary, whose memory the scan gives to the next.
+#[derive(Default)]
+pub struct Recoding(Option<(Weak<dyn Array>, Vec<i64>)>);
+
+impl KeyCodec {
+    pub fn new(field: Field, dictionary: &Dictionary) -> Self {
+        let codes = dictionary.strings.iter().cloned().zip(FIRST_ENTRY..).collect();
+        let (entries, common) = (dictionary.strings.clone(), CommonWords::new(&dictionary.words));
+        let class = ordinal::class(field.data_type());
+        let template = Template::new(&dictionary.pattern).filter(|_| class == Class::Bytes);
+        Self { class, field, entries, codes, template, common }
+    }
+
+    /// The strings of the codes from [`FIRST_ENTRY`] on.
+    pub fn entries(&self) -> &[Bytes] {
+        &self.entries
+    }
+
+    pub fn lanes(&self) -> usize {
+        match (self.class, &self.template) {
+            (Class::Narrow, _) => 1,
+            (_, Some(template)) if !template.is_short() => 2 + template.words(),
+            _ => 2,
+        }
+    }
+
+    pub fn encode(
+        &self,
+        array: &dyn Array,
+        recoding: &mut Recoding,
+        lanes: &mut Vec<Lane>,
+    ) -> Result<(), Failure> {
+        let nulls = ordinal::nulls(array);
+        match self.class {
+            Class::Narrow => {
+                let words = ordinal::words(&self.field, array)?;
+                let moved: Vec<_> = words.iter().map(|&word| word + i64::from(word >= 0)).collect();
+                lanes.push(fill_nulls(moved.into(), nulls.as_ref(), NULL));
+            }
+            Class::Wide => {
+                lanes.push(fill_nulls(ordinal::words(&self.field, array)?, nulls.as_ref(), 0));
+                lanes.push(null_flags(nulls.as_ref()));
+            }
+            Class::Bytes => match &self.template {
+                Some(template) => self.encode_by_template(template, array, nulls.as_ref(), lanes),
+                None => lanes.extend(self.encode_strings(array, nulls.as_ref(), recoding)),
+            },
+        }
+        Ok(())
+    }
+
+    fn encode_strings(
+        &self,
+        array: &dyn Array,
+        nulls: Option<&NullBuffer>,
+        recoding: &mut Recoding,
+    ) -> [Lane; 2] {
+        if let Some(array) = array.as_dictionary_opt::<Int32Type>()
+            && array.values().len() <= MOST_RECODED
+        {
+            let (keys, values) = (array.keys().values(), ordinal::strings(array.values()));
+            let dictionary = Arc::downgrade(array.values());
+            if !recoding.0.as_ref().is_some_and(|(seen, _)| seen.ptr_eq(&dictionary)) {
+                recoding.0 = Some((dictionary, self.codes_of(&values)));
+            }
+            let (_, by_key) = recoding.0.as_ref().expect("just set");
+            // The key of a NULL row may be anything.
+            let codes: Vec<_> =
+                keys.iter().map(|&key| by_key.get(key as usize).copied().unwrap_or(NULL)).collect();
+            return with_literals(codes, nulls, |row| values.value(keys[row] as usize));
+        }
+        let strings = ordinal::strings(array);
+        if self.codes.is_empty() && nulls.is_none() {
+            return [Lane::Constant(LITERAL), Lane::Bytes(strings)];
+        }
+        with_literals(self.codes_of(&strings), nulls, |row| strings.value(row))
+    }
+
+    fn encode_by_template(
+        &self,
+        template: &Template,
+        array: &dyn Array,
+        nulls: Option<&NullBuffer>,
+        lanes: &mut Vec<Lane>,
+    ) {
+        let rows = array.len();
+        let dictionary = array.as_dictionary_opt::<Int32Type>();
+        let keys = dictionary.map(|array| array.keys().values());
+        let strings = ordinal::strings(dictionary.map_or(array, |array| array.values()));
+        let string = |row: usize| strings.value(keys.map_or(row, |keys| keys[row] as usize));
+        let Packed { mut words, mut mismatches } = match keys {
+            Some(keys) => pack(template, &strings, keys.iter().map(|&key| key as usize)),
+            None => pack(template, &strings, 0..rows),
+        };
+        if let Some(nulls) = nulls {
+            (!nulls.inner()).set_indices().for_each(|row| mismatches[row] = 1);
+        }
+
+        let mut first = if template.is_short() { words.remove(0) } else { Vec::new() };
+        let mut has_literals = false;
+        for row in (0..rows).filter(|&row| mismatches[row] != 0) {
+            let is_null = nulls.is_some_and(|nulls| nulls.is_null(row));
+            let code = if is_null { NULL } else { self.code_of(string(row)) };
+            has_literals |= code == LITERAL;
+            first.resize(rows, 0);
+            first[row] = !code;
+            words.iter_mut().for_each(|words| words[row] = 0);
+        }
+        let literal = |row: usize| if first[row] == !LITERAL { string(row) } else { &[] };
+        let literals = if has_literals { Lane::strings((0..rows).map(literal)) } else { Lane::ZERO };
+        lanes.push(if first.is_empty() { Lane::ZERO } else { Lane::Words(first.into()) });
+        lanes.push(literals);
+        lanes.extend(words.into_iter().map(|words| Lane::Words(words.into())));
+    }
+
+    fn code_of(&self, string: &[u8]) -> i64 {
+        self.codes.get(string).copied().unwrap_or(LITERAL)
+    }
+
+    fn codes_of(&self, strings: &BinaryArray) -> Vec<i64> {
+        (0..strings.len()).map(|row| self.code_of(strings.value(row))).collect()
+    }
+
+    pub fn decode(&self, lanes: &[Lane], rows: usize) -> ArrayRef {
+        let (data_type, first) = (self.field.data_type(), lanes[0].words(rows));
+        match self.class {
+            Class::Narrow => {
+                let words: Vec<_> = first.iter().map(|&word| word - i64::from(word > 0)).collect();
+                ordinal::from_words(data_type, &words, valid_where(rows, |row| first[row] != NULL))
+            }
+            Class::Wide => {
+                let flags = lanes[1].words(rows);
+                ordinal::from_words(data_type, &first, valid_where(rows, |row| flags[row] == 0))
+            }
+            Class::Bytes => {
+                let coded = |code: i64, row: usize| match code {
+                    NULL => None,
+                    LITERAL => Some(lanes[1].string(row)),
+                    code => Some(&self.entries[(code - FIRST_ENTRY) as usize][..]),
+                };
+                let Some(template) = &self.template else {
+                    return ordinal::from_strings(data_type, (0..rows).map(|row| coded(first[row], row)));
+                };
+                let words = if template.is_short() { &lanes[..1] } else { &lanes[2..] };
+                let unpacked = template.unpack(&Vec::from_iter(words.iter().map(|lane| lane.words(rows))));
+                let strings = unpacked.chunks_exact(template.length()).enumerate();
+                let string = |(row, unpacked): (usize, _)| {
+                    if first[row] < 0 { coded(!first[row], row) } else { Some(unpacked) }
+                };
+                ordinal::from_strings(data_type, strings.map(string))
+            }
+        }
+    }
+}
+
+/// Packs the strings at these positions. A position that is out of range, as a NULL's key may be, does not match.
+fn pack(template: &Template, strings: &BinaryArray, positions: impl Iterator<Item = usize>) -> Packed {
+    let offsets = strings.value_offsets();
+    let start_and_length = |position: usize| match offsets.get(position..) {
+        Some(&[start, end, ..]) => (start as usize, (end - start) as usize),
+        _ => (0, 0),
+    };
+    template.pack(strings.value_data(), positions.map(start_and_length))
+}
+
+fn with_literals<'a>(
+    codes: Vec<i64>,
+    nulls: Option<&NullBuffer>,
+    string: impl Fn(usize) -> &'a [u8],
+) -> [Lane; 2] {
+    let rows = codes.len();
+    let lane = fill_nulls(codes.into(), nulls, NULL);
+    let codes = lane.words(rows);
+    if !codes.contains(&LITERAL) {
+        return [lane, Lane::ZERO];
+    }
+    let literals = codes.iter().enumerate().filter(|(_, code)| **code == LITERAL);
+    [lane, Lane::sparse_strings(rows, literals.map(|(row, _)| (row, string(row))))]
+}
+
+pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: i64) -> Lane {
+    let Some(nulls) = nulls else { return Lane::Words(words) };
+    let mut words = Vec::from(words);
+    for (words, valid) in words.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        // With no branch for each row, this is a vector loop.
+        for (row, word) in words.iter_mut().enumerate() {
+            let keep = (valid >> row & 1).wrapping_neg() as i64;
+            *word = *word & keep | filler & !keep;
+        }
+    }
+    Lane::Words(words.into())
+}
+
+/// One for each NULL row.
+pub fn null_flags(nulls: Option<&NullBuffer>) -> Lane {
+    nulls.map_or(Lane::ZERO, |nulls| fill_nulls(vec![0; nulls.len()].into(), Some(nulls), 1))
+}
+
+pub fn valid_where(rows: usize, is_valid: impl Fn(usize) -> bool) -> Option<NullBuffer> {
+    Some(NullBuffer::new(BooleanBuffer::collect_bool(rows, is_valid))).filter(|nulls| nulls.null_count() > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use arrow::datatypes::DataType;
+
+    use super::*;
+
+    /// Returns how many entries it learns from a sample of the usual size, and whether it learns a pattern.
+    fn learn(string: impl Fn(u64) -> String) -> (usize, bool) {
+        let random = |row: u64| xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes());
+        let sample = StringArray::from_iter_values((0..128 << 10).map(|row| string(random(row))));
+        let dictionary = Dictionary::learn(&Field::new("s", DataType::Utf8, true), &[Arc::new(sample)]);
+        (dictionary.entries(), dictionary.has_pattern())
+    }
+
+    #[test]
+    fn few_strings_get_a_dictionary_and_many_get_a_template_if_they_have_a_pattern() {
+        assert_eq!(learn(|n| format!("D-{:04}", n % 5000)), (5000, false));
+        assert_eq!(learn(|n| format!("{n:016x}")), (0, true));
+        assert_eq!(learn(|n| if n % 10 == 0 { "none".into() } else { format!("{n:016x}") }), (1, true));
+        assert_eq!(learn(|n| format!("{}@{}", n >> (n % 40), n % 77)), (0, false));
+    }
+}

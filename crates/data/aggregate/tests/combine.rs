@@ -1,0 +1,131 @@
+//! Rows go through combiners of any size and come out as exact answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type};
+use proptest::prelude::*;
+use tidewater_aggregate::{
+    Aggregate, Batch, Combiner, Dictionary, DistinctCounter, Encoder, Function, Grouping, Stream,
+};
+use tidewater_types::Failure;
+
+/// `SELECT key, function(argument) GROUP BY key`.
+fn grouping(argument: &DataType, function: &str, distinct: bool) -> Grouping {
+    let column =
+        |name, data_type: &DataType| [(Field::new(name, data_type.clone(), true), Dictionary::default())];
+    let function = Function::named(function).unwrap();
+    let aggregate = Aggregate { function, arguments: vec![0], distinct, name: "f(x)".into() };
+    Grouping::new(column("key", &DataType::Int64), &[vec![0]], column("x", argument), &[aggregate])
+}
+
+/// Combines in `memory`, and then completes in a table that has room for everything.
+fn answer(
+    keys: &[Option<i64>],
+    argument: ArrayRef,
+    function: &str,
+    distinct: bool,
+    memory: usize,
+) -> Result<Vec<(ArrayRef, ArrayRef)>, Failure> {
+    let grouping = grouping(argument.data_type(), function, distinct);
+    let rows = Encoder::new(&grouping, usize::MAX).encode(
+        keys.len(),
+        &[Arc::new(Int64Array::from(keys.to_vec()))],
+        &[argument],
+    )?;
+    let (mut first, mut second) =
+        (Combiner::new(&grouping, memory, 0.01), Combiner::new(&grouping, 1 << 30, 0.0));
+    let mut pass_on = |stream, batch: Batch| second.add(stream, &batch, &mut |_, _| panic!("there is room"));
+    let mut partials = rows.partials(0);
+    if distinct {
+        // As at the map, a row whose value is NULL passes the counter by, but still makes its group.
+        let is_null = |row: &u32| rows.nulls(0).is_some_and(|nulls| nulls.is_null(*row as usize));
+        let (nulls, values): (Vec<_>, Vec<_>) = (0..keys.len() as u32).partition(is_null);
+        if !values.is_empty() {
+            let values = rows.rows(0, true).take(&values);
+            DistinctCounter::new(&grouping).count(0, &values, &mut first, &mut pass_on).unwrap();
+        }
+        partials = partials.take(&nulls);
+    }
+    first.add(grouping.id(Stream::Partials { set: 0 }), &partials, &mut pass_on).unwrap();
+    first.flush(&mut pass_on).unwrap();
+    let mut groups = Vec::new();
+    let mut keep = |_, batch| {
+        groups.push(batch);
+        Ok(())
+    };
+    second.flush(&mut keep).unwrap();
+    let finish = |batch| grouping.finish(0, batch).map(|(keys, values)| (keys[0].clone(), values[0].clone()));
+    groups.iter().map(finish).collect()
+}
+
+fn float(function: &str, values: &[f64]) -> f64 {
+    let argument = Arc::new(Float64Array::from(values.to_vec()));
+    answer(&vec![None; values.len()], argument, function, false, 0).unwrap()[0]
+        .1
+        .as_primitive::<Float64Type>()
+        .value(0)
+}
+
+fn sums(groups: Vec<(ArrayRef, ArrayRef)>) -> BTreeMap<Option<i64>, Option<i128>> {
+    let pairs = groups.iter().flat_map(|(keys, sums)| {
+        keys.as_primitive::<Int64Type>().iter().zip(sums.as_primitive::<Decimal128Type>())
+    });
+    pairs.collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn integer_sums_never_wrap(
+        rows in prop::collection::vec((prop::option::of(0..3000i64), prop::option::of(any::<i64>())), 1..6000),
+        few in 1..3000i64,
+        memory in 0..300_000usize,
+        distinct: bool,
+    ) {
+        // Rounding makes values repeat.
+        let rows: Vec<_> = rows.iter().map(|(key, value)| (key.map(|key| key % few), value.map(|value| value >> 59 << 59))).collect();
+        let counted: Vec<_> = if distinct { BTreeSet::from_iter(rows.clone()).into_iter().collect() } else { rows.clone() };
+        let mut expected = BTreeMap::<_, Option<i128>>::new();
+        for (key, value) in counted {
+            let sum = expected.entry(key).or_default();
+            *sum = value.map(|value| sum.unwrap_or(0) + i128::from(value)).or(*sum);
+        }
+        let (keys, values): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        prop_assert_eq!(sums(answer(&keys, Arc::new(Int64Array::from(values)), "sum", distinct, memory).unwrap()), expected);
+    }
+
+    /// One addition or division in hardware is correctly rounded, and so is a fair judge.
+    #[test]
+    fn floats_are_rounded_once(a: f64, b: f64, noise in prop::collection::vec(any::<f64>(), 0..50), count in 1..20usize) {
+        let cancelling = noise.iter().copied().chain(noise.iter().map(|value| -value));
+        let values: Vec<_> = [a].into_iter().chain(cancelling).chain([b]).collect();
+        prop_assert_eq!(float("sum", &values), a + b);
+        let mut padded = vec![0.0; count];
+        padded[0] = a;
+        prop_assert_eq!(float("avg", &padded), a / count as f64);
+    }
+}
+
+#[test]
+fn float_sums_follow_ieee_754_at_the_edges() {
+    assert_eq!(float("sum", &[f64::MAX, f64::MAX, -f64::MAX]), f64::MAX);
+    assert_eq!(float("sum", &[f64::MAX, f64::MAX]), f64::INFINITY);
+    assert_eq!(float("avg", &[f64::MAX, f64::MAX]), f64::MAX);
+    assert_eq!(float("sum", &[5e-324; 3]), 1.5e-323);
+    assert_eq!(float("sum", &[1.0, f64::NEG_INFINITY]), f64::NEG_INFINITY);
+    assert!(float("sum", &[f64::INFINITY, f64::NEG_INFINITY]).is_nan());
+    assert_eq!(float("sum", &vec![0.1; 1 << 20]), 0.1 * f64::from(1 << 20));
+}
+
+#[test]
+fn only_the_final_sum_has_to_fit() {
+    let most = 10i128.pow(38) - 1;
+    let sum = |values: Vec<i128>| {
+        answer(&vec![None; values.len()], Arc::new(Decimal128Array::from(values)), "sum", false, 0).map(sums)
+    };
+    assert_eq!(sum(vec![most, most, most, -most, -most]).unwrap()[&None], Some(most));
+    assert_eq!(sum(vec![most, 1]).unwrap_err().message, "f(x) overflows: it needs more than 38 digits");
+}

@@ -1,0 +1,137 @@
+//! Keeping a scan within its [`ScanBudget`].
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_sys::{Allowance, HUGE_PAGE, Pages, Reservation, Slab};
+use tidewater_types::{ByteCount, ScanBudget};
+
+use crate::trouble::{Result, Trouble};
+
+/// The rows of a batch, unless they are wide. Its columns then stay in the second-level cache.
+pub(crate) const BATCH_ROWS: usize = 4096;
+/// Clearing huge pages for less than this costs more than they save.
+const SMALLEST_SLICE: u64 = 4 << 20;
+
+/// One scan's memory. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Budget {
+    /// What all lanes together should ask for.
+    pub read_ahead: usize,
+    /// What a batch should stay within. It is set aside from the start.
+    pub batch: usize,
+    /// What each column may decode beyond its batch, if its dictionary is on disk. It too is set aside.
+    pub decode_ahead: usize,
+    limits: ScanBudget,
+    /// The part of `all` that is never given to things that could be on disk instead.
+    headroom: usize,
+    all: Allowance,
+    /// The part of `all` that may go to things that could be on disk instead.
+    optional: Allowance,
+    /// The part of `optional` that stashes may take. On disk they cost far less than a dictionary does,
+    /// since most are read in order.
+    stashes: Allowance,
+    pub spill_folder: Arc<Path>,
+    slab: Option<(Slab, Arc<Reservation>)>,
+    /// Whether a slice that is begun will be read to its end.
+    pub reads_on: bool,
+}
+
+impl Budget {
+    pub fn new(memory: usize) -> Self {
+        let limits = ScanBudget::new(memory);
+        let [(headroom, read_ahead), ..] = limits.headroom_and_read_ahead();
+        Self {
+            read_ahead,
+            batch: limits.batch(),
+            decode_ahead: 0,
+            limits,
+            headroom,
+            all: Allowance::new(limits.total - limits.batch()),
+            optional: Allowance::new(limits.spillable()),
+            stashes: Allowance::new(limits.stashed_pages()),
+            spill_folder: std::env::temp_dir().into(),
+            slab: None,
+            reads_on: true,
+        }
+    }
+
+    /// Adds memory for the dictionaries of so many columns. Nothing may have been reserved yet.
+    pub fn add_for_dictionaries(&mut self, bytes: usize, columns: usize) {
+        self.decode_ahead = ScanBudget::decode_ahead(bytes, columns);
+        let bytes = bytes - self.decode_ahead * columns;
+        self.all = Allowance::new(self.limits.total - self.batch + bytes);
+        self.optional = Allowance::new(self.limits.spillable() + bytes);
+    }
+
+    /// For the client, which looks at a little of many files.
+    pub fn for_a_glance() -> Self {
+        Self {
+            read_ahead: 1 << 20,
+            reads_on: false,
+            optional: Allowance::new(3 << 20),
+            ..Self::new(32 << 20)
+        }
+    }
+
+    /// Whether the machine can spare some page cache, for bytes that need then never reach its disk.
+    pub fn is_roomy(&self) -> bool {
+        self.limits.may_use_page_cache()
+    }
+
+    /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
+    /// huge pages. The disk then moves it a third faster.
+    pub fn reading_faster(&self, slice_bytes: u64) -> Self {
+        let useful =
+            if !self.reads_on || slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
+        let bytes = (self.limits.read_slab() / HUGE_PAGE * HUGE_PAGE).min(useful);
+        let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
+            return self.clone();
+        };
+        Self {
+            read_ahead: bytes - bytes / 16,
+            slab: Some((Slab::new(bytes), reserved.into())),
+            ..self.clone()
+        }
+    }
+
+    /// The same memory, with more of it kept free for a reservation of `bytes` that was refused. Less is
+    /// read ahead and more goes to disk, so a scan is slower. Returns `None` if that cannot help.
+    pub fn with_headroom_for(&self, bytes: usize) -> Option<Self> {
+        let steps = self.limits.headroom_and_read_ahead();
+        let (headroom, read_ahead) = steps.into_iter().find(|&(step, _)| step > self.headroom.max(bytes))?;
+        Some(Self { headroom, read_ahead, ..self.clone() })
+    }
+
+    /// A buffer for reading the input into.
+    pub fn buffer(&self, bytes: usize) -> Result<(Pages, Option<Reservation>)> {
+        match self.slab.as_ref().and_then(|(slab, _)| slab.cut(bytes)) {
+            Some(pages) => Ok((pages, None)),
+            None => {
+                Ok((Pages::new(bytes), Some(self.reserve(bytes, "a read buffer for yet another column")?)))
+            }
+        }
+    }
+
+    pub fn reserve(&self, bytes: usize, what: &'static str) -> Result<Reservation> {
+        self.all.try_reserve(bytes).ok_or_else(|| self.too_large(bytes, what))
+    }
+
+    pub fn too_large(&self, bytes: usize, what: &'static str) -> Trouble {
+        Trouble::TooLarge { what, size: ByteCount(bytes as u64), room: ByteCount(self.limits.total as u64) }
+    }
+
+    /// For something that can be put on disk if the answer is no. The headroom, at first a quarter of the
+    /// memory, is never given this way, but kept for what cannot: a decompressor's window, or one long value.
+    pub fn ask(&self, bytes: usize) -> Option<Granted> {
+        let _kept = self.all.try_reserve(self.headroom)?;
+        Some([self.optional.try_reserve(bytes)?, self.all.try_reserve(bytes)?])
+    }
+
+    /// As [`Budget::ask`], but leaving room for dictionaries.
+    pub fn ask_to_stash(&self, bytes: usize) -> Option<(Granted, Reservation)> {
+        self.ask(bytes).zip(self.stashes.try_reserve(bytes))
+    }
+}
+
+pub(crate) type Granted = [Reservation; 2];

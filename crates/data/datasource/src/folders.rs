@@ -1,0 +1,132 @@
+//! Columns that are written in the names of folders, as Hive does: `day=2027-01-01/city=Oslo/`.
+//!
+//! The client finds their names and types. A worker reads each value from its file's own path, so a
+//! plan is no larger for them. A file that lies under no folder of a column has NULL there.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BinaryArray, DictionaryArray, Int32Array};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Field, Schema};
+use tidewater_types::{Failure, InputFile};
+
+use crate::csv::{Evidence, parse};
+use crate::trouble::{Result, Trouble};
+
+const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// The names and values in a file's path, from the outermost folder in.
+fn pairs(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
+    let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
+    let pairs = folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
+    pairs.map(|(name, value)| (unescape(name), (value != NULL).then(|| unescape(value))))
+}
+
+/// What would not be text once unescaped was never escaped.
+fn unescape(text: &str) -> String {
+    percent_encoding::percent_decode_str(text).decode_utf8().map_or_else(|_| text.into(), String::from)
+}
+
+/// The columns that these paths name.
+pub(crate) fn columns<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<Field> {
+    let mut columns: Vec<(String, Evidence, bool)> = Vec::new();
+    for (name, value) in paths.flat_map(pairs) {
+        let known = columns.iter().position(|(known, ..)| *known == name);
+        let position = known.unwrap_or_else(|| {
+            columns.push((name, Evidence::default(), false));
+            columns.len() - 1
+        });
+        let (_, evidence, is_text) = &mut columns[position];
+        if let Some(value) = value {
+            evidence.see(value.as_bytes());
+            *is_text |= !is_plain(&value);
+        }
+    }
+    let typed = |(name, evidence, is_text): (String, Evidence, bool)| {
+        Field::new(name, if is_text { DataType::Utf8 } else { evidence.data_type() }, true)
+    };
+    columns.into_iter().map(typed).collect()
+}
+
+/// Refuses `Day=1` beside `day=2`. As two columns, each would be NULL for the other's rows.
+pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
+    let mut seen = HashMap::new();
+    for name in columns.iter().map(Field::name) {
+        if let Some(other) = seen.insert(name.to_lowercase(), name) {
+            return Err(Failure::invalid(format!(
+                "the partition columns \"{other}\" and \"{name}\" differ only in case: \
+                 rename the folders to use one spelling"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Whether a value may be other than text. This is stricter than for CSV, since a folder's name is
+/// mostly a label: `version=1.10` is not `version=1.1`.
+fn is_plain(value: &str) -> bool {
+    let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', ..]);
+    let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);
+    starts_with_a_date || is_integer || matches!(value, "true" | "false")
+}
+
+/// For each wanted column that is among `names`, its value in this file, as an array of one row.
+pub(crate) fn values(file: &InputFile, wanted: &Schema, names: &[String]) -> Result<Vec<Option<ArrayRef>>> {
+    let path = file.name();
+    let fields = wanted.fields().iter();
+    fields.map(|field| names.contains(field.name()).then(|| value(&path, field)).transpose()).collect()
+}
+
+/// The innermost folder decides.
+fn value(path: &str, column: &Field) -> Result<ArrayRef> {
+    let text = pairs(path).filter(|(name, _)| name == column.name()).last().and_then(|(_, value)| value);
+    parse(BinaryArray::from_iter([text]), column.data_type()).map_err(|_| {
+        Trouble::Unfit(format!("its folder's name is no {}", column.data_type())).in_column(column.name())
+    })
+}
+
+/// The same value in each of so many rows.
+pub(crate) fn repeat(value: &ArrayRef, rows: usize) -> ArrayRef {
+    let first = if value.is_null(0) { Int32Array::new_null(rows) } else { Int32Array::from_value(0, rows) };
+    match value.data_type() {
+        DataType::Utf8 if !value.is_null(0) => Arc::new(DictionaryArray::new(first, value.clone())),
+        _ => take(value, &first, None).expect("an array of one row"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::util::display::array_value_to_string;
+
+    use super::*;
+
+    #[track_caller]
+    fn check(folders: [&str; 2], kind: &str, values: [&str; 2]) {
+        let paths = folders.map(|folder| format!("/lake/{folder}/k=not a folder.parquet"));
+        let columns = columns(paths.iter().map(String::as_str));
+        let show = |path: String| match value(&path, &columns[0]).unwrap() {
+            null if null.is_null(0) => "NULL".into(),
+            value => array_value_to_string(&value, 0).unwrap(),
+        };
+        assert_eq!((columns.len(), &*columns[0].data_type().to_string()), (1, kind));
+        assert_eq!(paths.map(show), values);
+    }
+
+    #[test]
+    fn a_value_is_typed_only_where_that_loses_nothing() {
+        check(["k=2027-01-01", "k=__HIVE_DEFAULT_PARTITION__"], "Date32", ["2027-01-01", "NULL"]);
+        check(["k=-7", "loose"], "Int64", ["-7", "NULL"]);
+        check(["k=1/k=2", "k=3"], "Int64", ["2", "3"]);
+        check(["k=true", "k=false"], "Boolean", ["true", "false"]);
+        check(
+            ["k=2027-01-01 06%3A00%3A00", "k=2027-01-02"],
+            "Timestamp(µs)",
+            ["2027-01-01T06:00:00", "2027-01-02T00:00:00"],
+        );
+        for texts in [["NO", "T"], ["1.10", "1.1"], ["007", "7"], ["+47", "47"], ["", "1"], ["100%", "%FF"]] {
+            check([&format!("k={}", texts[0]), &format!("k={}", texts[1])], "Utf8", texts);
+        }
+        check(["k=a%2Fb=c", "k=Troms%C3%B8+"], "Utf8", ["a/b=c", "Tromsø+"]);
+    }
+}

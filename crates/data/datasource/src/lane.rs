@@ -1,0 +1,305 @@
+//! Reading ahead.
+//!
+//! A *lane* is one sequence of a file's bytes, such as a column's chunks. It owns two blocks: while
+//! one is decoded, one of the scan's reading threads fills the other. So memory is fixed, requests are
+//! large, and no byte is copied between the disk and the decoder.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+use tidewater_sys::{ALIGN, DirectFile, Pages, Reservation, align_down, align_up};
+use tidewater_types::{InputFile, TaskError};
+
+use crate::budget::Budget;
+use crate::open::{Open, ReadAt};
+use crate::prefetch::Prefetch;
+use crate::read_ahead::ReadAhead;
+use crate::stream::{LOOK_AHEAD, Stream, ends_early};
+use crate::trouble::{Result, corrupt};
+
+/// Past this, larger requests are no faster.
+const LARGEST_BLOCK: usize = 1 << 20;
+/// Reading this much that is not needed costs less than another request.
+const SMALL_GAP: u64 = 32 << 10;
+/// Copying this much from the page cache costs less than waking a reading thread and being woken by it.
+const MAX_INLINE_READ: u64 = 256 << 10;
+/// Long enough for a read to fail over from one holder of a file to the others.
+const READ_PATIENCE: Duration = Duration::from_secs(60);
+/// Enough for most footers, and for the whole of a tiny file.
+const TAIL_BYTES: u64 = 64 << 10;
+/// In the page cache a second read costs little, and copying bytes that are not needed costs more.
+const CACHED_TAIL_BYTES: u64 = 16 << 10;
+/// Room before a block's bytes, for those of the block before that were not yet consumed.
+const HEADROOM: usize = ALIGN;
+const _: () = assert!(LOOK_AHEAD <= HEADROOM);
+
+struct Block {
+    buffer: Pages,
+    /// The bytes of `buffer` that are not yet consumed.
+    unread: Range<usize>,
+    /// Where in the file the first of them is.
+    position: u64,
+}
+
+impl Block {
+    fn read(file: &dyn ReadAt, bytes: Range<u64>, mut buffer: Pages) -> Result<Self, TaskError> {
+        let at = file.read(bytes.clone(), &mut buffer[HEADROOM..])?;
+        Ok(Self { buffer, unread: HEADROOM + at.start..HEADROOM + at.end, position: bytes.start })
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct OpenFile {
+    pub size: u64,
+    file: Arc<dyn ReadAt>,
+    reader: ReadAhead,
+    tail: Arc<Vec<u8>>,
+}
+
+impl OpenFile {
+    pub fn new(file: &InputFile, open: &dyn Open, reader: &ReadAhead) -> Result<Self, TaskError> {
+        Ok(Self { size: file.size.0, file: open.open(file)?, reader: reader.clone(), tail: Arc::default() })
+    }
+
+    /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
+    pub fn hold_tail(&mut self, budget: &Budget) -> Result<&[u8]> {
+        if self.tail.is_empty() {
+            *self = match self.file.object() {
+                // Its reads have deadlines of their own, and can so be made side by side.
+                Some(object) => {
+                    let mut tail = vec![0; self.size.min(TAIL_BYTES) as usize];
+                    object.read(self.size - tail.len() as u64, &mut tail).map_err(TaskError::from)?;
+                    Self { tail: Arc::new(tail), ..self.clone() }
+                }
+                None => self.request_tail(budget)?.wait()?,
+            };
+        }
+        Ok(&self.tail)
+    }
+
+    /// Starts to read the file's last bytes.
+    pub fn request_tail(&self, budget: &Budget) -> Result<PendingTail> {
+        let mut bytes = self.size.saturating_sub(TAIL_BYTES)..self.size;
+        if bytes.start > 0 && self.file.is_cached(&bytes) {
+            bytes.start = self.size - CACHED_TAIL_BYTES;
+        }
+        Ok(PendingTail { lane: self.lane_over([bytes.clone()], 4 * TAIL_BYTES as usize, budget)?, bytes })
+    }
+
+    /// The same file, for lanes that will be over these ranges. In S3, those are fetched well ahead.
+    pub fn expecting(
+        &self,
+        lanes: impl IntoIterator<Item = impl IntoIterator<Item = Range<u64>>>,
+        budget: &Budget,
+    ) -> Result<Self> {
+        let Some(object) = self.file.object().filter(|_| self.size > self.tail.len() as u64) else {
+            return Ok(self.clone());
+        };
+        let mut wanted = Vec::new();
+        for ranges in lanes {
+            wanted.extend(joined(ranges)?);
+        }
+        Ok(Self { file: Arc::new(Prefetch::new(object.clone(), wanted, budget)?), ..self.clone() })
+    }
+
+    /// A lane that has entered its one range.
+    pub fn lane(&self, bytes: Range<u64>, memory: usize, budget: &Budget) -> Result<Lane> {
+        let mut lane = self.lane_over([bytes.clone()], memory, budget)?;
+        lane.enter(bytes)?;
+        Ok(lane)
+    }
+
+    /// A lane over ranges that are in order and within the file. It starts reading at once.
+    pub fn lane_over(
+        &self,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+        memory: usize,
+        budget: &Budget,
+    ) -> Result<Lane> {
+        let unrequested = joined(ranges)?;
+        let longest = unrequested.iter().map(DirectFile::room_for).max().unwrap_or(ALIGN);
+        let block_size = (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, LARGEST_BLOCK);
+        // A round size, so that the next file's lane can reuse the buffers.
+        let block_size = block_size.min(longest.next_power_of_two());
+        let (answer, answers) = sync_channel(1);
+        let ((first, one), (second, other)) =
+            (budget.buffer(HEADROOM + block_size)?, budget.buffer(HEADROOM + block_size)?);
+        let mut lane = Lane {
+            _reserved: [one, other],
+            second: Some(second),
+            file: self.clone(),
+            unrequested,
+            block_size,
+            answer,
+            answers,
+            is_waiting: false,
+            block: None,
+            position: 0,
+            end: 0,
+            checksum: None,
+        };
+        lane.request(first);
+        Ok(lane)
+    }
+}
+
+/// A file whose last bytes are being read.
+pub(crate) struct PendingTail {
+    lane: Lane,
+    bytes: Range<u64>,
+}
+
+impl PendingTail {
+    /// Returns the file, which then holds its tail.
+    pub fn wait(mut self) -> Result<OpenFile> {
+        let mut tail = Vec::new();
+        self.lane.enter(self.bytes.clone())?;
+        self.lane.append_to(&mut tail, (self.bytes.end - self.bytes.start) as usize)?;
+        Ok(OpenFile { tail: Arc::new(tail), ..self.lane.file })
+    }
+}
+
+/// Without the small gaps between them.
+fn joined(ranges: impl IntoIterator<Item = Range<u64>>) -> Result<VecDeque<Range<u64>>> {
+    let mut joined: VecDeque<Range<u64>> = VecDeque::new();
+    for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+        match joined.back_mut() {
+            Some(last) if range.start < last.end => return Err(corrupt("two column chunks overlap")),
+            Some(last) if range.start - last.end <= SMALL_GAP => last.end = range.end,
+            _ => joined.push_back(range),
+        }
+    }
+    Ok(joined)
+}
+
+pub(crate) struct Lane {
+    pub file: OpenFile,
+    unrequested: VecDeque<Range<u64>>,
+    block_size: usize,
+    answer: SyncSender<Result<Block, TaskError>>,
+    answers: Receiver<Result<Block, TaskError>>,
+    is_waiting: bool,
+    block: Option<Block>,
+    position: u64,
+    /// As a stream, the lane ends here for now.
+    end: u64,
+    /// While set, it takes in all that is consumed.
+    pub checksum: Option<crc32fast::Hasher>,
+    /// The second buffer, until the first is in use.
+    second: Option<Pages>,
+    _reserved: [Option<Reservation>; 2],
+}
+
+impl Lane {
+    /// The bytes that were entered and are not yet consumed.
+    pub fn rest(&self) -> Range<u64> {
+        self.position..self.end
+    }
+
+    /// Moves forward to these bytes, which lie within one of the lane's ranges.
+    pub fn enter(&mut self, bytes: Range<u64>) -> Result<()> {
+        (self.position, self.end) = (bytes.start, bytes.end);
+        // What lies before them and has not been requested yet is never read.
+        while self.unrequested.pop_front_if(|range| range.end <= bytes.start).is_some() {}
+        if let Some(range) = self.unrequested.front_mut() {
+            range.start = range.start.max(bytes.start);
+        }
+        while !bytes.is_empty() {
+            if let Some(block) = &mut self.block {
+                let passed = bytes.start.saturating_sub(block.position).min(block.unread.len() as u64);
+                block.unread.start += passed as usize;
+                block.position += passed;
+                if block.position == bytes.start {
+                    break;
+                }
+            }
+            self.next_block()?;
+        }
+        Ok(())
+    }
+
+    fn request(&mut self, mut buffer: Pages) {
+        let Some(range) = self.unrequested.front_mut() else { return };
+        // Even requests, because a short last one would be consumed before the next could arrive.
+        let room = DirectFile::room_for(range);
+        let size = align_up(room.div_ceil(room.div_ceil(self.block_size)) as u64);
+        let bytes = range.start..range.end.min(align_down(range.start) + size);
+        range.start = bytes.end;
+        if range.is_empty() {
+            self.unrequested.pop_front();
+        }
+
+        self.is_waiting = true;
+        let OpenFile { size, file, reader, tail } = &self.file;
+        if let Some(start) = bytes.start.checked_sub(size - tail.len() as u64) {
+            let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
+            buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
+            let _ = self.answer.send(Ok(Block { buffer, unread, position: bytes.start }));
+        } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
+            let _ = self.answer.send(Block::read(&**file, bytes, buffer));
+        } else {
+            // The file is gone if the scan has ended meanwhile, and no one listens if the lane was dropped.
+            let file = Arc::downgrade(file);
+            let answer = self.answer.clone();
+            let read = move || {
+                if let Some(file) = file.upgrade() {
+                    let _ = answer.send(Block::read(&*file, bytes, buffer));
+                }
+            };
+            if let Err(error) = reader.submit(read) {
+                let _ = self.answer.send(Err(error));
+            }
+        }
+    }
+
+    #[cold]
+    fn next_block(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.is_waiting) {
+            return Err(ends_early());
+        }
+        let late = |_| TaskError::Local(format!("a read of input took over {} s", READ_PATIENCE.as_secs()));
+        let mut next = self.answers.recv_timeout(READ_PATIENCE).map_err(late)??;
+        let spare = self.block.take().map(|old| {
+            if old.position + old.unread.len() as u64 == next.position {
+                next.unread.start -= old.unread.len();
+                next.position = old.position;
+                next.buffer[next.unread.start..][..old.unread.len()].copy_from_slice(&old.buffer[old.unread]);
+            }
+            old.buffer
+        });
+        self.block = Some(next);
+        let spare = spare.or_else(|| self.second.take()).expect("two buffers");
+        self.request(spare);
+        Ok(())
+    }
+
+    fn at_hand(&self) -> &[u8] {
+        self.block.as_ref().map_or(&[], |block| &block.buffer[block.unread.clone()])
+    }
+}
+
+impl Stream for Lane {
+    #[inline]
+    fn fill(&mut self, at_least: usize) -> Result<&[u8]> {
+        let left = (self.end - self.position) as usize;
+        while self.at_hand().len() < at_least.min(left) {
+            self.next_block()?;
+        }
+        let bytes = self.at_hand();
+        Ok(&bytes[..bytes.len().min(left)])
+    }
+
+    #[inline]
+    fn consume(&mut self, count: usize) {
+        let Some(block) = &mut self.block else { return };
+        if let Some(checksum) = &mut self.checksum {
+            checksum.update(&block.buffer[block.unread.start..][..count]);
+        }
+        block.unread.start += count;
+        block.position += count as u64;
+        self.position += count as u64;
+    }
+}

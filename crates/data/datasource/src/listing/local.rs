@@ -1,0 +1,164 @@
+//! Lists the data files of a path on this machine.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File, Metadata};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use tidewater_types::{ByteCount, Failure, Format, InputFile, Location};
+
+use super::table_format::{self, MARKERS, Marker};
+use super::{Found, WILDCARDS, check_skippable, format_of, is_hidden, wildcards};
+use crate::open::modified_ns;
+use crate::parquet::MAGIC;
+
+/// Folders within folders. A loop of links ends here.
+const DEEPEST_FOLDER: u32 = 32;
+
+pub(super) fn list(given: &str) -> Result<Vec<Found>, Failure> {
+    let path = Path::new(given);
+    if path.is_file() {
+        let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
+        return Ok(vec![pin_file(path, &metadata, format_of_file(path)?.unwrap_or(Format::Csv))?]);
+    }
+    let mut walker = Walker::default();
+    if path.exists() || !given.contains(WILDCARDS) {
+        walker.visit(path, &canonical(path)?, 0)?;
+        if walker.found.is_empty() && walker.has_skipped_files {
+            return Err(Failure::invalid(format!("{given} holds no Parquet or CSV file")));
+        }
+    } else {
+        for entry in wildcards::expand(given)? {
+            walker.visit(&entry, &canonical(&entry)?, 0)?;
+        }
+        if walker.found.is_empty() {
+            return Err(Failure::invalid(format!("no Parquet or CSV file matches {given}")));
+        }
+    }
+    Ok(walker.found)
+}
+
+#[derive(Default)]
+struct Walker {
+    found: Vec<Found>,
+    /// The position in `found` of each file, by its canonical path.
+    positions: HashMap<PathBuf, usize>,
+    /// The canonical paths of folders that are known not to be in a table format, nor below one.
+    plain_folders: HashSet<PathBuf>,
+    has_skipped_files: bool,
+}
+
+impl Walker {
+    /// Adds the data files at or below `path`, whose canonical form is `real`.
+    fn visit(&mut self, path: &Path, real: &Path, depth: u32) -> Result<(), Failure> {
+        let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
+        if !metadata.is_dir() {
+            return self.visit_file(path, real, &metadata);
+        }
+        check_depth(path, depth)?;
+        let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let mut entries = entries.map_err(|error| unreadable(path, &error))?;
+        // The listing shows which markers could be here, which saves a failed lookup for each of the others.
+        let names = Vec::from_iter(entries.iter().map(fs::DirEntry::file_name));
+        let has_entry = |marker: &Marker| names.iter().any(|name| name.eq_ignore_ascii_case(marker.folder));
+        self.check_plain(real, has_entry)?;
+        entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
+        // The same folder then always gives the same error.
+        entries.sort_by_cached_key(fs::DirEntry::file_name);
+        for entry in entries {
+            let child = entry.path();
+            let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();
+            let real_child = if is_link { canonical(&child)? } else { real.join(entry.file_name()) };
+            self.visit(&child, &real_child, depth + 1)?;
+        }
+        Ok(())
+    }
+
+    fn visit_file(&mut self, path: &Path, real: &Path, metadata: &Metadata) -> Result<(), Failure> {
+        if !metadata.is_file() {
+            return Err(Failure::invalid(format!("{} is not a regular file", path.display())));
+        }
+        self.check_plain(real.parent().expect("a file is in a folder"), |_| true)?;
+        table_format::check_data_file(&real.to_string_lossy())?;
+        let Some(format) = format_of_file(path)? else {
+            self.has_skipped_files = true;
+            return check_skippable(&path.to_string_lossy(), metadata.len());
+        };
+        let found = pin_file(path, metadata, format)?;
+        match self.positions.get(real).map(|&position| &self.found[position]) {
+            // A glob such as `**/*` matches a file both by itself and through its folder.
+            Some(earlier) if earlier.file.name() == found.file.name() => Ok(()),
+            Some(earlier) => Err(Failure::invalid(format!(
+                "{} and {} are the same file, whose rows would count twice: leave one out with a glob",
+                earlier.path, found.path
+            ))),
+            None => {
+                self.positions.insert(real.into(), self.found.len());
+                self.found.push(found);
+                Ok(())
+            }
+        }
+    }
+
+    /// Refuses a folder that is the root of a table format, or lies below one. `may_have` says which markers
+    /// to look for in the folder itself.
+    fn check_plain(&mut self, real: &Path, may_have: impl Fn(&Marker) -> bool) -> Result<(), Failure> {
+        for folder in real.ancestors() {
+            if self.plain_folders.contains(folder) {
+                break;
+            }
+            let mut markers = MARKERS.iter().filter(|marker| folder != real || may_have(marker));
+            if let Some(marker) = markers.find(|marker| has_marker(folder, marker)) {
+                return Err(table_format::refusal(folder.display(), marker.format));
+            }
+            self.plain_folders.insert(folder.into());
+        }
+        Ok(())
+    }
+}
+
+/// An unreadable folder with an ordinary name is no marker, since it may be anybody's, far above the input.
+fn has_marker(root: &Path, marker: &Marker) -> bool {
+    let folder = root.join(marker.folder);
+    if marker.required_file.is_none() {
+        return folder.is_dir();
+    }
+    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.any(|entry| marker.is_confirmed_by(&entry.file_name().to_string_lossy()))
+}
+
+pub(super) fn check_depth(folder: &Path, depth: u32) -> Result<(), Failure> {
+    if depth == DEEPEST_FOLDER {
+        return Err(Failure::invalid(format!("{} is too deep: its links may form a loop", folder.display())));
+    }
+    Ok(())
+}
+
+fn canonical(path: &Path) -> Result<PathBuf, Failure> {
+    path.canonicalize().map_err(|error| unreadable(path, &error))
+}
+
+fn format_of_file(path: &Path) -> Result<Option<Format>, Failure> {
+    format_of(&path.to_string_lossy(), || {
+        let mut start = Vec::new();
+        let read = File::open(path).and_then(|file| file.take(MAGIC.len() as u64).read_to_end(&mut start));
+        read.map(|_| start).map_err(|error| unreadable(path, &error))
+    })
+}
+
+fn pin_file(path: &Path, metadata: &Metadata, format: Format) -> Result<Found, Failure> {
+    // Workers do not share the client's working folder.
+    let absolute: PathBuf = std::path::absolute(path).map_err(|error| unreadable(path, &error))?;
+    let name =
+        absolute.to_str().ok_or_else(|| Failure::invalid(format!("{} is not UTF-8", path.display())))?;
+    let location = Location::Path { path: name.into(), modified_ns: modified_ns(metadata) };
+    let file = InputFile { location, size: ByteCount(metadata.len()), cuts: Vec::new() };
+    Ok(Found { format, file, path: path.to_string_lossy().into() })
+}
+
+pub(super) fn unreadable(path: &Path, error: &io::Error) -> Failure {
+    Failure::invalid(match error.kind() {
+        io::ErrorKind::NotFound => format!("{} does not exist", path.display()),
+        _ => format!("cannot read {}: {error}", path.display()),
+    })
+}

@@ -1,0 +1,158 @@
+//! Lists the data files of a location in S3.
+
+use std::collections::{HashMap, HashSet};
+
+use glob::Pattern;
+use tidewater_s3::{ErrorKind, Listed, Url};
+use tidewater_types::{ByteCount, Failure, Format, InputFile, Location};
+
+use super::table_format::{self, MARKERS, Marker};
+use super::{
+    AS_A_SHELL, Found, STARTED, SUCCESS, WILDCARDS, check_skippable, format_by_suffix, format_of,
+    is_hidden_by_wildcard,
+};
+use crate::parallel::{THREADS, in_parallel};
+use crate::parquet::MAGIC;
+
+pub(super) fn list(url: &Url) -> Result<Vec<Found>, Failure> {
+    let key = url.key();
+    let prefix = match key.find(WILDCARDS) {
+        Some(wildcard) => key[..wildcard].to_owned(),
+        None if key.is_empty() => String::new(),
+        None => format!("{key}/"),
+    };
+    let listed = url.list_from(&prefix);
+    // An object's own name lists nothing, and some may read an object who may not list its bucket.
+    let may_be_an_object = match &listed {
+        Ok(listed) => listed.is_empty(),
+        Err(error) => error.kind == ErrorKind::Refused,
+    };
+    if may_be_an_object && !key.is_empty() {
+        match url.head() {
+            Ok(object) => return Ok(Vec::from_iter(pin_object(object.into(), Some(Format::Csv))?)),
+            Err(error) if error.kind == ErrorKind::Unavailable => return Err(error.of_argument()),
+            Err(_) => {}
+        }
+    }
+    let listed = listed.map_err(tidewater_s3::Error::of_argument)?;
+    let table_roots = table_roots(url, &prefix, &listed)?;
+    let matched = matching(url, listed)?;
+    matched.iter().try_for_each(|listed| check_plain(&listed.url, &table_roots))?;
+    let shares = in_parallel(matched.chunks(matched.len().div_ceil(THREADS).max(1)), |share| {
+        share.iter().map(|listed| pin_object(listed.clone(), None)).collect::<Result<Vec<_>, _>>()
+    });
+    let found: Vec<Found> = shares?.into_iter().flatten().flatten().collect();
+    if found.is_empty() {
+        return Err(Failure::invalid(format!("no Parquet or CSV file is at {url}")));
+    }
+    Ok(found)
+}
+
+/// The objects that a folder or a glob stands for, unless one is part of an export that has not ended.
+fn matching(url: &Url, mut listed: Vec<Listed>) -> Result<Vec<Listed>, Failure> {
+    fn folder(listed: &Listed) -> &str {
+        listed.url.key().strip_suffix(listed.url.name()).unwrap_or_default()
+    }
+    let folders_with = |name| listed.iter().filter(move |listed| listed.url.name() == name).map(folder);
+    let ended: HashSet<&str> = folders_with(SUCCESS).collect();
+    let unended: HashSet<String> =
+        folders_with(STARTED).filter(|folder| !ended.contains(folder)).map(String::from).collect();
+
+    let pattern = Pattern::new(url.key()).map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
+    let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();
+    let parents: HashSet<String> = parents.iter().map(|folder| folder.trim_end_matches('/').into()).collect();
+    listed.retain(|Listed { url: object, size, .. }| {
+        let key = object.key();
+        let mut ends = key.match_indices('/').map(|(slash, _)| slash).chain([0, key.len()]);
+        // Tools stand an empty object in for a folder. An empty Parquet file is a truncated one.
+        let is_truncated = || format_by_suffix(key) == Some(Format::Parquet) && !parents.contains(key);
+        (*size > 0 || is_truncated())
+            && ends.any(|end| pattern.matches_with(&key[..end], AS_A_SHELL))
+            && !is_hidden_by_wildcard(url.key(), key)
+    });
+    match listed.iter().find(|listed| unended.contains(folder(listed))) {
+        Some(part) => Err(Failure::invalid(format!(
+            "{} is part of an output that is not whole: it has no {SUCCESS} beside it yet",
+            part.url
+        ))),
+        None => Ok(listed),
+    }
+}
+
+/// `otherwise` is the format of an object that shows none.
+fn pin_object(listed: Listed, otherwise: Option<Format>) -> Result<Option<Found>, Failure> {
+    let object = listed.pin().map_err(tidewater_s3::Error::of_argument)?;
+    let path = object.url.to_string();
+    let format = format_of(&path, || {
+        let mut start = vec![0; object.size.min(MAGIC.len() as u64) as usize];
+        object.read(0, &mut start).map(|()| start).map_err(tidewater_s3::Error::of_argument)
+    })?;
+    let Some(format) = format.or(otherwise) else {
+        return check_skippable(&path, object.size).map(|()| None);
+    };
+    let location = Location::Object { url: path.as_str().into(), etag: object.etag.into() };
+    let file = InputFile { location, size: ByteCount(object.size), cuts: Vec::new() };
+    Ok(Some(Found { format, file, path }))
+}
+
+/// The folders that hold a key, from the bucket's root (`""`) inwards. Each but the root ends in a slash.
+fn folders_of(key: &str) -> impl Iterator<Item = &str> {
+    [""].into_iter().chain(key.match_indices('/').map(|(slash, _)| &key[..=slash]))
+}
+
+/// The roots of table formats that a listing of `prefix` may reach into, with the marker of each.
+fn table_roots(
+    url: &Url,
+    prefix: &str,
+    listed: &[Listed],
+) -> Result<HashMap<String, &'static Marker>, Failure> {
+    let mut roots = HashMap::new();
+    for key in listed.iter().map(|listed| listed.url.key()) {
+        for root in folders_of(key) {
+            let Some((folder, name)) = key[root.len()..].split_once('/') else { continue };
+            let marker =
+                MARKERS.iter().find(|marker| marker.folder == folder && marker.is_confirmed_by(name));
+            roots.extend(marker.map(|marker| (root.to_owned(), marker)));
+        }
+    }
+    // The listing shows nothing else of the folders above the prefix, so each is asked for its markers.
+    let above: Vec<&str> = folders_of(prefix).filter(|folder| *folder != prefix).collect();
+    for folders in above.chunks(THREADS) {
+        let markers = in_parallel(folders.iter(), |folder| find_marker(url, folder))?;
+        let found = folders.iter().zip(markers);
+        roots.extend(found.filter_map(|(folder, marker)| Some(((*folder).to_owned(), marker?))));
+    }
+    Ok(roots)
+}
+
+/// Usually makes one request. A folder that the credentials may not list counts as having no marker,
+/// because a policy that allows only one prefix is common.
+fn find_marker(url: &Url, folder: &str) -> Result<Option<&'static Marker>, Failure> {
+    let children_of = |folder: &str| match url.first_children(folder) {
+        Ok(children) => Ok(Some(children)),
+        Err(error) if error.kind == ErrorKind::Refused => Ok(None),
+        Err(error) => Err(error.of_argument()),
+    };
+    let all_children = children_of(folder)?.filter(|children| children.is_complete);
+    for marker in &MARKERS {
+        if all_children.as_ref().is_some_and(|all| !all.names.iter().any(|name| name == marker.folder)) {
+            continue;
+        }
+        let inside = children_of(&format!("{folder}{}/", marker.folder))?;
+        if inside.is_some_and(|inside| inside.names.iter().any(|name| marker.is_confirmed_by(name))) {
+            return Ok(Some(marker));
+        }
+    }
+    Ok(None)
+}
+
+fn check_plain(object: &Url, table_roots: &HashMap<String, &Marker>) -> Result<(), Failure> {
+    let location = object.to_string();
+    let bucket = location.strip_suffix(object.key()).expect("a location ends in its key");
+    match folders_of(object.key()).find_map(|folder| table_roots.get_key_value(folder)) {
+        Some((root, marker)) => {
+            Err(table_format::refusal(format!("{bucket}{root}").trim_end_matches('/'), marker.format))
+        }
+        None => table_format::check_data_file(&location),
+    }
+}

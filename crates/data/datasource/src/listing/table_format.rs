@@ -1,0 +1,86 @@
+//! Detects folders that belong to a table format such as Delta Lake or Iceberg.
+//!
+//! Such a folder keeps the files of old versions and of failed writes, and records deleted rows elsewhere.
+//! Only its metadata says which rows are current, so reading its Parquet files would give a wrong answer.
+//! A listing is refused if any of its files lies below the root of such a table, even if that root is
+//! above the path that was given. A single file that is named directly is read as it is.
+
+use std::fmt::Display;
+
+use tidewater_types::Failure;
+
+/// A subfolder that marks its parent as the root of a table.
+pub(super) struct Marker {
+    pub format: &'static str,
+    pub folder: &'static str,
+    /// For a folder with an ordinary name, the test that one of its files must pass.
+    pub required_file: Option<fn(&str) -> bool>,
+}
+
+pub(super) static MARKERS: [Marker; 5] = [
+    Marker { format: "a Delta Lake table", folder: "_delta_log", required_file: None },
+    Marker { format: "a Hudi table", folder: ".hoodie", required_file: None },
+    Marker { format: "an Iceberg table", folder: "metadata", required_file: Some(is_iceberg_metadata) },
+    Marker { format: "a Paimon table", folder: "snapshot", required_file: Some(is_paimon_snapshot) },
+    Marker {
+        format: "the output of Spark Structured Streaming",
+        folder: "_spark_metadata",
+        required_file: None,
+    },
+];
+
+impl Marker {
+    /// Whether a file of this name in the marker's folder shows that there is a table.
+    pub fn is_confirmed_by(&self, name: &str) -> bool {
+        self.required_file.is_none_or(|is_required| is_required(name))
+    }
+}
+
+fn is_iceberg_metadata(name: &str) -> bool {
+    name.ends_with(".metadata.json")
+        || name.ends_with(".metadata.json.gz")
+        || name == "version-hint.text"
+        || (name.starts_with("snap-") && name.ends_with(".avro"))
+}
+
+fn is_paimon_snapshot(name: &str) -> bool {
+    name.strip_prefix("snapshot-").is_some_and(is_number)
+}
+
+fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Refuses a data file of the formats that keep their metadata in a catalog, which only names reveal.
+pub(super) fn check_data_file(path: &str) -> Result<(), Failure> {
+    let (folders, name) = path.rsplit_once('/').unwrap_or(("", path));
+    if folders.split('/').any(is_hive_acid_folder) {
+        return Err(refusal(path, "part of a Hive ACID table"));
+    }
+    if is_ducklake_file(name) {
+        return Err(refusal(path, "part of a DuckLake table"));
+    }
+    Ok(())
+}
+
+/// Matches `base_0000005` and `delta_0000006_0000006_0000`, but not a date such as `base_20270101`.
+fn is_hive_acid_folder(name: &str) -> bool {
+    const WRITE_ID_DIGITS: usize = 7;
+    let is_write_id = |part: &str| part.len() == WRITE_ID_DIGITS && is_number(part);
+    let mut parts = name.strip_prefix("delete_").unwrap_or(name).split('_');
+    matches!(parts.next(), Some("base" | "delta")) && parts.next().is_some_and(is_write_id)
+}
+
+/// Matches `ducklake-` followed by a UUID.
+fn is_ducklake_file(name: &str) -> bool {
+    const UUID_LENGTH: usize = 36;
+    let uuid = name.strip_prefix("ducklake-").and_then(|rest| rest.get(..UUID_LENGTH));
+    uuid.is_some_and(|uuid| uuid.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-'))
+}
+
+pub(super) fn refusal(location: impl Display, format: &str) -> Failure {
+    Failure::invalid(format!(
+        "{location} is {format}, which is not supported. Reading its files directly could count rows that \
+         were deleted, overwritten or never committed. Export its current rows as plain Parquet first"
+    ))
+}

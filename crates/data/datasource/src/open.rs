@@ -1,0 +1,123 @@
+//! Where a file's bytes come from.
+
+use std::fs::Metadata;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_s3::{Object, Url};
+use tidewater_sys::DirectFile;
+use tidewater_types::{Failure, InputFile, Location, TaskError};
+
+/// An open file, on this machine or another.
+pub trait ReadAt: Send + Sync {
+    /// As [`DirectFile::read`]: `buffer` is aligned and at least [`DirectFile::room_for`] long, and
+    /// the answer says where in it the bytes are.
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError>;
+
+    /// Whether these bytes are known to be in this machine's memory, so that reading them does not wait.
+    fn is_cached(&self, _bytes: &Range<u64>) -> bool {
+        false
+    }
+
+    /// What it reads, if that is in S3.
+    fn object(&self) -> Option<&Object> {
+        None
+    }
+}
+
+pub trait Open: Send + Sync {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError>;
+}
+
+/// Opens files that were pinned by their path or `s3://` location, and refuses one that has changed since.
+#[derive(Clone, Copy, Debug)]
+pub struct Paths;
+
+impl Open for Paths {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        if let Location::Object { url, etag } = &file.location
+            && let Some(url) = Url::parse(url)?
+        {
+            return Ok(Arc::new(Object { url, size: file.size.0, etag: etag.to_string() }));
+        }
+        open_pinned(file, Path::new(&file.name()))
+    }
+}
+
+impl ReadAt for Object {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let place = DirectFile::place_of(&bytes);
+        Object::read(self, bytes.start, &mut buffer[place.clone()])?;
+        Ok(place)
+    }
+
+    fn object(&self) -> Option<&Object> {
+        Some(self)
+    }
+}
+
+/// Opens the file by way of `route`, which need not be the path that it was pinned by.
+pub(crate) fn open_pinned(file: &InputFile, route: &Path) -> Result<Arc<dyn ReadAt>, TaskError> {
+    let Location::Path { path, modified_ns } = &file.location else {
+        return Err(Failure::internal(format!("{} has no path", file.name())).into());
+    };
+    let failed = |error| unreadable(path, &error);
+    let direct = DirectFile::open(route).map_err(failed)?;
+    let cached = DirectFile::open_cached(route).map_err(failed)?;
+    let pinned = Pinned { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
+    pinned.check_unchanged()?;
+    Ok(Arc::new(pinned))
+}
+
+struct Pinned {
+    direct: DirectFile,
+    /// Input never fills the page cache, but what someone else has put there saves a read of the disk.
+    cached: DirectFile,
+    path: String,
+    size: u64,
+    modified_ns: i64,
+}
+
+impl Pinned {
+    fn check_unchanged(&self) -> Result<(), TaskError> {
+        for file in [&self.direct, &self.cached] {
+            let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
+            if (now.len(), modified_ns(&now)) != (self.size, self.modified_ns) {
+                let message = format!("{} changed while the job was running", self.path);
+                return Err(TaskError::Unfit(Failure::data(message)));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ReadAt for Pinned {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let file = if self.cached.is_cached(&bytes) { &self.cached } else { &self.direct };
+        let read = file.read(bytes, buffer);
+        // Checked after each read, because a file may be rewritten in place while it is open.
+        self.check_unchanged()?;
+        read.map_err(|error| unreadable(&self.path, &error))
+    }
+
+    fn is_cached(&self, bytes: &Range<u64>) -> bool {
+        self.cached.is_cached(bytes)
+    }
+}
+
+pub(crate) fn modified_ns(metadata: &Metadata) -> i64 {
+    metadata.mtime().wrapping_mul(1_000_000_000).wrapping_add(metadata.mtime_nsec())
+}
+
+pub(crate) fn unreadable(path: &str, error: &io::Error) -> TaskError {
+    let message = format!("cannot read {path}: {error}");
+    match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => TaskError::Unfit(Failure::data(
+            format!("{message}. Workers must be able to read the input at this path"),
+        )),
+        _ => TaskError::Local(message),
+    }
+}

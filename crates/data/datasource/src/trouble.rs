@@ -1,0 +1,85 @@
+//! What goes wrong inside a file, before the file's name is put to it.
+
+use tidewater_types::{ByteCount, Failure, FailureKind, TaskError};
+
+pub(crate) type Result<T, E = Trouble> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Trouble {
+    #[error("the file is corrupt or truncated ({0})")]
+    Corrupt(String),
+    #[error("{0} is not supported")]
+    Unsupported(String),
+    #[error(
+        "{what} of {size} is too large for the memory cap, which leaves {room} for reading input: \
+         give each worker more memory"
+    )]
+    TooLarge { what: &'static str, size: ByteCount, room: ByteCount },
+    /// Sound bytes that the job cannot take.
+    #[error("{0}")]
+    Unfit(String),
+    /// The file is of a kind that cannot be read as a table, so the user has named the wrong input.
+    #[error("{0}")]
+    WrongFormat(String),
+    #[error("column \"{0}\": {1}")]
+    InColumn(String, Box<Trouble>),
+    #[error("line {0}: {1}")]
+    OnLine(u64, Box<Trouble>),
+    /// Not the file's fault: the disk's or the network's.
+    #[error(transparent)]
+    Task(#[from] TaskError),
+}
+
+#[cold]
+pub(crate) fn corrupt(detail: impl ToString) -> Trouble {
+    Trouble::Corrupt(detail.to_string())
+}
+
+impl Trouble {
+    pub fn is_too_large(&self) -> bool {
+        match self {
+            Self::InColumn(_, trouble) | Self::OnLine(_, trouble) => trouble.is_too_large(),
+            _ => matches!(self, Self::TooLarge { .. }),
+        }
+    }
+
+    /// The bytes that were refused, if this is a failure to reserve them for `purpose`.
+    pub fn bytes_refused_for(&self, purpose: &str) -> Option<usize> {
+        match self {
+            Self::InColumn(_, trouble) => trouble.bytes_refused_for(purpose),
+            Self::TooLarge { what, size, .. } if *what == purpose => Some(size.as_usize()),
+            _ => None,
+        }
+    }
+
+    pub fn in_column(self, name: &str) -> Self {
+        match self {
+            Self::Task(_) => self,
+            _ => Self::InColumn(name.into(), Box::new(self)),
+        }
+    }
+
+    pub fn in_file(self, name: &str) -> TaskError {
+        match self {
+            Self::Task(error) => error,
+            Self::WrongFormat(_) => Failure::invalid(format!("{name}: {self}")).into(),
+            _ => Failure::data(format!("{name}: {self}")).into(),
+        }
+    }
+}
+
+/// For work in the client, where there is no other attempt to leave an error to.
+pub(crate) fn for_good(error: TaskError) -> Failure {
+    match error {
+        TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
+        other => Failure::new(FailureKind::Faults, other.to_string()),
+    }
+}
+
+/// The client has no scheduler to retry for it, so it repeats once what its own disk has failed.
+pub(crate) fn retry_local<T>(mut attempt: impl FnMut() -> Result<T, TaskError>) -> Result<T, TaskError> {
+    match attempt() {
+        Err(TaskError::Local(_)) => attempt(),
+        outcome => outcome,
+    }
+}

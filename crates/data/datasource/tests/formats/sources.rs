@@ -1,0 +1,115 @@
+//! Finding files, holding them to one schema, and sampling them.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, NullArray, RecordBatch, StringArray};
+use arrow::datatypes::Int64Type;
+use parquet::arrow::ArrowWriter;
+use parquet::file::properties::WriterProperties;
+use tidewater_datasource::{Paths, cut, pin, sample, scan};
+use tidewater_types::{ByteCount, Splits};
+
+use crate::{MEMORY, check_refused, read};
+
+pub fn write(path: &Path, columns: &[(&str, ArrayRef)]) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    let nullable = columns.iter().map(|(name, column)| (name, column.clone(), true));
+    let rows = RecordBatch::try_from_iter_with_nullable(nullable).unwrap();
+    let plain =
+        WriterProperties::builder().set_dictionary_enabled(false).set_max_row_group_row_count(Some(25_000));
+    let mut writer =
+        ArrowWriter::try_new(File::create(path).unwrap(), rows.schema(), Some(plain.build())).unwrap();
+    writer.write(&rows).unwrap();
+    writer.close().unwrap();
+}
+
+pub fn numbers(range: std::ops::Range<i64>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(range))
+}
+
+#[test]
+fn finds_the_data_files_of_a_folder_or_a_glob() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    assert_eq!(read(folder.path(), 1 << 20).num_rows(), 0);
+    fs::write(at("README.md"), "Scans").unwrap();
+    check_refused(folder.path(), &["holds no Parquet or CSV file"]);
+    for (name, first) in
+        [("a.parquet", 0), ("day=1/000000_0", 1), ("_temporary/b.parquet", 9), (".c.parquet", 9)]
+    {
+        write(&at(name), &[("n", numbers(first..first + 1))]);
+    }
+    assert_eq!(read(folder.path(), 1 << 20).column(0), &numbers(0..2));
+    assert_eq!(read(&at("*.parquet"), 1 << 20).column(0), &numbers(0..1));
+    assert_eq!(read(&at("*"), 1 << 20).column(0), &numbers(0..2));
+    assert_eq!(read(&at("_temp*/*"), 1 << 20).column(0), &numbers(9..10));
+    check_refused(&at("nowhere"), &["nowhere does not exist"]);
+    check_refused(&at("*.csv"), &["no Parquet or CSV file matches"]);
+    fs::write(at("b.csv"), "n\n1\n").unwrap();
+    check_refused(folder.path(), &["mixes Parquet and CSV", "b.csv"]);
+    fs::write(at("b.csv.gz"), "").unwrap();
+    check_refused(folder.path(), &["b.csv.gz is compressed"]);
+}
+
+#[test]
+fn files_must_agree_on_their_columns_but_not_on_their_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let second = folder.path().join("b.parquet");
+    write(&folder.path().join("a.parquet"), &[("m", Arc::new(NullArray::new(1))), ("n", numbers(0..1))]);
+    write(&second, &[("n", numbers(1..2)), ("m", numbers(7..8))]);
+    let nulls_first: ArrayRef = Arc::new(Int64Array::from(vec![None, Some(7)]));
+    assert_eq!(read(folder.path(), 1 << 20).columns(), [nulls_first, numbers(0..2)]);
+
+    write(&second, &[("m", numbers(0..1)), ("n", Arc::new(StringArray::from(vec!["1"])))]);
+    check_refused(
+        folder.path(),
+        &["disagree: column \"n\" is Int64 in", "a.parquet, but Utf8 in", "b.parquet"],
+    );
+    write(&second, &[("n", numbers(0..1))]);
+    check_refused(folder.path(), &["column \"m\" is in", "but not in", "b.parquet"]);
+    write(&second, &[("m", numbers(0..1)), ("n", numbers(0..1)), ("o", numbers(0..1))]);
+    check_refused(folder.path(), &["column \"o\" is in", "b.parquet, but not in"]);
+}
+
+#[test]
+fn a_file_that_changes_during_a_scan_fails_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.parquet");
+    write(&path, &[("n", numbers(0..2_000_000))]);
+    let source = pin(path.to_str().unwrap()).unwrap();
+    let input = cut(&source, ByteCount::mib(1024), &Paths).unwrap();
+    let mut batches = scan(&input, Splits::of(&input).get(&input, 0), source.schema, MEMORY, Arc::new(Paths));
+    batches.next().unwrap().unwrap();
+    File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(batches.find_map(Result::err).unwrap().to_string().contains("a.parquet changed"));
+    assert!(batches.next().is_none());
+}
+
+#[test]
+fn a_sample_is_spread_over_the_input_and_the_same_every_time() {
+    for files in [1, 7, 400] {
+        let (folder, each) = (tempfile::tempdir().unwrap(), 1_400_000 / files);
+        for file in 0..files {
+            write(
+                &folder.path().join(format!("{file:03}.parquet")),
+                &[("n", numbers(file * each..(file + 1) * each))],
+            );
+        }
+        let source = pin(folder.path().to_str().unwrap()).unwrap();
+        let [one, other] = [(); 2].map(|()| sample(&source, &source.schema, 100_000, &Paths).unwrap());
+        assert!(one.batches == other.batches);
+        assert!(one.estimated_rows.abs_diff(1_400_000) < 30_000, "{}", one.estimated_rows);
+        let mut tenths = [0; 10];
+        for batch in &one.batches {
+            batch
+                .column(0)
+                .as_primitive::<Int64Type>()
+                .values()
+                .iter()
+                .for_each(|n| tenths[*n as usize / 140_000] += 1);
+        }
+        assert!(tenths.iter().all(|count| (3_000..30_000).contains(count)), "{files} files: {tenths:?}");
+    }
+}

@@ -1,0 +1,213 @@
+//! Moving encoded rows to other buckets, without decoding them.
+//!
+//! Two layouts of one preset differ only in their heads. So each row gets a new first word, and the rest of it is
+//! shifted by a number of bits that is the same for the whole block.
+
+use tidewater_sys::prefetch;
+
+use crate::buffer::{Cursor, Need, Source};
+use crate::chunk::{CUT_SHORT, Chunk, READ_AHEAD_BYTES};
+use crate::decode::append_unclassed;
+use crate::layout::{Field, HASH_HALF_BITS, Layout, mask};
+use crate::scatter::WRONG_RANGE;
+use crate::{Block, Buckets, Corrupt, Lane, hash_lanes};
+
+/// After its first word, a row is copied in pieces of this size.
+const PIECE_BYTES: usize = 16;
+/// Moving a row reads this many bytes beside its pieces.
+const EXTRA_READ_BYTES: usize = 16;
+const WRITE_AHEAD_BYTES: usize = 128;
+
+pub struct Forward<'a> {
+    block: Block<'a>,
+    /// The hash of each row, unless the rows hold theirs.
+    hashes: Option<&'a [u64]>,
+    buckets: Buckets,
+    change: Change<'a>,
+    /// Where the next row starts in the block, and its number.
+    at: usize,
+    row: usize,
+    /// The rows that have been moved and not yet counted, and their new bytes.
+    moved: (usize, usize),
+}
+
+/// How a row of one layout becomes a row of another. Shifts to the left are given as multipliers, because an x86
+/// multiplication can take its operand from memory, and there are too few registers for all of these.
+struct Change<'a> {
+    /// The classes and the first window, which stay where they are.
+    kept: u64,
+    second_window: u64,
+    second_window_by: u64,
+    /// The differences between the windows' starts, in their new places.
+    added: u64,
+    hash_mask: u64,
+    hash_by: u64,
+    old_head_bits: usize,
+    /// For the bits that follow the old head in the first word, and for the second word.
+    body_by: [u64; 2],
+    /// The old bit with which the new second word starts.
+    second_word: usize,
+    pieces: usize,
+    /// The bits of a row without its classed fields, plus seven to round up.
+    old_bits: usize,
+    new_bits: usize,
+    classed_bits: [&'a [u16; 256]; 2],
+}
+
+impl<'a> Change<'a> {
+    fn between(old: &Layout, new: &'a Layout) -> Self {
+        let power = |exponent: usize| 1u64.unbounded_shl(exponent as u32);
+        let mut change = Self {
+            kept: mask(old.body.class_bits),
+            second_window: 0,
+            second_window_by: 0,
+            added: 0,
+            hash_mask: mask(new.hash_bits),
+            hash_by: power(new.hash_start()),
+            old_head_bits: old.body_start,
+            body_by: [power(new.body_start), power(64 + new.body_start - old.body_start)],
+            second_word: 64 + old.body_start - new.body_start,
+            pieces: new.max_row_bytes().saturating_sub(8).div_ceil(PIECE_BYTES),
+            old_bits: old.classed_start() + 7,
+            new_bits: new.classed_start() + 7,
+            classed_bits: [0, 1].map(|byte| new.body.classed_bits.get(byte).unwrap_or(&[0; 256])),
+        };
+        for (index, ((from, from_bit), (to, to_bit))) in
+            old.placed_windows().zip(new.placed_windows()).enumerate()
+        {
+            let bits = mask(from.width.into()) << from_bit;
+            match index {
+                0 => change.kept |= bits,
+                _ => (change.second_window, change.second_window_by) = (bits, power(to_bit - from_bit)),
+            }
+            change.added += (from.start - to.start) << to_bit;
+        }
+        change
+    }
+
+    #[inline(always)]
+    fn first_word(&self, old: &[u8], upper_hash: u64) -> u64 {
+        let head = word(old, 0);
+        let parts = [
+            head & self.kept,
+            (head & self.second_window).wrapping_mul(self.second_window_by),
+            (upper_hash & self.hash_mask).wrapping_mul(self.hash_by),
+            (head >> self.old_head_bits).wrapping_mul(self.body_by[0]),
+            word(old, 8).wrapping_mul(self.body_by[1]),
+        ];
+        parts.into_iter().fold(self.added, u64::wrapping_add)
+    }
+}
+
+#[inline(always)]
+fn word(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"))
+}
+
+impl<'a> Forward<'a> {
+    /// The windows of `target` must cover those of the block.
+    pub fn new(block: Block<'a>, hashes: Option<&'a [u64]>, target: &'a Layout, buckets: Buckets) -> Self {
+        let change = Change::between(block.layout, target);
+        Self { block, hashes, buckets, change, at: 0, row: 0, moved: (0, 0) }
+    }
+
+    /// Moves the rows that can be read whole from `bytes`, which start with the next one, and are in the block.
+    /// `PIECES` is zero if their number is not a constant.
+    #[inline(never)]
+    fn move_rows<const PIECES: usize, const HASHED: bool>(
+        &mut self,
+        bytes: &[u8],
+        arena: &mut [u8],
+        cursors: &mut [Cursor],
+    ) -> Result<Option<Need>, Corrupt> {
+        let change = &self.change;
+        let piece_bytes = PIECE_BYTES * if PIECES > 0 { PIECES } else { change.pieces };
+        let upper_hash = self.block.layout.upper_hash(self.block.bucket);
+        let hashes = self.hashes.map_or(&[][..], |hashes| &hashes[self.row..]);
+        let [low, high] = change.classed_bits;
+        let (first_byte, first_bit) = (change.second_word / 8 % 16, change.second_word % 8);
+        let (all_buckets, first_bucket) = (u64::from(self.buckets.of), u64::from(self.buckets.span.start));
+        let mut need = None;
+        let mut at = 0;
+        let mut rows = 0;
+        let mut new_bytes = 0;
+        while let Some(old) = bytes.get(at..at + piece_bytes + EXTRA_READ_BYTES) {
+            prefetch(old, READ_AHEAD_BYTES);
+            let classed = usize::from(low[usize::from(old[0])]) + usize::from(high[usize::from(old[1])]);
+            let upper = if HASHED { upper_hash(word(old, 0)).into() } else { hashes[rows] >> HASH_HALF_BITS };
+            let bucket = ((upper * all_buckets) >> HASH_HALF_BITS).wrapping_sub(first_bucket);
+            let cursor = cursors.get_mut(bucket as usize).ok_or(WRONG_RANGE)?;
+            let to = cursor.at as usize;
+            if to + 8 + piece_bytes > cursor.limit as usize {
+                need = Some(Need { bucket: bucket as usize, bytes: 8 + piece_bytes });
+                break;
+            }
+            let length = (change.new_bits + classed) / 8;
+            cursor.at += length as u32;
+            let new = &mut arena[to..to + 8 + piece_bytes];
+            prefetch(new, WRITE_AHEAD_BYTES);
+            new[..8].copy_from_slice(&change.first_word(old, upper).to_le_bytes());
+            for (index, new) in new[8..].as_chunks_mut::<8>().0.iter_mut().enumerate() {
+                // The two loads overlap, and agree where they do.
+                let at = first_byte + 8 * index;
+                *new = (word(old, at) >> first_bit | word(old, at + 1) << (8 - first_bit)).to_le_bytes();
+            }
+            at += (change.old_bits + classed) / 8;
+            rows += 1;
+            new_bytes += length;
+        }
+        self.at += at;
+        self.row += rows;
+        self.moved = (self.moved.0 + rows, self.moved.1 + new_bytes);
+        Ok(need)
+    }
+}
+
+impl Source for Forward<'_> {
+    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<Need>, Corrupt> {
+        let move_rows = match (self.change.pieces, self.hashes.is_none()) {
+            (1, true) => Self::move_rows::<1, true>,
+            (2, true) => Self::move_rows::<2, true>,
+            (_, true) => Self::move_rows::<0, true>,
+            (1, false) => Self::move_rows::<1, false>,
+            (_, false) => Self::move_rows::<0, false>,
+        };
+        let rows = self.block.rows;
+        let mut need = move_rows(self, rows.get(self.at..).ok_or(CUT_SHORT)?, arena, cursors)?;
+        if need.is_none() && self.at < rows.len() {
+            // With these zeros, a row can be read whole exactly if it starts in the block.
+            let mut padded =
+                vec![0; rows.len() - self.at + self.change.pieces * PIECE_BYTES + EXTRA_READ_BYTES - 1];
+            padded[..rows.len() - self.at].copy_from_slice(&rows[self.at..]);
+            need = move_rows(self, &padded, arena, cursors)?;
+        }
+        if self.at > rows.len() { Err(CUT_SHORT) } else { Ok(need) }
+    }
+
+    fn complete(&mut self, _: &mut [u8]) -> (usize, usize) {
+        std::mem::take(&mut self.moved)
+    }
+}
+
+/// Takes some rows from the front of a block with a preset that is not hashed, and hashes their routing lanes.
+pub fn hash_front<'a>(
+    block: &mut Block<'a>,
+    chunk: &mut Chunk,
+    hashes: &mut Vec<u64>,
+) -> Result<Block<'a>, Corrupt> {
+    let whole = *block;
+    let layout = &**whole.layout;
+    let preset = layout.preset.as_ref().expect("a block with a preset");
+    chunk.load(block, usize::MAX)?;
+    let lane = |lane: usize| match layout.body.fields[lane].0 {
+        Field::Constant(word) => Lane::Constant(word),
+        _ => {
+            let mut words = Vec::new();
+            append_unclassed(chunk, layout, lane, &mut words);
+            Lane::from_bits(words)
+        }
+    };
+    let lanes: Vec<_> = preset.routing.clone().map(lane).collect();
+    hash_lanes(&lanes, chunk.rows, preset.seed, hashes);
+    Ok(Block { rows: &whole.rows[..whole.rows.len() - block.rows.len()], ..whole })
+}

@@ -1,0 +1,205 @@
+//! Records, a column at a time.
+
+use arrow::array::{Array, BinaryArray};
+use arrow::buffer::{Buffer, OffsetBuffer, ScalarBuffer};
+use tidewater_types::TaskError;
+
+/// A batch is cut at about this many rows, so that its lanes stay in the processor's cache...
+pub const BATCH_ROWS: usize = 2048;
+/// ...or at about this many bytes of words or of strings.
+pub const BATCH_BYTES: usize = 256 << 10;
+
+/// A stream's number among those of its query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamId(pub u32);
+
+impl StreamId {
+    pub fn at(index: usize) -> Self {
+        Self(index as u32)
+    }
+
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Where records go next.
+pub type Emit<'a> = &'a mut dyn FnMut(StreamId, Batch) -> Result<(), TaskError>;
+
+/// One column of a batch. There are no NULLs here: those that matter have a lane of their own.
+#[derive(Clone, Debug)]
+pub enum Lane {
+    /// The same word in every row. Zero also stands for a lane of empty strings.
+    Constant(i64),
+    Words(ScalarBuffer<i64>),
+    Bytes(BinaryArray),
+}
+
+impl Lane {
+    pub const ZERO: Self = Self::Constant(0);
+
+    pub(crate) fn from_bits(words: Vec<u64>) -> Self {
+        Self::Words(Buffer::from_vec(words).into())
+    }
+
+    pub fn is_zero(&self) -> bool {
+        matches!(self, Self::Constant(0))
+    }
+
+    /// Whether both are the very same words, as the lanes of `min(x)` and `max(x)` are for input rows.
+    pub fn is_same(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Words(a), Self::Words(b)) if a.ptr_eq(b))
+    }
+
+    pub fn words(&self, rows: usize) -> ScalarBuffer<i64> {
+        match self {
+            Self::Constant(word) => vec![*word; rows].into(),
+            Self::Words(words) => words.clone(),
+            Self::Bytes(_) => unreachable!("a lane holds words or strings, never both"),
+        }
+    }
+
+    pub(crate) fn as_strings(&self) -> Option<&BinaryArray> {
+        if let Self::Bytes(strings) = self { Some(strings) } else { None }
+    }
+
+    /// One row of a lane of strings.
+    #[inline]
+    pub fn string(&self, row: usize) -> &[u8] {
+        match self {
+            Self::Bytes(strings) => strings.value(row),
+            _ => &[],
+        }
+    }
+
+    /// Visits each string that is not empty, with its row. It is quick where there are few.
+    #[inline]
+    pub fn for_each_string(&self, mut visit: impl FnMut(usize, &[u8])) {
+        const SKIP_ROWS: usize = 32;
+        let Self::Bytes(strings) = self else { return };
+        let (offsets, bytes) = (strings.value_offsets(), strings.value_data());
+        for first in (0..strings.len()).step_by(SKIP_ROWS) {
+            let ends = &offsets[first..=strings.len().min(first + SKIP_ROWS)];
+            if ends[0] != ends[ends.len() - 1] {
+                for (row, ends) in (first..).zip(ends.windows(2)).filter(|(_, ends)| ends[0] != ends[1]) {
+                    visit(row, &bytes[ends[0] as usize..ends[1] as usize]);
+                }
+            }
+        }
+    }
+
+    /// The rows in which any of `lanes` has a string, in rising order, unless there are more than `max`.
+    pub fn rows_with_strings(lanes: &[Self], max: usize) -> Option<Vec<u32>> {
+        /// Strings with more than this for each row allowed are taken to be too many, without being counted.
+        const USUAL_BYTES: usize = 32;
+        if lanes.iter().map(Self::string_bytes).sum::<usize>() > max * USUAL_BYTES {
+            return None;
+        }
+        let mut rows = Vec::new();
+        for lane in lanes {
+            lane.for_each_string(|row, _| rows.push(row as u32));
+            rows.sort_unstable();
+            rows.dedup();
+            if rows.len() > max {
+                return None;
+            }
+        }
+        Some(rows)
+    }
+
+    /// The total length of its strings.
+    pub fn string_bytes(&self) -> usize {
+        match self {
+            Self::Bytes(strings) => (strings.offsets()[strings.len()] - strings.offsets()[0]) as usize,
+            _ => 0,
+        }
+    }
+
+    fn slice(&self, start: usize, rows: usize) -> Self {
+        match self {
+            Self::Constant(word) => Self::Constant(*word),
+            Self::Words(words) => Self::Words(words.slice(start, rows)),
+            Self::Bytes(strings) => Self::Bytes(strings.slice(start, rows)),
+        }
+    }
+
+    pub fn take(&self, rows: &[u32]) -> Self {
+        match self {
+            Self::Constant(word) => Self::Constant(*word),
+            Self::Words(words) => rows.iter().map(|&row| words[row as usize]).collect(),
+            Self::Bytes(strings) => Self::strings(rows.iter().map(|&row| strings.value(row as usize))),
+        }
+    }
+
+    pub fn strings<'a>(strings: impl ExactSizeIterator<Item = &'a [u8]>) -> Self {
+        Self::Bytes(BinaryArray::from_iter_values(strings))
+    }
+
+    /// A lane of empty strings, but for those given with their rows, in rising order.
+    pub fn sparse_strings<'a>(rows: usize, strings: impl Iterator<Item = (usize, &'a [u8])>) -> Self {
+        let mut offsets = Vec::with_capacity(rows + 1);
+        let mut bytes = Vec::new();
+        for (row, string) in strings {
+            offsets.resize(row + 1, bytes.len() as i32);
+            bytes.extend_from_slice(string);
+        }
+        offsets.resize(rows + 1, i32::try_from(bytes.len()).expect("a batch's strings are short"));
+        Self::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
+    }
+}
+
+impl FromIterator<i64> for Lane {
+    #[inline]
+    fn from_iter<I: IntoIterator<Item = i64>>(words: I) -> Self {
+        Self::Words(words.into_iter().collect::<Vec<_>>().into())
+    }
+}
+
+/// Records of one stream.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub rows: usize,
+    pub lanes: Vec<Lane>,
+}
+
+impl Batch {
+    pub fn slice(&self, start: usize, rows: usize) -> Self {
+        Self { rows, lanes: self.lanes.iter().map(|lane| lane.slice(start, rows)).collect() }
+    }
+
+    /// Cuts it into batches of at most `rows` rows, without copying.
+    pub fn chunks(&self, rows: usize) -> impl Iterator<Item = Self> {
+        (0..self.rows).step_by(rows).map(move |start| self.slice(start, rows.min(self.rows - start)))
+    }
+
+    /// Copies some rows, given in rising order. Lanes that were the same stay the same.
+    pub fn take(&self, rows: &[u32]) -> Self {
+        if rows.len() == self.rows {
+            return self.clone();
+        }
+        let mut lanes: Vec<Lane> = Vec::with_capacity(self.lanes.len());
+        for (index, lane) in self.lanes.iter().enumerate() {
+            lanes.push(match self.twin_of(index) {
+                Some(twin) => lanes[twin].clone(),
+                None => lane.take(rows),
+            });
+        }
+        Self { rows: rows.len(), lanes }
+    }
+
+    /// The first lane that is the same as this one, if it is an earlier one.
+    pub fn twin_of(&self, index: usize) -> Option<usize> {
+        let lane @ Lane::Words(_) = &self.lanes[index] else { return None };
+        self.lanes[..index].iter().position(|earlier| earlier.is_same(lane))
+    }
+
+    /// About what one of these records takes as a group in a table.
+    pub fn group_bytes(&self) -> usize {
+        16 + 8 * self.lanes.iter().filter(|lane| !lane.is_zero()).count()
+            + self.string_bytes() / self.rows.max(1)
+    }
+
+    pub fn string_bytes(&self) -> usize {
+        self.lanes.iter().map(Lane::string_bytes).sum()
+    }
+}

@@ -1,0 +1,96 @@
+//! Storing a chunk's rows in their buckets.
+//!
+//! One loop takes room for the rows and fetches it into the cache, and a second stores them. In a single loop,
+//! each row's load of its cursor waits for the addresses of the stores before it.
+
+use std::ops::Range;
+
+use tidewater_sys::prefetch;
+
+use crate::buffer::{Cursor, Need, Source};
+use crate::encode::EncodedRows;
+use crate::{Corrupt, copy_string};
+
+/// With more chains than this, the line in which a chain's last row ended has left the cache by its next row.
+const MAX_CACHED_CHAINS: usize = 16 << 10;
+pub const WRONG_RANGE: Corrupt = Corrupt("a row is of the wrong range");
+
+pub struct Scatter<'a> {
+    pub rows: &'a EncodedRows<'a>,
+    /// The place in the arena of each row that has been placed, and the bucket of each later one.
+    pub targets: &'a mut [u32],
+    pub placed: usize,
+    pub stored: usize,
+}
+
+impl Source for Scatter<'_> {
+    #[inline(never)]
+    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<Need>, Corrupt> {
+        // A row is stored in whole words, which may reach past its end.
+        let word_bytes = 8 * self.rows.chunk.row_words as u32;
+        let are_many = cursors.len() > MAX_CACHED_CHAINS;
+        let rows = self.targets[self.placed..].iter_mut().zip(&self.rows.lengths[self.placed..]);
+        for (row, (target, &length)) in rows.enumerate() {
+            let cursor = cursors.get_mut(*target as usize).ok_or(WRONG_RANGE)?;
+            let reach = length.max(word_bytes);
+            if cursor.limit - cursor.at < reach {
+                self.placed += row;
+                return Ok(Some(Need { bucket: *target as usize, bytes: reach as usize }));
+            }
+            *target = cursor.at;
+            cursor.at += length;
+            if are_many {
+                prefetch(arena, *target as usize);
+            }
+            prefetch(arena, (*target + reach) as usize);
+        }
+        self.placed = self.targets.len();
+        Ok(None)
+    }
+
+    fn complete(&mut self, arena: &mut [u8]) -> (usize, usize) {
+        let range = std::mem::replace(&mut self.stored, self.placed)..self.placed;
+        let store = match self.rows.chunk.row_words {
+            _ if self.rows.layout.has_strings() => store_any,
+            1 => store::<1>,
+            2 => store::<2>,
+            3 => store::<3>,
+            4 => store::<4>,
+            5 => store::<5>,
+            6 => store::<6>,
+            _ => store_any,
+        };
+        store(arena, self.rows, self.targets, range.clone());
+        // They all lie in the arena, so their bytes fit in 32 bits.
+        let add = |(rows, bytes): (u32, u32), &length: &u32| (rows + u32::from(length > 0), bytes + length);
+        let (rows, bytes) = self.rows.lengths[range].iter().fold((0, 0), add);
+        (rows as usize, bytes as usize)
+    }
+}
+
+#[inline(never)]
+fn store<const WORDS: usize>(arena: &mut [u8], rows: &EncodedRows, places: &[u32], range: Range<usize>) {
+    let places = &places[range.clone()];
+    let columns: [&[u64]; WORDS] =
+        std::array::from_fn(|word| &rows.chunk.column(word)[range.start..][..places.len()]);
+    for (row, &at) in places.iter().enumerate() {
+        let room = arena[at as usize..at as usize + 8 * WORDS].as_chunks_mut().0;
+        room.iter_mut().zip(&columns).for_each(|(room, column)| *room = column[row].to_le_bytes());
+    }
+}
+
+#[inline(never)]
+fn store_any(arena: &mut [u8], rows: &EncodedRows, places: &[u32], range: Range<usize>) {
+    let fixed_bytes = rows.layout.max_row_bytes();
+    for row in range {
+        let room = &mut arena[places[row] as usize..];
+        for (word, room) in room.as_chunks_mut().0[..rows.chunk.row_words].iter_mut().enumerate() {
+            *room = rows.chunk.column(word)[row].to_le_bytes();
+        }
+        let mut end = fixed_bytes;
+        for string in rows.strings.iter().map(|strings| strings.value(rows.first_row + row)) {
+            copy_string(string, &mut room[end..][..string.len()]);
+            end += string.len();
+        }
+    }
+}

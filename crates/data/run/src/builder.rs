@@ -1,0 +1,186 @@
+//! Putting a run together from the spills of a [`crate::RunWriter`].
+//!
+//! The writer and the builder may be in different processes, since the worker serves the run and outlives the task.
+//! A spill goes to the worker's [`RunMemory`] if that admits it. If not, the task writes it to the run's file itself,
+//! and tells the worker where it is.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_record::Buckets;
+use tidewater_sys::ALIGN;
+use tidewater_types::{Failure, JobId, StageId, TaskError};
+
+use crate::block::Seal;
+use crate::memory::RunMemory;
+use crate::run::{FileSpill, Run};
+use crate::slice::RunFile;
+
+/// Receives the spills of one run, in order.
+pub trait SpillSink {
+    /// Asks for memory in which to keep the next spill, which is at most `bytes` long. If the answer is
+    /// true, the spill's blocks follow through [`SpillSink::append`]. If not, they go to the run's file.
+    fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError>;
+
+    /// Takes the spill's next bytes, which may be cut anywhere. `bucket_ends` has the offset in the spill of the end
+    /// of each further bucket that ends within or at the end of these bytes. Whatever follows the last bucket is ignored.
+    fn append(&mut self, blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError>;
+
+    fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError>;
+}
+
+impl<S: SpillSink + ?Sized> SpillSink for Box<S> {
+    fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
+        (**self).reserve_memory(bytes)
+    }
+
+    fn append(&mut self, blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError> {
+        (**self).append(blocks, bucket_ends)
+    }
+
+    fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
+        (**self).finish_spill(spill)
+    }
+}
+
+/// Describes a spill whose bytes have all been appended or written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpillSummary {
+    /// Where it starts in the run's file, unless it is kept in memory.
+    pub file_offset: Option<u64>,
+    /// Where each bucket's blocks end. The same index is stored after the last block.
+    pub bucket_ends: Vec<u32>,
+    pub rows: u64,
+    /// About what its rows will take in a reader's buffer.
+    pub packed_bytes: u64,
+}
+
+/// Owns the run's file from the start, so the file is removed even if its writer is killed.
+pub struct RunBuilder {
+    run: Run,
+    memory: RunMemory,
+    stage: Option<(JobId, StageId)>,
+    arriving: Option<ArrivingSpill>,
+}
+
+/// A spill that is being appended to the logs of the run's group.
+struct ArrivingSpill {
+    max_bytes: u64,
+    received: u64,
+    /// The bucket that the next byte belongs to, and where in the spill it starts.
+    bucket: u32,
+    bucket_start: u64,
+}
+
+impl RunBuilder {
+    pub fn new(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
+        let file = Arc::new(RunFile::new(path));
+        let run = Run {
+            seal,
+            buckets,
+            rows: 0,
+            packed_bytes: 0,
+            bytes: 0,
+            file,
+            file_spills: Vec::new(),
+            group: None,
+        };
+        Self { run, memory, stage: None, arriving: None }
+    }
+
+    /// Lets its blocks lie beside those of the stage's other runs, which will be read with it.
+    pub fn of_stage(self, job: JobId, stage: StageId) -> Self {
+        Self { stage: Some((job, stage)), ..self }
+    }
+
+    /// Runs are not fsynced, because one that is lost is recomputed.
+    pub fn finish(self) -> Run {
+        self.run
+    }
+
+    fn add_file_spill(&mut self, offset: u64, size: u64, bucket_ends: Vec<u32>) -> Result<(), TaskError> {
+        self.run.file.open().map_err(|error| TaskError::Local(format!("could not open a run: {error}")))?;
+        let reservation = self.memory.reserve_index(size_of_val(&bucket_ends[..]) + size_of::<FileSpill>());
+        let index = reservation.map(|reservation| (bucket_ends.into(), reservation));
+        let end = offset.checked_add(size).ok_or_else(inconsistent)?;
+        self.run.file_spills.push(FileSpill { bytes: offset..end, index });
+        Ok(())
+    }
+}
+
+fn inconsistent() -> TaskError {
+    Failure::internal("a task's spill does not match its description").into()
+}
+
+impl SpillSink for RunBuilder {
+    fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
+        if self.arriving.is_some() {
+            return Err(inconsistent());
+        }
+        let Run { buckets, file, group, .. } = &mut self.run;
+        let current = group.as_ref().map(|(group, _)| group);
+        let Some(admitted) = self.memory.admit(bytes, current, self.stage, &buckets.span, &file.path) else {
+            return Ok(false);
+        };
+        group.get_or_insert_with(|| (admitted.clone(), admitted.add_run()));
+        self.arriving = Some(ArrivingSpill {
+            max_bytes: bytes.next_multiple_of(ALIGN) as u64,
+            received: 0,
+            bucket: buckets.span.start,
+            bucket_start: 0,
+        });
+        Ok(true)
+    }
+
+    fn append(&mut self, mut blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError> {
+        let (Some(spill), Some((group, number))) = (&mut self.arriving, &self.run.group) else {
+            return Err(inconsistent());
+        };
+        let buckets_left = (group.buckets.end - spill.bucket) as usize;
+        if spill.received + blocks.len() as u64 > spill.max_bytes || bucket_ends.len() > buckets_left {
+            return Err(inconsistent());
+        }
+        // What follows the last of the ends is the start of the next bucket, or else the stored index.
+        let ends = bucket_ends.iter().map(|&end| Some(u64::from(end))).chain([None]);
+        for end in ends.take(buckets_left) {
+            let bytes = match end {
+                Some(end) => {
+                    end.checked_sub(spill.received).and_then(|count| blocks.split_off(..count as usize))
+                }
+                None => Some(blocks),
+            };
+            let bytes = bytes.ok_or_else(inconsistent)?;
+            self.memory
+                .append((group, *number), spill.bucket, bytes, spill.received > spill.bucket_start)
+                .map_err(|error| TaskError::Local(error.to_string()))?;
+            spill.received += bytes.len() as u64;
+            if end.is_some() {
+                spill.bucket += 1;
+                spill.bucket_start = spill.received;
+            }
+        }
+        self.memory.evict_ahead();
+        Ok(())
+    }
+
+    fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
+        let SpillSummary { file_offset, bucket_ends, rows, packed_bytes } = spill;
+        let buckets = &self.run.buckets.span;
+        if bucket_ends.len() != buckets.len() || !bucket_ends.is_sorted() {
+            return Err(inconsistent());
+        }
+        let size = bucket_ends.last().map_or(0, |&end| u64::from(end));
+        match (file_offset, self.arriving.take()) {
+            (Some(offset), None) => self.add_file_spill(offset, size, bucket_ends)?,
+            (None, Some(arrived)) if (arrived.bucket, arrived.received) == (buckets.end, size) => {
+                self.memory.record_spill(size as usize)
+            }
+            _ => return Err(inconsistent()),
+        }
+        self.run.bytes += size;
+        self.run.rows += rows;
+        self.run.packed_bytes += packed_bytes;
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! The logs that some runs with the same buckets share, and evicting them.
+
+use std::cmp::Reverse;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_sys::{DirectFile, PagePool, align_up};
+use tidewater_types::{JobId, StageId};
+
+use super::IndexReservation;
+use super::log::BucketLog;
+use crate::slice::RunFile;
+
+/// Its memory and its files go with its last run. The bytes of a run that is dropped earlier are only skipped.
+#[derive(Debug)]
+pub(crate) struct RunGroup {
+    /// With none, the group has only one run.
+    pub stage: Option<(JobId, StageId)>,
+    pub buckets: Range<u32>,
+    pub pool: Arc<PagePool>,
+    logs: Box<[Mutex<BucketLog>]>,
+    index_memory: Mutex<Vec<IndexReservation>>,
+    /// The eviction files are named after this.
+    path: PathBuf,
+    runs: AtomicU32,
+    files: AtomicU32,
+    unreported_bytes: AtomicU64,
+}
+
+/// Some resident bytes at the start of a bucket's log.
+pub(super) struct Victim {
+    bucket: u32,
+    bytes: Range<u64>,
+}
+
+impl Victim {
+    fn size(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+}
+
+pub(super) fn total_size(victims: &[Victim]) -> u64 {
+    victims.iter().map(Victim::size).sum()
+}
+
+impl RunGroup {
+    pub const INDEX_BYTES_PER_BUCKET: usize = 2 * size_of::<Mutex<BucketLog>>();
+
+    pub fn new(
+        stage: Option<(JobId, StageId)>,
+        buckets: Range<u32>,
+        pool: Arc<PagePool>,
+        path: PathBuf,
+        reservation: IndexReservation,
+    ) -> Self {
+        Self {
+            stage,
+            logs: buckets.clone().map(|_| Mutex::default()).collect(),
+            buckets,
+            pool,
+            index_memory: Mutex::new(vec![reservation]),
+            path,
+            runs: AtomicU32::new(0),
+            files: AtomicU32::new(0),
+            unreported_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Gives a run the number by which the logs know it.
+    pub fn add_run(&self) -> u32 {
+        self.runs.fetch_add(1, Relaxed)
+    }
+
+    pub fn hold(&self, reservation: IndexReservation) {
+        self.index_memory.lock().push(reservation);
+    }
+
+    pub fn log(&self, bucket: u32) -> MutexGuard<'_, BucketLog> {
+        self.logs[(bucket - self.buckets.start) as usize].lock()
+    }
+
+    /// What has been written to the disk since the last call.
+    pub fn take_evicted_bytes(&self) -> u64 {
+        self.unreported_bytes.swap(0, Relaxed)
+    }
+
+    /// What each log could evict, by the measure of `evictable`.
+    pub(super) fn victims(&self, evictable: fn(&BucketLog) -> Range<u64>) -> Vec<Victim> {
+        let victims =
+            self.buckets.clone().map(|bucket| Victim { bucket, bytes: evictable(&self.log(bucket)) });
+        victims.filter(|victim| victim.size() > 0).collect()
+    }
+
+    /// Writes the largest of `victims`, up to about `max_bytes`, to a new file. The logs stay open to writers and
+    /// readers meanwhile, and are unchanged if this fails. Only one thread may evict at a time.
+    ///
+    /// Each batch has a file of its own because a write that extends a file makes its readers wait.
+    pub(super) fn evict(
+        &self,
+        mut victims: Vec<Victim>,
+        max_bytes: u64,
+        buffer: &mut [u8],
+    ) -> io::Result<()> {
+        victims.sort_unstable_by_key(|victim| Reverse(victim.size()));
+        let mut total = 0;
+        victims.retain_mut(|victim| {
+            let is_taken = total < max_bytes;
+            victim.bytes.end = victim.bytes.end.min(victim.bytes.start + max_bytes);
+            total += victim.size();
+            is_taken
+        });
+        victims.sort_unstable_by_key(|victim| victim.bucket);
+
+        let path = self.path.with_extension(format!("evicted-{}.run", self.files.fetch_add(1, Relaxed)));
+        let file = Arc::new(RunFile::new(path.clone()));
+        let written = DirectFile::create(&path).and_then(|writer| self.write(&victims, &writer, buffer));
+        written
+            .and_then(|()| file.open())
+            .map_err(|error| io::Error::other(format!("could not write {}: {error}", path.display())))?;
+
+        let mut file_offset = 0;
+        for victim in victims {
+            self.log(victim.bucket).mark_evicted(&self.pool, victim.bytes.end, file.clone(), file_offset);
+            file_offset += victim.size();
+        }
+        self.unreported_bytes.fetch_add(align_up(file_offset), Relaxed);
+        Ok(())
+    }
+
+    fn write(&self, victims: &[Victim], file: &DirectFile, buffer: &mut [u8]) -> io::Result<()> {
+        let mut filled = 0;
+        let mut written = 0;
+        for Victim { bucket, bytes } in victims {
+            let mut position = bytes.start;
+            while position < bytes.end {
+                let count = (buffer.len() - filled).min((bytes.end - position) as usize);
+                self.log(*bucket).copy(&self.pool, position, &mut buffer[filled..][..count]);
+                position += count as u64;
+                filled += count;
+                if filled == buffer.len() {
+                    file.write(written, buffer)?;
+                    written += std::mem::take(&mut filled) as u64;
+                }
+            }
+        }
+        let last = &mut buffer[..align_up(filled as u64) as usize];
+        last[filled..].fill(0);
+        file.write(written, last)
+    }
+
+    /// Moves its pages to below the pool's limit, as far as there is room.
+    pub(super) fn compact(&self) {
+        self.logs.iter().for_each(|log| self.pool.relocate(log.lock().pages_mut()));
+    }
+}
+
+impl Drop for RunGroup {
+    fn drop(&mut self) {
+        self.logs.iter_mut().for_each(|log| self.pool.free(log.get_mut().pages_mut().drain(..)));
+    }
+}

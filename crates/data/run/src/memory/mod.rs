@@ -1,0 +1,252 @@
+//! The memory in which a worker keeps its runs, and eviction from it.
+//!
+//! A task's spill has only a few kibibytes for each bucket, which is too little to read from a disk. So the spills
+//! of one stage are merged as they arrive: each bucket's blocks are appended, unopened and still separable, to one
+//! log for that bucket. When memory runs short, the longest logs are written to disk. As in replacement selection,
+//! a log is then twice as long as the average, so a bucket is read in pieces of `2 × memory ÷ buckets`. That is the
+//! effect of Riffle's merge (Zhang et al., EuroSys 2018), without its extra pass over the disk.
+//!
+//! Memory stays nearly full, and every group of ranges has about the same share on disk. Bytes that have been served
+//! are evicted before any others, because only a recovery reads them again.
+//!
+//! The runs also give way to other uses. [`RunMemory::lend`] evicts until it can hand over the bytes.
+
+mod group;
+mod log;
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_sys::{Allowance, PAGE_BYTES, PagePool, Pages, Reservation, Withheld};
+use tidewater_types::{JobId, RunBudget, StageId};
+
+pub(crate) use self::group::RunGroup;
+use self::group::total_size;
+use self::log::BucketLog;
+
+/// How long the background thread leaves a disk alone that has refused a write.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
+/// How often an empty pool is given back to the kernel. A job that comes sooner reuses its pages, which saves
+/// clearing them.
+const TRIM_INTERVAL: Duration = Duration::from_secs(20);
+
+const _: () = assert!(RunBudget::PAGE_BYTES == PAGE_BYTES);
+
+/// Clones share it.
+#[derive(Clone, Debug)]
+pub struct RunMemory(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    budget: RunBudget,
+    pool: Arc<PagePool>,
+    indexes: Allowance,
+    groups: Mutex<Vec<Weak<RunGroup>>>,
+    /// Held by the one thread that evicts or compacts.
+    evicting: Mutex<()>,
+    background_thread: OnceLock<SyncSender<()>>,
+    latest_spill_bytes: AtomicUsize,
+}
+
+/// Memory for an index, which cannot be evicted.
+#[derive(Debug)]
+pub(crate) struct IndexReservation {
+    _share: Reservation,
+    _bytes: Withheld,
+}
+
+impl RunMemory {
+    /// A writer that finds it full evicts for itself.
+    pub fn new(bytes: usize) -> Self {
+        let budget = RunBudget::new(bytes);
+        Self(Arc::new(Shared {
+            budget,
+            pool: PagePool::new(budget.pool()),
+            indexes: Allowance::new(budget.max_indexes()),
+            groups: Mutex::default(),
+            evicting: Mutex::default(),
+            background_thread: OnceLock::new(),
+            latest_spill_bytes: AtomicUsize::new(0),
+        }))
+    }
+
+    /// Also starts a thread that evicts ahead of need, so that writers seldom wait for the disk.
+    pub fn with_background_eviction(bytes: usize) -> io::Result<Self> {
+        let memory = Self::new(bytes);
+        let (sender, wakeups) = mpsc::sync_channel(1);
+        memory.0.background_thread.get_or_init(|| sender);
+        let shared = Arc::downgrade(&memory.0);
+        std::thread::Builder::new()
+            .name("evict".into())
+            .spawn(move || work_in_background(&shared, &wakeups))?;
+        Ok(memory)
+    }
+
+    /// Takes memory from the runs until the result is dropped. It waits for what must be evicted first, and returns
+    /// `None` if the runs have too little or the disk refuses them.
+    pub fn lend(&self, bytes: usize) -> Option<Withheld> {
+        let Shared { pool, evicting, .. } = &*self.0;
+        let withheld = pool.withhold(bytes)?;
+        while !pool.is_within_limit() {
+            let _evicting = evicting.lock();
+            if pool.used_bytes() <= pool.limit() {
+                self.groups().iter().for_each(|group| group.compact());
+                pool.trim();
+            }
+            if !pool.is_within_limit() && pool.free_bytes() == 0 {
+                self.evict_batch().ok()?;
+            }
+        }
+        Some(withheld)
+    }
+
+    /// What has been evicted of a job's runs since the last call.
+    pub fn take_evicted_bytes(&self, job: JobId) -> u64 {
+        let is_of_job = |group: &&Arc<RunGroup>| group.stage.is_some_and(|(owner, _)| owner == job);
+        self.groups().iter().filter(is_of_job).map(|group| group.take_evicted_bytes()).sum()
+    }
+
+    pub(crate) fn reserve_index(&self, bytes: usize) -> Option<IndexReservation> {
+        Some(IndexReservation { _share: self.0.indexes.try_reserve(bytes)?, _bytes: self.lend(bytes)? })
+    }
+
+    /// The group that is to take a spill of at most `bytes`, or `None` if the spill is better written directly.
+    /// `current` is the group that has taken the run's earlier spills, and `path` is the run's file.
+    pub(crate) fn admit(
+        &self,
+        bytes: usize,
+        current: Option<&Arc<RunGroup>>,
+        stage: Option<(JobId, StageId)>,
+        buckets: &Range<u32>,
+        path: &Path,
+    ) -> Option<Arc<RunGroup>> {
+        let pool = &self.0.pool;
+        if !RunBudget::admits(pool.limit(), pool.free_bytes(), bytes, buckets.len()) {
+            return None;
+        }
+        let fragments = self.reserve_index(
+            buckets.len() * RunBudget::INDEX_BYTES_PER_BLOCK + 2 * size_of::<IndexReservation>(),
+        )?;
+        let group = current.cloned().or_else(|| self.join_group(stage, buckets, path))?;
+        group.hold(fragments);
+        Some(group)
+    }
+
+    fn join_group(
+        &self,
+        stage: Option<(JobId, StageId)>,
+        buckets: &Range<u32>,
+        path: &Path,
+    ) -> Option<Arc<RunGroup>> {
+        let matches =
+            |group: &&Arc<RunGroup>| stage.is_some() && group.stage == stage && group.buckets == *buckets;
+        if let Some(group) = self.groups().iter().find(matches) {
+            return Some(group.clone());
+        }
+        let reservation = self.reserve_index(buckets.len() * RunGroup::INDEX_BYTES_PER_BUCKET)?;
+        // Declared before the lock is taken, because dropping a group may wait for the disk.
+        let live: Vec<_>;
+        let mut groups = self.0.groups.lock();
+        // Another task of the stage may have been quicker.
+        live = groups.iter().filter_map(Weak::upgrade).collect();
+        Some(live.iter().find(matches).cloned().unwrap_or_else(|| {
+            let group = RunGroup::new(stage, buckets.clone(), self.0.pool.clone(), path.into(), reservation);
+            let group = Arc::new(group);
+            groups.push(Arc::downgrade(&group));
+            group
+        }))
+    }
+
+    fn groups(&self) -> Vec<Arc<RunGroup>> {
+        let mut groups = self.0.groups.lock();
+        groups.retain(|group| group.strong_count() > 0);
+        groups.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Appends to one bucket's log, and waits for an eviction whenever there is no free page.
+    pub(crate) fn append(
+        &self,
+        (group, run): (&RunGroup, u32),
+        bucket: u32,
+        mut bytes: &[u8],
+        mut continues: bool,
+    ) -> io::Result<()> {
+        let Shared { pool, evicting, .. } = &*self.0;
+        loop {
+            let taken = group.log(bucket).append(pool, run, bytes, continues);
+            if taken == bytes.len() {
+                return Ok(());
+            }
+            bytes = &bytes[taken..];
+            continues |= taken > 0;
+            let _evicting = evicting.lock();
+            if pool.free_bytes() == 0 {
+                self.evict_batch()?;
+            }
+        }
+    }
+
+    /// The latest spill's size sets how much memory is kept free for the next ones.
+    pub(crate) fn record_spill(&self, bytes: usize) {
+        self.0.latest_spill_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn evict_ahead(&self) {
+        if let Some(thread) = self.0.background_thread.get().filter(|_| self.lacks_headroom()) {
+            // If the channel is full, the thread is about to wake anyway.
+            let _ = thread.try_send(());
+        }
+    }
+
+    fn lacks_headroom(&self) -> bool {
+        let Shared { pool, latest_spill_bytes, .. } = &*self.0;
+        pool.free_bytes() < RunBudget::headroom(pool.limit(), latest_spill_bytes.load(Relaxed))
+    }
+
+    /// Says whether there was anything to evict. The caller holds [`Shared::evicting`].
+    fn evict_batch(&self) -> io::Result<bool> {
+        let batch_bytes = self.0.budget.eviction_batch() as u64;
+        let groups = self.groups();
+        let best = |evictable| {
+            let candidates = groups.iter().map(|group| (group, group.victims(evictable)));
+            candidates
+                .max_by_key(|(_, victims)| total_size(victims))
+                .filter(|(_, victims)| !victims.is_empty())
+        };
+        let served = best(BucketLog::served).filter(|(_, victims)| total_size(victims) >= batch_bytes / 4);
+        let Some((group, victims)) = served.or_else(|| best(BucketLog::resident)) else { return Ok(false) };
+        group.evict(victims, batch_bytes, &mut Pages::huge(self.0.budget.write_buffer())).map(|()| true)
+    }
+
+    /// A failure here harms nothing: a writer meets it again, and reports it.
+    fn restore_headroom(&self) -> io::Result<()> {
+        loop {
+            let evicting = self.0.evicting.lock();
+            if !self.lacks_headroom() || !self.evict_batch()? {
+                return Ok(());
+            }
+            MutexGuard::unlock_fair(evicting);
+        }
+    }
+}
+
+/// Runs until the memory is dropped.
+fn work_in_background(shared: &Weak<Shared>, wakeups: &Receiver<()>) {
+    loop {
+        let is_woken = wakeups.recv_timeout(TRIM_INTERVAL).is_ok();
+        let Some(memory) = shared.upgrade().map(RunMemory) else { return };
+        if memory.0.pool.used_bytes() == 0 {
+            memory.0.pool.trim();
+        } else if is_woken && let Err(error) = memory.restore_headroom() {
+            tracing::warn!(%error, "could not evict runs");
+            std::thread::sleep(FAILURE_BACKOFF);
+        }
+    }
+}

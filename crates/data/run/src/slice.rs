@@ -1,0 +1,176 @@
+//! Byte ranges of runs, and reading them from wherever they are at that moment.
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use tidewater_sys::{ALIGN, DirectFile, Read, align_down, read_together};
+
+use crate::memory::RunGroup;
+
+/// A file of blocks. It is removed when the last reader lets go.
+#[derive(Debug)]
+pub(crate) struct RunFile {
+    pub path: PathBuf,
+    /// Empty until the writer has created the file.
+    opened: OnceLock<DirectFile>,
+}
+
+impl RunFile {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, opened: OnceLock::new() }
+    }
+
+    pub fn open(&self) -> io::Result<()> {
+        if self.opened.get().is_none() {
+            let _ = self.opened.set(DirectFile::open(&self.path)?);
+        }
+        Ok(())
+    }
+
+    pub fn reader(&self) -> &DirectFile {
+        self.opened.get().expect("a file is opened before anything refers to its bytes")
+    }
+}
+
+impl Drop for RunFile {
+    fn drop(&mut self) {
+        // What cannot be removed now goes when the worker next starts.
+        let _ = std::fs::remove_file(&self.path);
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Location {
+    File(Arc<RunFile>),
+    /// The log of one bucket.
+    Log(Arc<RunGroup>, u32),
+}
+
+/// Consecutive bytes of one run. It keeps them readable, but does not keep them in memory.
+#[derive(Clone, Debug)]
+pub struct RunSlice {
+    pub(crate) location: Location,
+    pub(crate) bytes: Range<u64>,
+}
+
+impl RunSlice {
+    pub fn bytes(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+
+    /// Keeps only these of its bytes.
+    pub fn narrow(&mut self, within: Range<u64>) {
+        self.bytes = self.bytes.start + within.start..self.bytes.start + within.end;
+    }
+
+    fn is_followed_by(&self, next: &Self) -> bool {
+        let is_same_place = match (&self.location, &next.location) {
+            (Location::File(file), Location::File(other)) => Arc::ptr_eq(file, other),
+            (Location::Log(group, bucket), Location::Log(other, its_bucket)) => {
+                Arc::ptr_eq(group, other) && bucket == its_bucket
+            }
+            _ => false,
+        };
+        is_same_place && self.bytes.end == next.bytes.start
+    }
+
+    /// Takes from its front what is in memory and fits `buffer`, or else says where its front is on disk.
+    fn take_resident(&mut self, buffer: &mut [u8]) -> Result<usize, (Arc<RunFile>, Range<u64>)> {
+        let (group, bucket) = match &self.location {
+            Location::File(file) => return Err((file.clone(), self.bytes.clone())),
+            Location::Log(group, bucket) => (group, *bucket),
+        };
+        let mut log = group.log(bucket);
+        if let Some(place) = log.on_disk(&self.bytes) {
+            return Err(place);
+        }
+        let count = buffer.len().min(self.bytes() as usize);
+        log.copy(&group.pool, self.bytes.start, &mut buffer[..count]);
+        self.bytes.start += count as u64;
+        log.mark_served(self.bytes.start);
+        Ok(count)
+    }
+
+    /// Copies it to the start of `buffer` if it is in memory, and says how many bytes were copied.
+    pub fn copy_if_resident(&self, buffer: &mut [u8]) -> Option<usize> {
+        self.clone().take_resident(buffer).ok()
+    }
+
+    /// Reads as much from the front of `slices` as fits an aligned buffer, and says where in the buffer those bytes
+    /// are. Slices that lie together take one disk read. An error comes with the position of a slice that it affects.
+    pub fn read_front<'a>(
+        slices: impl IntoIterator<Item = &'a Self>,
+        buffer: &mut [u8],
+    ) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
+        let mut batch = ReadBatch::default();
+        let mut slices = slices.into_iter().enumerate().peekable();
+        while let Some((position, first)) = slices.next() {
+            let mut joined = first.clone();
+            while let Some((_, next)) = slices.next_if(|(_, next)| joined.is_followed_by(next)) {
+                joined.bytes.end = next.bytes.end;
+            }
+            if !batch.add(position, joined, buffer) {
+                break;
+            }
+        }
+        batch.finish(buffer)
+    }
+}
+
+/// Fills one buffer: from memory at once, and from the disk with reads that are submitted together.
+#[derive(Default)]
+struct ReadBatch {
+    used: usize,
+    filled: Vec<Range<usize>>,
+    reads: Vec<PlannedRead>,
+}
+
+struct PlannedRead {
+    slice: usize,
+    file: Arc<RunFile>,
+    bytes: Range<u64>,
+    buffer_start: usize,
+}
+
+impl ReadBatch {
+    /// Says whether there was room for all of the slice.
+    fn add(&mut self, position: usize, mut slice: RunSlice, buffer: &mut [u8]) -> bool {
+        while slice.bytes() > 0 && self.used < buffer.len() {
+            let (file, mut bytes) = match slice.take_resident(&mut buffer[self.used..]) {
+                Ok(count) => {
+                    self.filled.push(self.used..self.used + count);
+                    self.used += count;
+                    continue;
+                }
+                Err(place) => place,
+            };
+            let start = self.used.next_multiple_of(ALIGN);
+            // A read that would fit the next buffer whole is not cut in two.
+            if start > 0 && start + DirectFile::room_for(&bytes) > buffer.len() {
+                return false;
+            }
+            bytes.end = bytes.end.min(align_down(bytes.start) + buffer.len() as u64);
+            let place = DirectFile::place_of(&bytes);
+            self.filled.push(start + place.start..start + place.end);
+            self.used = start + DirectFile::room_for(&bytes);
+            slice.bytes.start += bytes.end - bytes.start;
+            self.reads.push(PlannedRead { slice: position, file, bytes, buffer_start: start });
+        }
+        slice.bytes() == 0
+    }
+
+    fn finish(self, mut buffer: &mut [u8]) -> Result<Vec<Range<usize>>, (usize, io::Error)> {
+        let mut reads = Vec::new();
+        for PlannedRead { file, bytes, buffer_start, .. } in self.reads.iter().rev() {
+            let room = buffer.split_off_mut(*buffer_start..).expect("the reads are in order");
+            reads.push(Read { file: file.reader(), bytes: bytes.clone(), buffer: room });
+        }
+        reads.reverse();
+        for (read, outcome) in self.reads.iter().zip(read_together(&mut reads)) {
+            outcome.map_err(|error| (read.slice, error))?;
+        }
+        Ok(self.filled)
+    }
+}

@@ -1,0 +1,238 @@
+//! Spilling a full buffer to the end of a run.
+
+use std::io;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use tidewater_record::{BATCH_ROWS, Batch, Block, BucketBuffer, Buckets, Partitioner, StreamId};
+use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, Pages, align_down, align_up};
+use tidewater_types::TaskError;
+
+use crate::block::{CHECKSUM_BYTES, HEADER_BYTES, Seal};
+use crate::builder::{RunBuilder, SpillSink, SpillSummary};
+use crate::memory::RunMemory;
+use crate::run::Run;
+
+/// A block is closed at this size, so that it stays in the processor's cache and a reader needs little room.
+const BLOCK_BYTES: usize = 64 << 10;
+/// With the block that passes it, a write stays within one huge page.
+const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
+
+/// Turns a [`Partitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
+pub struct RunWriter<S> {
+    seal: Seal,
+    output: Output<S>,
+    /// How many of the buffer's buckets make one bucket of the run.
+    sub_buckets: u32,
+    has_spilled: bool,
+}
+
+struct Output<S> {
+    sink: S,
+    path: PathBuf,
+    /// Created at the first spill that does not fit in memory.
+    file: Option<DirectFile>,
+    file_bytes: u64,
+}
+
+/// The bytes of a spill that have been put together and not yet passed on.
+struct Staging<'s, S> {
+    seal: Seal,
+    bytes: Pages,
+    filled: usize,
+    /// Bytes of the spill that came before these.
+    written: u64,
+    /// Where each finished bucket ends, and how many of those the sink has been told of.
+    bucket_ends: Vec<u32>,
+    reported_ends: usize,
+    output: &'s mut Output<S>,
+    is_in_memory: bool,
+}
+
+impl<S: SpillSink> RunWriter<S> {
+    pub fn new(path: PathBuf, seal: Seal, sink: S) -> Self {
+        Self {
+            seal,
+            output: Output { sink, path, file: None, file_bytes: 0 },
+            sub_buckets: 1,
+            has_spilled: false,
+        }
+    }
+
+    /// For a buffer whose buckets are this many times finer than the run's. Each block then names its
+    /// sub-bucket, but the run's index lists only whole buckets, and so stays small.
+    pub fn with_sub_buckets(self, sub_buckets: u32) -> Self {
+        Self { sub_buckets, ..self }
+    }
+
+    /// What has gone to the disk.
+    pub fn file_bytes(&self) -> u64 {
+        self.output.file_bytes
+    }
+
+    pub fn has_spilled(&self) -> bool {
+        self.has_spilled
+    }
+
+    /// Adds records to the buffer, each in the bucket of its hash, and spills whenever it fills.
+    pub fn add(
+        &mut self,
+        partitioner: &mut Partitioner,
+        stream: StreamId,
+        batch: &Batch,
+        hashes: &[u64],
+    ) -> Result<(), TaskError> {
+        let mut steps = batch.chunks(BATCH_ROWS).zip(hashes.chunks(BATCH_ROWS));
+        steps.try_for_each(|(step, hashes)| {
+            partitioner.push(stream, &step, hashes, &mut |full| self.write(full))
+        })
+    }
+
+    /// As [`Partitioner::forward`], spilling whenever the buffer fills.
+    pub fn forward(&mut self, partitioner: &mut Partitioner, block: Block) -> Result<bool, TaskError> {
+        partitioner.forward(block, &mut |full| self.write(full))
+    }
+
+    /// Moves everything in the buffer to the run.
+    pub fn spill(&mut self, partitioner: &mut Partitioner) -> Result<(), TaskError> {
+        self.write(&partitioner.buffer)?;
+        partitioner.buffer.clear();
+        Ok(())
+    }
+
+    fn write(&mut self, buffer: &BucketBuffer) -> Result<(), TaskError> {
+        let sizes = buffer.block_sizes().map(|bytes| HEADER_BYTES + bytes + CHECKSUM_BYTES);
+        let (all_extents, largest_extent) =
+            sizes.fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
+        if all_extents == 0 {
+            return Ok(());
+        }
+        let buckets = buffer.buckets().span.clone();
+        let index_bytes = size_of::<u32>() * (buckets.len() / self.sub_buckets as usize) + CHECKSUM_BYTES;
+        let max_bytes = all_extents + index_bytes;
+
+        let is_in_memory = self.output.sink.reserve_memory(max_bytes)?;
+        let file_offset = (!is_in_memory).then_some(self.output.file_bytes);
+        // The last block before a write starts under `WRITE_BYTES`, and ends with an extent of any size.
+        let room = max_bytes.min(WRITE_BYTES + BLOCK_BYTES + 2 * largest_extent + index_bytes);
+        let bytes = Pages::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
+        let output = &mut self.output;
+        let mut staging = Staging {
+            seal: self.seal,
+            bytes,
+            filled: 0,
+            written: 0,
+            bucket_ends: Vec::new(),
+            reported_ends: 0,
+            output,
+            is_in_memory,
+        };
+
+        for bucket in buckets {
+            staging.add_bucket(buffer.blocks(bucket))?;
+            if (bucket + 1).is_multiple_of(self.sub_buckets) {
+                staging.bucket_ends.push(staging.position() as u32);
+            }
+        }
+        let bucket_ends = staging.finish()?;
+        self.output.sink.finish_spill(SpillSummary {
+            file_offset,
+            bucket_ends,
+            rows: buffer.rows(),
+            packed_bytes: buffer.mixed_bytes(),
+        })?;
+        self.has_spilled = true;
+        Ok(())
+    }
+
+    pub fn into_sink(self) -> S {
+        self.output.sink
+    }
+}
+
+impl RunWriter<RunBuilder> {
+    /// A writer for a run that is read in the same process.
+    pub fn local(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
+        Self::new(path.clone(), seal, RunBuilder::new(path, seal, buckets, memory))
+    }
+
+    pub fn finish(self) -> Run {
+        self.into_sink().finish()
+    }
+}
+
+impl<S> Output<S> {
+    fn append_to_file(&mut self, pages: &[u8]) -> io::Result<()> {
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(DirectFile::create(&self.path)?),
+        };
+        file.write(self.file_bytes, pages)?;
+        self.file_bytes += pages.len() as u64;
+        Ok(())
+    }
+}
+
+impl<S: SpillSink> Staging<'_, S> {
+    fn position(&self) -> u64 {
+        self.written + self.filled as u64
+    }
+
+    fn add(&mut self, bytes: &[u8]) {
+        self.bytes[self.filled..][..bytes.len()].copy_from_slice(bytes);
+        self.filled += bytes.len();
+    }
+
+    /// Joins one bucket's extents into blocks.
+    fn add_bucket<'a>(&mut self, extents: impl Iterator<Item = Block<'a>>) -> Result<(), TaskError> {
+        let mut extents = extents.peekable();
+        while let Some(first) = extents.next() {
+            let start = self.filled;
+            self.filled += HEADER_BYTES;
+            self.add(first.layout.written());
+            self.add(first.rows);
+            let belongs = |next: &Block| next.stream == first.stream && Rc::ptr_eq(next.layout, first.layout);
+            while let Some(next) = extents.next_if(|next| self.filled - start < BLOCK_BYTES && belongs(next))
+            {
+                self.add(next.rows);
+            }
+            self.filled += CHECKSUM_BYTES;
+            self.seal.close(&mut self.bytes[start..self.filled], first.bucket, first.stream);
+            if self.filled >= WRITE_BYTES {
+                self.write(align_down(self.filled as u64) as usize)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the index after the last block, and passes on all that is left. Returns the index.
+    fn finish(mut self) -> Result<Vec<u32>, TaskError> {
+        let start = self.filled;
+        for bucket in 0..self.bucket_ends.len() {
+            self.add(&self.bucket_ends[bucket].to_le_bytes());
+        }
+        self.add(&self.seal.checksum(&self.bytes[start..self.filled]));
+        let end = align_up(self.filled as u64) as usize;
+        self.bytes[self.filled..end].fill(0);
+        self.write(end).map(|()| self.bucket_ends)
+    }
+
+    /// Passes on the first `bytes`, which are whole pages.
+    fn write(&mut self, bytes: usize) -> Result<(), TaskError> {
+        debug_assert!(bytes.is_multiple_of(ALIGN));
+        let pages = &self.bytes[..bytes];
+        if self.is_in_memory {
+            let passed =
+                self.bucket_ends.partition_point(|&end| u64::from(end) <= self.written + bytes as u64);
+            self.output.sink.append(pages, &self.bucket_ends[self.reported_ends..passed])?;
+            self.reported_ends = passed;
+        } else if let Err(error) = self.output.append_to_file(pages) {
+            return Err(TaskError::Local(format!("could not write {}: {error}", self.output.path.display())));
+        }
+        let rest = bytes.min(self.filled)..self.filled;
+        self.bytes.copy_within(rest.clone(), 0);
+        self.filled = rest.len();
+        self.written += bytes as u64;
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Whatever goes into a run comes out of the right bucket, and damage never goes unnoticed.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use proptest::prelude::*;
+use tidewater_record::{Batch, Codebook, Decoder, Lane, Partitioner, StreamId, hash_lanes};
+use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
+use tidewater_types::{AttemptId, JobId, TaskError};
+
+const ATTEMPT: AttemptId = AttemptId { term: 1, serial: 2 };
+
+/// Three lanes of words and one of strings, in a form that can be compared.
+type Record = (u32, [i64; 3], Vec<u8>);
+
+fn records(stream: StreamId, batch: &Batch) -> Vec<Record> {
+    let words: [_; 3] = std::array::from_fn(|lane| batch.lanes[lane].words(batch.rows));
+    let record =
+        |row| (stream.0, words.each_ref().map(|words| words[row]), batch.lanes[3].string(row).to_vec());
+    (0..batch.rows).map(record).collect()
+}
+
+/// Lanes whose width changes from batch to batch, so that layouts must too.
+fn words(rows: usize) -> impl Strategy<Value = Lane> {
+    let lane = |(shift, words): (u32, Vec<i64>)| words.iter().map(|word| word >> shift).collect();
+    prop_oneof![Just(Lane::ZERO), (0..64u32, prop::collection::vec(any::<i64>(), rows)).prop_map(lane)]
+}
+
+fn batch() -> impl Strategy<Value = (u32, Batch)> {
+    (1..600usize).prop_flat_map(|rows| {
+        let strings =
+            prop::option::of(prop::collection::vec(prop::collection::vec(any::<u8>(), 0..40), rows));
+        (0..3u32, words(rows), words(rows), prop::option::of(words(rows)), strings).prop_map(
+            move |(stream, a, b, c, strings)| {
+                let strings =
+                    strings.map_or(Lane::ZERO, |strings| Lane::strings(strings.iter().map(Vec::as_slice)));
+                (stream, Batch { rows, lanes: vec![a, b.clone(), c.unwrap_or(b), strings] })
+            },
+        )
+    })
+}
+
+/// Gives the run, and what each of its buckets should hold. Stream 0 is routed by its first lane alone.
+fn write(
+    folder: &Path,
+    batches: &[(u32, Batch)],
+    buckets: &Buckets,
+    memory: usize,
+    compresses: bool,
+) -> (Run, BTreeMap<u32, Vec<Record>>) {
+    let mut buffer = Partitioner::new(
+        buckets.clone(),
+        32 << 10,
+        Codebook { uses_classes: compresses, ..Codebook::default() },
+    );
+    let mut writer = RunWriter::local(
+        folder.join("run"),
+        Seal::of(JobId(1), ATTEMPT),
+        buckets.clone(),
+        RunMemory::new(memory),
+    );
+    let (mut expected, mut hashes) = (BTreeMap::<u32, Vec<Record>>::new(), Vec::new());
+    for (stream, batch) in batches {
+        let routing = if *stream == 0 { &batch.lanes[..1] } else { &batch.lanes };
+        hash_lanes(routing, batch.rows, (*stream).into(), &mut hashes);
+        writer.add(&mut buffer, StreamId(*stream), batch, &hashes).unwrap();
+        for (record, &hash) in records(StreamId(*stream), batch).into_iter().zip(&hashes) {
+            expected.entry(buckets.of_hash(hash)).or_default().push(record);
+        }
+    }
+    writer.spill(&mut buffer).unwrap();
+    (writer.finish(), expected)
+}
+
+fn read(run: &Run, bucket: u32, most_rows: usize) -> Result<Vec<Record>, TaskError> {
+    let (mut found, mut decoder) = (Vec::new(), Decoder::new(most_rows, 4 << 10));
+    let mut keep = |stream, batch: Batch| {
+        found.extend(records(stream, &batch));
+        Ok(())
+    };
+    run.read(&(bucket..bucket + 1), &Codebook::default(), |block| decoder.feed(block, &mut keep))?;
+    decoder.flush(&mut keep)?;
+    found.sort();
+    Ok(found)
+}
+
+fn sample() -> Vec<(u32, Batch)> {
+    let lanes = vec![(0..300).collect(), (0..300).map(|n| n * n).collect(), Lane::Constant(7), Lane::ZERO];
+    vec![(0, Batch { rows: 300, lanes })]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(400))]
+
+    #[test]
+    fn records_come_back_from_their_buckets(
+        batches in prop::collection::vec(batch(), 1..12),
+        buckets in prop_oneof![1..4u32, 1..20u32],
+        compresses: bool,
+        memory in prop::sample::select(vec![0, 100_000, 100_000_000]),
+        most_rows in 1..500usize,
+    ) {
+        let folder = tempfile::tempdir().unwrap();
+        let (run, mut expected) = write(folder.path(), &batches, &Buckets::all(buckets), memory, compresses);
+        for bucket in 0..buckets {
+            let mut expected = expected.remove(&bucket).unwrap_or_default();
+            expected.sort();
+            prop_assert_eq!(read(&run, bucket, most_rows).unwrap(), expected);
+        }
+        drop(run);
+        prop_assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn any_flipped_bit_is_noticed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (run, _) = write(folder.path(), &sample(), &Buckets::all(2), 0, true);
+    let path = folder.path().join("run");
+    let sound = std::fs::read(&path).unwrap();
+    // The index of two buckets, and its checksum, follow the blocks.
+    for at in 0..run.bytes() as usize + 16 {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 1 << (at % 8);
+        std::fs::write(&path, damaged).unwrap();
+        assert!(read(&run, 0, 100).and(read(&run, 1, 100)).is_err(), "byte {at}");
+    }
+}
+
+#[test]
+fn blocks_may_arrive_in_pieces_of_any_size_but_only_from_their_own_run_and_range() {
+    let folder = tempfile::tempdir().unwrap();
+    let (run, _) = write(folder.path(), &sample(), &Buckets::all(4), 0, false);
+    let buffer = std::fs::read(folder.path().join("run")).unwrap();
+    let count = |size: usize, seal, buckets| {
+        let (mut reader, mut blocks) = (BlockReader::new(1 << 20, Codebook::default()), 0);
+        for mut piece in buffer[..run.bytes() as usize].chunks(size) {
+            while reader.next(&mut piece, seal, &buckets)?.is_some() {
+                blocks += 1;
+            }
+        }
+        reader.end().map(|()| blocks)
+    };
+    assert!((1..400).all(|size| count(size, run.seal, 0..4) == Ok(4)));
+    assert!(count(100, Seal::of(JobId(2), ATTEMPT), 0..4).is_err());
+    assert!(count(100, run.seal, 0..3).is_err());
+}

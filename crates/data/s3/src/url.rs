@@ -1,0 +1,81 @@
+//! `s3://bucket/key`.
+
+use std::fmt;
+
+use object_store::path::Path;
+use tidewater_types::Failure;
+
+const SCHEME: &str = "s3://";
+
+/// An object, or the folder of those below it. Its key is taken as written, with no unescaping.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Url {
+    pub(crate) bucket: String,
+    /// It has no empty, `.` or `..` part, so a prefix of its text is a prefix of what is asked for.
+    pub(crate) key: Path,
+}
+
+impl Url {
+    /// None for what is not meant as one, such as a local path.
+    pub fn parse(text: &str) -> Result<Option<Self>, Failure> {
+        let refuse = |why: String| Failure::invalid(format!("{text} is not like s3://bucket/key: {why}"));
+        let Some(rest) = text.strip_prefix(SCHEME) else {
+            let is_url = text.split_once("://").is_some_and(|(scheme, _)| !scheme.contains('/'));
+            return if is_url { Err(refuse("no other scheme is supported".into())) } else { Ok(None) };
+        };
+        let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+        if bucket.contains('@') {
+            // The text is not repeated, since it may hold a secret.
+            return Err(Failure::invalid("an s3:// location takes no credentials: set AWS_ACCESS_KEY_ID"));
+        }
+        // The name becomes part of a request's address.
+        let is_plain = bucket.chars().all(|letter| letter.is_ascii_alphanumeric() || "._-".contains(letter));
+        if !is_plain || !bucket.starts_with(|first: char| first.is_ascii_alphanumeric()) {
+            return Err(refuse("a bucket's name is made of letters, digits, dots and hyphens".into()));
+        }
+        let key = Path::parse(key).map_err(|error| refuse(error.to_string()))?;
+        Ok(Some(Self { bucket: bucket.into(), key }))
+    }
+
+    /// With no slash at either end.
+    pub fn key(&self) -> &str {
+        self.key.as_ref()
+    }
+
+    /// The key's last part.
+    pub fn name(&self) -> &str {
+        self.key.filename().unwrap_or_default()
+    }
+
+    /// The object of this name in this folder.
+    pub fn join(&self, name: &str) -> Self {
+        self.at(self.key.clone().join(name))
+    }
+
+    pub(crate) fn at(&self, key: Path) -> Self {
+        Self { bucket: self.bucket.clone(), key }
+    }
+}
+
+impl fmt::Display for Url {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{SCHEME}{}/{}", self.bucket, self.key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_cannot_leave_its_bucket_or_its_prefix() {
+        let text = |given| Url::parse(given).unwrap().map(|url| url.to_string());
+        assert_eq!(text("s3://lake/city=A%2FB/").as_deref(), Some("s3://lake/city=A%2FB"));
+        assert_eq!(text("s3://lake").as_deref(), Some("s3://lake/"));
+        assert_eq!(text("scans/s3://x"), None);
+        for bad in ["s3://", "s3://../a", "s3://a?b/c", "s3://a/b/../c", "s3://a/b//c", "s3a://a/b"] {
+            assert!(Url::parse(bad).is_err(), "{bad}");
+        }
+        assert!(!Url::parse("s3://key:hush@lake/a").unwrap_err().message.contains("hush"));
+    }
+}

@@ -1,0 +1,54 @@
+//! The leader's notices that some of an attempt's input is being recomputed, and where it then is.
+
+use std::sync::Arc;
+
+use tidewater_types::RunMove;
+use tokio::sync::watch;
+
+/// All the redirects that one attempt has been sent, in order. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct Redirects(watch::Sender<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    moves: Vec<Arc<[RunMove]>>,
+    is_suspended: bool,
+}
+
+impl Redirects {
+    /// An empty list suspends the attempt: some of its input is lost, and another redirect will follow.
+    pub fn add(&self, moves: Arc<[RunMove]>) {
+        self.0.send_modify(|state| {
+            state.is_suspended = moves.is_empty();
+            state.moves.extend((!moves.is_empty()).then_some(moves));
+        });
+    }
+
+    /// Those after the first `seen`.
+    pub(crate) fn since(&self, seen: usize) -> Vec<Arc<[RunMove]>> {
+        self.0.borrow().moves[seen..].to_vec()
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.0.borrow().moves.len()
+    }
+
+    /// Ends when there are more than `seen`.
+    pub(crate) async fn changed(&self, seen: usize) {
+        self.wait_for(|state| state.moves.len() > seen).await;
+    }
+
+    /// Ends when the attempt is suspended, or has more than `seen` redirects.
+    pub(crate) async fn loss_noticed(&self, seen: usize) {
+        self.wait_for(|state| state.is_suspended || state.moves.len() > seen).await;
+    }
+
+    pub(crate) async fn resumed(&self) {
+        self.wait_for(|state| !state.is_suspended).await;
+    }
+
+    async fn wait_for(&self, condition: impl FnMut(&State) -> bool) {
+        // The sender is `self`, so the channel cannot close.
+        let _ = self.0.subscribe().wait_for(condition).await;
+    }
+}

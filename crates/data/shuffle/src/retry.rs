@@ -1,0 +1,49 @@
+//! What a reader does when a request to one of its sources fails.
+//!
+//! A broken connection says little, so the request is repeated once. If the source has really been lost, the
+//! leader has its runs recomputed, and the reader keeps its progress by waiting for them. So an error ends the
+//! attempt only after the leader has had time to notice a loss, and has not.
+
+use std::time::Duration;
+
+use tidewater_types::TaskError;
+use tokio::time::{sleep, timeout};
+
+use crate::Redirects;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Longer than the leader takes to declare a silent worker dead.
+pub(crate) const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The history of one request.
+pub(crate) struct Retry {
+    redirects: Redirects,
+    has_failed: bool,
+}
+
+impl Retry {
+    pub fn new(redirects: Redirects) -> Self {
+        Self { redirects, has_failed: false }
+    }
+
+    /// Waits until the request should be made again, or returns the error that ends the attempt. The caller
+    /// must drop this future if a redirect replaces the source.
+    pub async fn after(&mut self, error: TaskError) -> Result<(), TaskError> {
+        let grace = match error {
+            TaskError::Peer { .. } if !std::mem::replace(&mut self.has_failed, true) => {
+                tracing::debug!(%error, "a request for runs failed, and is repeated");
+                sleep(RETRY_DELAY).await;
+                return Ok(());
+            }
+            // A worker that has restarted answers that it has no such run.
+            TaskError::Peer { .. } | TaskError::RunLost { .. } => LOSS_NOTICE_TIMEOUT,
+            TaskError::Unresponsive { .. } => Duration::ZERO,
+            _ => return Err(error),
+        };
+        let seen = self.redirects.count();
+        timeout(grace, self.redirects.loss_noticed(seen)).await.map_err(|_| error)?;
+        self.redirects.resumed().await;
+        self.has_failed = false;
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! Answering readers on other workers.
+//!
+//! All readers share a few buffers, so one that stops reading must not keep its buffer. A transfer's bytes
+//! are sent without frames. When the reader stalls, the buffer is released, and the unsent bytes are read
+//! again once the socket has room.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_rpc::{Connection, NetError};
+
+use crate::RunStore;
+use crate::probe::{receive_zeros, send_zeros};
+use crate::protocol::{Extent, Lost, MAX_MESSAGE_BYTES, Request, Selection};
+use crate::store::Unread;
+
+/// How long a buffer is kept for a reader that takes nothing.
+const STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl RunStore {
+    /// Answers one connection's requests until it ends.
+    pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
+        while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_room).await {
+            let job = match &request {
+                Request::Describe(selection) | Request::Transfer(selection, _) => Some(selection.job),
+                Request::Probe { .. } => None,
+            };
+            // Boxed, so that an idle connection does not carry the state of a transfer.
+            if let Err(error) = Box::pin(self.answer(&mut connection, request)).await {
+                return tracing::debug!(job = job.map(tracing::field::display), %error, "gave up on a reader of runs");
+            }
+        }
+    }
+
+    async fn answer(self: &Arc<Self>, connection: &mut Connection, request: Request) -> Result<(), NetError> {
+        match request {
+            Request::Describe(selection) => {
+                let description = self.clone().describe(selection).await;
+                connection.send_message(&description).await
+            }
+            Request::Transfer(selection, extent) => {
+                // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
+                connection.gather_packets(true);
+                let sent = self.send_transfer(connection, selection, extent).await;
+                connection.gather_packets(false);
+                sent
+            }
+            Request::Probe { upload_bytes, download_bytes } => {
+                receive_zeros(connection, upload_bytes).await?;
+                send_zeros(connection, download_bytes).await
+            }
+        }
+    }
+
+    async fn send_transfer(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        selection: Selection,
+        extent: Extent,
+    ) -> Result<(), NetError> {
+        let located = self.clone().locate(selection, extent).await;
+        connection.send_message(&located.as_ref().map(|(header, _)| header)).await?;
+        let Ok((_, mut unread)) = located else { return Ok(()) };
+        let outcome = self.send_bytes(connection, &mut unread).await?;
+        send_padding(connection, unread.bytes()).await?;
+        connection.send_message(&outcome).await
+    }
+
+    /// Stops early only if a run cannot be read.
+    async fn send_bytes(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        unread: &mut Unread,
+    ) -> Result<Result<(), Lost>, NetError> {
+        while !unread.is_empty() {
+            connection.writable().await?;
+            let chunk = match self.read_front(unread).await {
+                Ok(chunk) => chunk,
+                Err(lost) => return Ok(Err(lost)),
+            };
+            let sent = connection.send_some_vectored(&chunk.parts(), STALL_TIMEOUT).await?;
+            unread.advance(sent as u64);
+        }
+        Ok(Ok(()))
+    }
+}
+
+/// Stands in for bytes that were announced and could not be read, so that the reader gets to the reason.
+async fn send_padding(connection: &mut Connection, mut bytes: u64) -> Result<(), NetError> {
+    static ZEROS: [u8; 4096] = [0; 4096];
+    while bytes > 0 {
+        connection.writable().await?;
+        let padding = &ZEROS[..bytes.min(ZEROS.len() as u64) as usize];
+        bytes -= connection.send_some(padding, STALL_TIMEOUT).await? as u64;
+    }
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! The runs that one task reads, as they stand after the redirects that it has been sent.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_types::{
+    Coverage, Failure, JobId, Ranges, RunMove, Source, SourceList, StageId, Task, TaskError,
+};
+
+use crate::protocol::Selection;
+
+/// Identifies the runs of one stage, and one task's ranges in them.
+#[derive(Clone, Copy)]
+pub(crate) struct Target {
+    pub job: JobId,
+    pub stage: StageId,
+    pub ranges: Ranges,
+}
+
+impl Target {
+    pub fn of(task: &Task) -> Self {
+        Self { job: task.job, stage: task.input_stage(), ranges: task.ranges }
+    }
+
+    pub fn select(self, source: &Source, buckets: Range<u32>) -> Selection {
+        Selection { job: self.job, stage: self.stage, runs: source.runs.clone(), buckets }
+    }
+
+    /// Joins what some runs say that they cover. No piece may be in two of them.
+    pub fn join<'a>(self, runs: impl IntoIterator<Item = &'a Coverage>) -> Result<Coverage, TaskError> {
+        Coverage::disjoint_union(runs).map_err(|overlap| {
+            Failure::internal(format!("the runs for {} overlap: {overlap}", self.ranges)).into()
+        })
+    }
+
+    pub fn check(self, found: &Coverage, wanted: &Coverage) -> Result<(), TaskError> {
+        if found != wanted {
+            return Err(Failure::internal(format!(
+                "the runs for {} cover {found} and not {wanted}",
+                self.ranges
+            ))
+            .into());
+        }
+        Ok(())
+    }
+}
+
+/// What one worker holds for a task, and what is known of it so far.
+pub(crate) struct Input {
+    pub source: Source,
+    /// The size of each of the task's spans.
+    pub span_bytes: Option<Vec<u64>>,
+    /// What the runs themselves say that they cover.
+    pub covers: Option<Arc<Coverage>>,
+    /// Whether the task has had all of it for the current span.
+    pub is_read: bool,
+}
+
+impl Input {
+    pub fn new(source: Source) -> Self {
+        Self { source, span_bytes: None, covers: None, is_read: false }
+    }
+
+    /// The inputs that take its place, if any of its runs has moved.
+    pub fn redirected(&self, moves: &[Arc<[RunMove]>]) -> Option<Vec<Self>> {
+        let own = SourceList::new([self.source.clone()].into(), 0);
+        let moved = redirected(&own, moves);
+        let replace = |source: &Source| Self { is_read: self.is_read, ..Self::new(source.clone()) };
+        (moved != own).then(|| moved.iter().map(replace).collect())
+    }
+}
+
+pub(crate) fn redirected(sources: &SourceList, moves: &[Arc<[RunMove]>]) -> SourceList {
+    moves.iter().fold(sources.clone(), |sources, moves| sources.redirected(moves))
+}

@@ -1,0 +1,140 @@
+//! Sources that break connections, restart, misreport sizes, or are replaced part-way through.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tidewater_rpc::Connection;
+
+use super::*;
+use crate::protocol::{Header, Lost, MAX_MESSAGE_BYTES};
+
+const SOURCE: WorkerId = WorkerId(2);
+/// Each transfer then has at most 1,000 bytes.
+const BUFFER_BYTES: usize = 3000;
+
+impl Cluster {
+    /// Gives the first worker's connections to [`SOURCE`] to `serve`, with the runs that it holds.
+    fn intercept<F>(&self, serve: impl Fn(Arc<RunStore>, Connection) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        self.workers[0].dialer.set_address(SOURCE, &listener.address().unwrap().to_string());
+        let runs = self.workers[1].runs.clone();
+        self.runtime.spawn(listener.serve(self.workers[1].dialer.clone(), move |arrival| {
+            tokio::spawn(serve(runs.clone(), arrival.open().unwrap()));
+        }));
+    }
+
+    /// Starts fetching each bucket as a span of its own.
+    fn fetcher(&self, task: &Task, attempt: &AttemptHandle) -> Fetcher {
+        let stats = self.workers[0].map_output_stats(task, 0..BUCKETS, BUCKETS, attempt).unwrap();
+        let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
+        self.workers[0].fetch_spans(task, &stats, spans, buffers(BUFFER_BYTES), attempt)
+    }
+}
+
+#[test]
+fn a_broken_connection_is_retried_once() {
+    for estimate in [None, Some(100)] {
+        for (resets, is_survived) in [(1, true), (2, false)] {
+            let mut cluster = Cluster::start(2);
+            cluster.add_run(2, 0, 100);
+            let connections = AtomicUsize::new(0);
+            cluster.intercept(move |runs, connection| {
+                let is_reset = connections.fetch_add(1, Relaxed) < resets;
+                async move {
+                    if !is_reset {
+                        runs.serve(connection).await;
+                    }
+                }
+            });
+            match cluster.fetch(1, BUFFER_BYTES, estimate) {
+                Ok(fetched) => assert!(is_survived && fetched == cluster.contents),
+                Err(error) => assert!(!is_survived && matches!(error, TaskError::Peer { .. }), "{error}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_suspended_reader_waits_for_as_long_as_the_runs_of_a_restarted_source_take_to_recompute() {
+    let mut cluster = Cluster::start(3);
+    let old = cluster.add_run(2, 0, 100);
+    let task = cluster.task(1, 100);
+    let new = cluster.add_run(3, 0, 100);
+    cluster.workers[1].runs.remove(JOB, |_| true);
+    let attempt = AttemptHandle::default();
+    let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(BUFFER_BYTES), &attempt);
+    let mut fetched = Contents::new();
+    std::thread::scope(|scope| {
+        attempt.redirects.add(Arc::default());
+        scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched).unwrap());
+        std::thread::sleep(crate::retry::LOSS_NOTICE_TIMEOUT + Duration::from_secs(1));
+        attempt.redirects.add([RunMove { old, new, holder: WorkerId(3) }].into());
+    });
+    assert!(fetched.keys().eq([&(new, 0)]));
+}
+
+#[test]
+fn a_source_that_misreports_its_size_fails_the_attempt_and_takes_no_memory() {
+    for claimed_bytes in [1500, u64::MAX] {
+        let mut cluster = Cluster::start(2);
+        cluster.add_run(2, 0, 2000);
+        cluster.intercept(move |runs, mut connection| async move {
+            if let Ok(Request::Transfer(_, Extent::AllIfAtMost(_))) =
+                connection.receive_message(MAX_MESSAGE_BYTES).await
+            {
+                let covers = vec![Coverage::one(0)];
+                let header = Header { pieces: Vec::new(), selection_bytes: claimed_bytes, covers };
+                connection.send_message(&Ok::<_, Lost>(header)).await.unwrap();
+                connection.send_message(&Ok::<_, Lost>(())).await.unwrap();
+                runs.serve(connection).await;
+            }
+        });
+        let outcome = cluster.fetch(1, BUFFER_BYTES, Some(1 << 20));
+        assert!(matches!(outcome, Err(TaskError::Peer { .. })), "{claimed_bytes}");
+    }
+}
+
+/// One of two sources is redirected after each number of transfers in turn. The new run has the same rows in
+/// other bytes, so a bucket must come whole from one run or the other, or the attempt must start again.
+#[test]
+fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
+    let mut cluster = Cluster::start(4);
+    let kept = cluster.add_run(4, 0, 2500);
+    let old = cluster.add_run(2, 1, 2500);
+    let task = cluster.task(2, 0);
+    let new = cluster.add_run(3, 1, 2100);
+    let mut restarts = 0;
+    for redirect_after in 1..=6 * BUCKETS {
+        let attempt = AttemptHandle::default();
+        let mut fetcher = cluster.fetcher(&task, &attempt);
+        let mut fetched = Contents::new();
+        let mut transfers = 0;
+        let mut is_inside_lost_source = false;
+        let outcome = (0..BUCKETS).try_for_each(|bucket| {
+            while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
+                let [Piece { run, bytes }] = transfer.pieces[..] else { panic!("each source has one run") };
+                fetched.entry((run, bucket)).or_default().extend(&transfer.data[..bytes as usize]);
+                transfers += 1;
+                if transfers == redirect_after {
+                    is_inside_lost_source = transfer.holder == SOURCE && !transfer.is_last_of_source;
+                    attempt.redirects.add([RunMove { old, new, holder: WorkerId(3) }].into());
+                }
+            }
+            Ok(())
+        });
+        if is_inside_lost_source {
+            assert_eq!(outcome, Err(TaskError::Cancelled));
+            restarts += 1;
+            continue;
+        }
+        assert_eq!((outcome, fetcher.covers()), (Ok(()), Ok(&Coverage::all(2))));
+        assert!(fetched.iter().all(|(key, bytes)| cluster.contents[key] == *bytes));
+        for bucket in 0..BUCKETS {
+            let has = |run| fetched.contains_key(&(run, bucket));
+            assert!(has(kept) && has(old) != has(new), "bucket {bucket}, after {redirect_after} transfers");
+        }
+    }
+    assert!(restarts > 0);
+}

@@ -1,0 +1,328 @@
+//! The external merge sort.
+//!
+//! Rows gather in a buffer, which is sorted and spilled when it fills. Spills that have been through
+//! as many merges are merged once there are a fan-in of them, so few files are ever open.
+//!
+//! With a limit of k, the k-th row of any sorted buffer is a *bar*: no row at or past it can be among
+//! the first k, and it is dropped on arrival. A small limit so costs about one comparison a row.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use arrow::array::{Array, BinaryArray, BinaryBuilder};
+use tidewater_sys::{ALIGN, align_down};
+use tidewater_types::{ByteCount, Failure, TaskError};
+
+use crate::buffer::Buffer;
+use crate::merge::Merge;
+use crate::row::{OwnedRow, Row};
+use crate::spill::{Spill, SpillWriter};
+
+const LEAST_MEMORY: usize = 64 << 10;
+const LARGEST_BLOCK: usize = 1 << 20;
+const MOST_FAN_IN: usize = 64;
+/// Below this many rows, setting a new bar costs more than it saves.
+const LEAST_ROWS_TO_PRUNE: usize = 1024;
+/// The largest row's share of memory. A merge holds two, beside the bar and the batch that it fills.
+const ROW_SHARE: usize = 5;
+
+pub struct Sorter<'a> {
+    report_progress: Box<dyn Fn() + 'a>,
+    limit: usize,
+    memory: usize,
+    folder: PathBuf,
+    buffer: Buffer,
+    bar: Option<OwnedRow>,
+    /// Each with the number of merges behind it. Those with the fewest come last.
+    spills: Vec<(u32, Spill)>,
+    longest_key: usize,
+    longest_payload: usize,
+    spilled_bytes: u64,
+}
+
+impl<'a> Sorter<'a> {
+    /// Keeps the first `limit` rows, which is a query's offset plus its limit. Spills go in `folder`.
+    /// A merge takes a time that grows with all rows so far, so it calls `report_progress` for each block.
+    pub fn new(limit: Option<u64>, memory: usize, folder: &Path, report_progress: impl Fn() + 'a) -> Self {
+        let memory = memory.max(LEAST_MEMORY);
+        Self {
+            report_progress: Box::new(report_progress),
+            limit: limit.map_or(usize::MAX, |limit| limit as usize),
+            memory,
+            folder: folder.into(),
+            buffer: new_buffer(memory),
+            bar: None,
+            spills: Vec::new(),
+            longest_key: 0,
+            longest_payload: 0,
+            spilled_bytes: 0,
+        }
+    }
+
+    /// Whether each of these rows is small enough to be pushed.
+    pub fn takes(&self, keys: &BinaryArray, payloads: &BinaryArray) -> bool {
+        rows(keys, payloads).all(|row| row.bytes() <= self.memory / ROW_SHARE)
+    }
+
+    pub fn push(&mut self, keys: &BinaryArray, payloads: &BinaryArray) -> Result<(), TaskError> {
+        for row in rows(keys, payloads) {
+            if self.limit == 0 || self.bar.as_ref().is_some_and(|bar| row >= bar.row()) {
+                continue;
+            }
+            self.admit(row)?;
+            if self.buffer.len() >= self.limit.saturating_mul(2).max(LEAST_ROWS_TO_PRUNE) {
+                self.sort();
+                self.buffer.compact();
+            }
+            if !self.buffer.has_room_for(row) {
+                self.spill().map_err(disk_trouble)?;
+            }
+            self.buffer.push(row);
+        }
+        Ok(())
+    }
+
+    /// The rows in order, as small batches of keys and payloads.
+    pub fn finish(mut self) -> Result<Sorted, TaskError> {
+        let (left, batch_bytes) = (self.limit, block_bytes(self.memory));
+        if self.spills.is_empty() {
+            self.buffer.sort(self.limit);
+            return Ok(Sorted {
+                source: Source::Memory(self.buffer, 0),
+                left,
+                batch_bytes,
+                spilled_bytes: 0,
+            });
+        }
+        let merge = self.last_merge().map_err(disk_trouble)?;
+        Ok(Sorted { source: Source::Disk(merge), left, batch_bytes, spilled_bytes: self.spilled_bytes })
+    }
+
+    fn admit(&mut self, row: Row) -> Result<(), Failure> {
+        if row.bytes() > self.memory / ROW_SHARE {
+            return Err(Failure::data(format!(
+                "a row of the result takes {} with its sort key, but the memory cap leaves room to sort rows of {}: \
+                 raise --memory, or leave out ORDER BY and LIMIT",
+                ByteCount(row.bytes() as u64),
+                ByteCount((self.memory / ROW_SHARE) as u64),
+            )));
+        }
+        self.longest_key = self.longest_key.max(row.key.len());
+        self.longest_payload = self.longest_payload.max(row.payload.len());
+        Ok(())
+    }
+
+    fn sort(&mut self) {
+        self.buffer.sort(self.limit);
+        if let Some(last) = self.buffer.row(self.limit - 1)
+            && self.bar.as_ref().is_none_or(|bar| last < bar.row())
+        {
+            self.bar = Some(last.into());
+        }
+    }
+
+    fn spill(&mut self) -> io::Result<()> {
+        self.sort();
+        let mut writer = SpillWriter::new(&self.folder, block_bytes(self.memory))?;
+        (0..).map_while(|position| self.buffer.row(position)).try_for_each(|row| writer.push(row))?;
+        // A new buffer takes no memory until it is used, which leaves all of it to the merges.
+        self.buffer = new_buffer(self.memory);
+        self.add_spill(0, writer)?;
+        (self.report_progress)();
+        let fan_in = self.fan_in();
+        while let Some(first) = self.spills.len().checked_sub(fan_in)
+            && self.spills[first].0 == self.spills[first + fan_in - 1].0
+        {
+            self.merge_last(fan_in)?;
+        }
+        Ok(())
+    }
+
+    fn last_merge(&mut self) -> io::Result<Merge> {
+        self.spill()?;
+        let fan_in = self.fan_in();
+        while self.spills.len() > fan_in {
+            self.merge_last(fan_in.min(self.spills.len() - fan_in + 1))?;
+        }
+        Merge::new(self.spills.drain(..).map(|(_, spill)| spill))
+    }
+
+    fn merge_last(&mut self, count: usize) -> io::Result<()> {
+        let first = self.spills.len() - count;
+        let merges = self.spills[first].0 + 1;
+        let mut merge = Merge::new(self.spills.drain(first..).map(|(_, spill)| spill))?;
+        let mut writer = SpillWriter::new(&self.folder, block_bytes(self.memory))?;
+        let mut unreported_bytes = 0;
+        for _ in 0..self.limit {
+            let Some(row) = merge.first() else { break };
+            unreported_bytes += row.bytes();
+            if unreported_bytes >= block_bytes(self.memory) {
+                (self.report_progress)();
+                unreported_bytes = 0;
+            }
+            writer.push(row)?;
+            merge.advance()?;
+        }
+        self.add_spill(merges, writer)
+    }
+
+    fn add_spill(&mut self, merges: u32, writer: SpillWriter) -> io::Result<()> {
+        let (spill, bytes) = writer.finish()?;
+        self.spills.push((merges, spill));
+        self.spilled_bytes += bytes;
+        Ok(())
+    }
+
+    /// Each input takes a block and a row. So does the output, and the bar takes no more.
+    fn fan_in(&self) -> usize {
+        let each = block_bytes(self.memory) + self.longest_key + self.longest_payload;
+        (self.memory / each).saturating_sub(2).clamp(2, MOST_FAN_IN)
+    }
+}
+
+fn rows<'a>(keys: &'a BinaryArray, payloads: &'a BinaryArray) -> impl Iterator<Item = Row<'a>> {
+    (0..keys.len()).map(|at| Row { key: keys.value(at), payload: payloads.value(at) })
+}
+
+fn block_bytes(memory: usize) -> usize {
+    (align_down(memory as u64 / 32) as usize).clamp(ALIGN, LARGEST_BLOCK)
+}
+
+/// Leaves room for a block or a batch on its way out, and for the bar or that batch's last row.
+fn new_buffer(memory: usize) -> Buffer {
+    Buffer::new(memory - memory / ROW_SHARE - 2 * block_bytes(memory))
+}
+
+fn disk_trouble(error: io::Error) -> TaskError {
+    TaskError::Local(format!("cannot sort on this worker's disk: {error}"))
+}
+
+pub struct Sorted {
+    source: Source,
+    left: usize,
+    batch_bytes: usize,
+    spilled_bytes: u64,
+}
+
+enum Source {
+    /// With the position of the next row.
+    Memory(Buffer, usize),
+    Disk(Merge),
+}
+
+impl Sorted {
+    /// All that the sort wrote to disk, over every pass.
+    pub fn spilled_bytes(&self) -> u64 {
+        self.spilled_bytes
+    }
+}
+
+impl Iterator for Sorted {
+    type Item = Result<(BinaryArray, BinaryArray), TaskError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (mut keys, mut payloads, mut bytes) = (BinaryBuilder::new(), BinaryBuilder::new(), 0);
+        while self.left > 0 && bytes < self.batch_bytes {
+            let row = match &self.source {
+                Source::Memory(buffer, position) => buffer.row(*position),
+                Source::Disk(merge) => merge.first(),
+            };
+            let Some(row) = row else { break };
+            keys.append_value(row.key);
+            payloads.append_value(row.payload);
+            bytes += row.bytes();
+            self.left -= 1;
+            match &mut self.source {
+                Source::Memory(_, position) => *position += 1,
+                Source::Disk(merge) => {
+                    if let Err(error) = merge.advance() {
+                        self.left = 0;
+                        return Some(Err(disk_trouble(error)));
+                    }
+                }
+            }
+        }
+        (bytes > 0).then(|| Ok((keys.finish(), payloads.finish())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    type Pair = (Vec<u8>, Vec<u8>);
+
+    /// Sorts in the least memory, compares with a plain sort, and gives the bytes spilled.
+    fn check(mut rows: Vec<Pair>, limit: Option<u64>) -> u64 {
+        let folder = tempfile::tempdir().unwrap();
+        let mut sorter = Sorter::new(limit, LEAST_MEMORY, folder.path(), || {});
+        for batch in rows.chunks(100) {
+            let keys = BinaryArray::from_iter_values(batch.iter().map(|row| &row.0));
+            sorter.push(&keys, &BinaryArray::from_iter_values(batch.iter().map(|row| &row.1))).unwrap();
+            assert!(sorter.spills.len() < 40);
+        }
+        assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+        let mut sorted = sorter.finish().unwrap();
+        let mut found: Vec<Pair> = Vec::new();
+        for batch in &mut sorted {
+            let (keys, payloads) = batch.unwrap();
+            found.extend(
+                keys.iter()
+                    .zip(&payloads)
+                    .map(|(key, payload)| (key.unwrap().into(), payload.unwrap().into())),
+            );
+        }
+        rows.sort();
+        rows.truncate(limit.map_or(usize::MAX, |limit| limit as usize));
+        assert!(found == rows, "with limit {limit:?}");
+        sorted.spilled_bytes()
+    }
+
+    fn random_rows(random: &mut StdRng, count: usize, longest: usize) -> Vec<Pair> {
+        let mut bytes = || (0..random.random_range(0..=longest)).map(|_| random.random_range(0..3)).collect();
+        (0..count).map(|_| (bytes(), bytes())).collect()
+    }
+
+    #[test]
+    fn agrees_with_a_plain_sort() {
+        let mut random = StdRng::seed_from_u64(1);
+        for (count, longest) in [(0, 0), (3000, 0), (3000, 2), (30_000, 12), (3000, 300), (200, 6000)] {
+            for limit in [None, Some(0), Some(1), Some(10), Some(700), Some(2999), Some(1 << 40)] {
+                let mut rows = random_rows(&mut random, count, longest);
+                check(rows.clone(), limit);
+                // The worst order for the bar: every row passes it.
+                rows.sort_by(|a, b| b.cmp(a));
+                check(rows, limit);
+            }
+        }
+    }
+
+    #[test]
+    fn a_small_limit_hardly_spills() {
+        let rows = random_rows(&mut StdRng::seed_from_u64(2), 100_000, 12);
+        assert!(check(rows.clone(), Some(10)) < 20_000);
+        assert!(check(rows, None) > 2 * 2_000_000, "it takes more than one pass");
+    }
+
+    #[test]
+    fn every_merge_pass_reports_progress() {
+        let folder = tempfile::tempdir().unwrap();
+        let reports = std::cell::Cell::new(0);
+        let mut sorter = Sorter::new(None, LEAST_MEMORY, folder.path(), || reports.set(reports.get() + 1));
+        let keys = BinaryArray::from_iter_values((0..400_000u32).map(u32::to_le_bytes));
+        sorter.push(&keys, &keys).unwrap();
+        let spilled_bytes = sorter.finish().unwrap().spilled_bytes() as usize;
+        // All but the first pass are merges, and there are at least two of them.
+        assert!(reports.get() > spilled_bytes / 2 / block_bytes(LEAST_MEMORY), "{}", reports.get());
+    }
+
+    #[test]
+    fn a_row_too_large_fails_the_job() {
+        let mut sorter = Sorter::new(None, LEAST_MEMORY, Path::new("unused"), || {});
+        let large = BinaryArray::from_iter_values([vec![0; LEAST_MEMORY / 4]]);
+        let error = sorter.push(&large, &large).unwrap_err();
+        assert!(matches!(error, TaskError::Fatal(failure) if failure.message.contains("--memory")));
+    }
+}

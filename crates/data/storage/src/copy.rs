@@ -1,0 +1,148 @@
+//! One copy on disk: the file's pages, with a page of checksums before every 1,024 of them.
+//!
+//! A checksum for each page lets any range be checked in the reader's own buffer, with no more
+//! read than direct I/O reads anyway. Each is seeded with the file's id and the page's number, so
+//! a page that is sound but in the wrong place fails too.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_sys::{ALIGN, DirectFile, align_down, align_up};
+use tidewater_types::FileId;
+
+const PAGE: u64 = ALIGN as u64;
+const SUMS_PER_PAGE: usize = ALIGN / 4;
+/// The data that one page of checksums covers.
+const SEGMENT: u64 = SUMS_PER_PAGE as u64 * PAGE;
+
+#[repr(align(4096))]
+struct Sums([u8; ALIGN]);
+
+impl Sums {
+    fn new() -> Box<Self> {
+        Box::new(Self([0; ALIGN]))
+    }
+
+    fn of_page(&mut self, offset: u64) -> &mut [u8] {
+        &mut self.0[(offset % SEGMENT / PAGE) as usize * 4..][..4]
+    }
+}
+
+fn checksum(id: FileId, offset: u64, page: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial((id.0 ^ (id.0 >> 32) ^ (offset / PAGE)) as u32);
+    hasher.update(page);
+    hasher.finalize().to_le_bytes()
+}
+
+fn sums_on_disk(segment: u64) -> u64 {
+    segment * (SEGMENT + PAGE)
+}
+
+fn on_disk(offset: u64) -> u64 {
+    offset + (offset / SEGMENT + 1) * PAGE
+}
+
+/// How many of the bytes from `offset` on lie in the same segment.
+fn within_segment(offset: u64, bytes: usize) -> usize {
+    bytes.min((SEGMENT - offset % SEGMENT) as usize)
+}
+
+pub(crate) struct CopyWriter {
+    file: Arc<DirectFile>,
+    id: FileId,
+    size: u64,
+    sums: Box<Sums>,
+}
+
+impl CopyWriter {
+    pub fn new(file: Arc<DirectFile>, id: FileId) -> Self {
+        Self { file, id, size: 0, sums: Sums::new() }
+    }
+
+    /// Clears the rest of the page in which the first `bytes` end, so that nothing stale is stored.
+    pub fn pad(buffer: &mut [u8], bytes: usize) {
+        buffer[bytes..align_up(bytes as u64) as usize].fill(0);
+    }
+
+    /// Appends the first `bytes` of an aligned buffer. Only the last call may end inside a page.
+    pub fn append(&mut self, buffer: &[u8], bytes: usize) -> io::Result<()> {
+        assert!(self.size.is_multiple_of(PAGE), "an append after the last");
+        let mut pages = &buffer[..align_up(bytes as u64) as usize];
+        let mut offset = self.size;
+        while !pages.is_empty() {
+            let (piece, rest) = pages.split_at(within_segment(offset, pages.len()));
+            self.file.write(on_disk(offset), piece)?;
+            for page in piece.chunks(ALIGN) {
+                self.sums.of_page(offset).copy_from_slice(&checksum(self.id, offset, page));
+                offset += PAGE;
+            }
+            if offset.is_multiple_of(SEGMENT) {
+                self.file.write(sums_on_disk(offset / SEGMENT - 1), &self.sums.0)?;
+            }
+            pages = rest;
+        }
+        self.size += bytes as u64;
+        Ok(())
+    }
+
+    /// Writes the last checksums, and gives the file's size.
+    pub fn finish(&mut self) -> io::Result<u64> {
+        if !align_up(self.size).is_multiple_of(SEGMENT) {
+            self.file.write(sums_on_disk(self.size / SEGMENT), &self.sums.0)?;
+        }
+        Ok(self.size)
+    }
+}
+
+/// A page of checksums that was read, and the number of its segment.
+type Cached = Mutex<Option<(u64, Box<Sums>)>>;
+
+pub(crate) struct CopyReader {
+    file: Arc<DirectFile>,
+    id: FileId,
+    cache: Box<[Cached]>,
+}
+
+impl CopyReader {
+    /// Keeps up to `cached` pages of checksums. One is enough for reading in order.
+    pub fn new(file: Arc<DirectFile>, id: FileId, cached: usize) -> Self {
+        Self { file, id, cache: (0..cached).map(|_| Mutex::new(None)).collect() }
+    }
+
+    /// As [`DirectFile::read`]. A page that fails its check is [`io::ErrorKind::InvalidData`].
+    pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        let first = align_down(bytes.start);
+        let (mut offset, mut pages) = (first, &mut buffer[..DirectFile::room_for(&bytes)]);
+        while !pages.is_empty() {
+            let (piece, rest) = pages.split_at_mut(within_segment(offset, pages.len()));
+            self.file.read(on_disk(offset)..on_disk(offset) + piece.len() as u64, piece)?;
+            self.verify(offset, piece)?;
+            offset += piece.len() as u64;
+            pages = rest;
+        }
+        Ok((bytes.start - first) as usize..(bytes.end - first) as usize)
+    }
+
+    fn verify(&self, start: u64, pages: &[u8]) -> io::Result<()> {
+        let segment = start / SEGMENT;
+        let mut cached = self.cache[segment as usize % self.cache.len()].lock();
+        let mut sums = match cached.take() {
+            Some((held, sums)) if held == segment => sums,
+            other => {
+                let mut sums = other.map_or_else(Sums::new, |(_, sums)| sums);
+                self.file.read(sums_on_disk(segment)..sums_on_disk(segment) + PAGE, &mut sums.0)?;
+                sums
+            }
+        };
+        for (offset, page) in (start..).step_by(ALIGN).zip(pages.chunks(ALIGN)) {
+            if *sums.of_page(offset) != checksum(self.id, offset, page) {
+                let complaint = format!("the page at byte {offset} fails its checksum");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+            }
+        }
+        *cached = Some((segment, sums));
+        Ok(())
+    }
+}

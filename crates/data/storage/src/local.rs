@@ -1,0 +1,52 @@
+//! Reading a replica from this machine's disk, in any process.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidewater_sys::DirectFile;
+use tidewater_types::{ByteCount, FileId};
+
+use crate::copy::CopyReader;
+
+/// A scan jumps between the columns of a row group, which may span a few segments.
+pub(crate) const SUMS_CACHED_FOR_SCANS: usize = 4;
+
+/// Where a replica is on this machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocalReplica {
+    pub(crate) path: PathBuf,
+    pub(crate) file: FileId,
+    pub(crate) size: ByteCount,
+}
+
+impl LocalReplica {
+    /// Opens it for a scan.
+    pub fn open(&self) -> io::Result<ReplicaReader> {
+        self.open_caching(SUMS_CACHED_FOR_SCANS)
+    }
+
+    pub(crate) fn open_caching(&self, checksum_pages: usize) -> io::Result<ReplicaReader> {
+        let pages = CopyReader::new(Arc::new(DirectFile::open(&self.path)?), self.file, checksum_pages);
+        Ok(ReplicaReader { file: self.file, size: self.size, pages })
+    }
+}
+
+pub struct ReplicaReader {
+    pub(crate) file: FileId,
+    size: ByteCount,
+    pages: CopyReader,
+}
+
+impl ReplicaReader {
+    /// As [`DirectFile::read`], and every page is checked.
+    pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        if bytes.start > bytes.end || bytes.end > self.size.0 {
+            let complaint = format!("bytes {bytes:?} are not within a file of {}", self.size.0);
+            return Err(io::Error::new(ErrorKind::InvalidInput, complaint));
+        }
+        self.pages.read(bytes, buffer)
+    }
+}

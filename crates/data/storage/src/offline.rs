@@ -1,0 +1,66 @@
+//! Listing and reading a folder of copies without a running store, and without changing it.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, fs, io};
+
+use tidewater_rpc::ClusterId;
+use tidewater_sys::DirectFile;
+use tidewater_types::ByteCount;
+
+use crate::Tag;
+use crate::copy::CopyReader;
+
+/// A copy's file name. It includes the cluster, so that the copy can be traced to it when the log is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyName {
+    pub cluster: ClusterId,
+    pub tag: Tag,
+}
+
+impl fmt::Display for CopyName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}-{}", self.tag.id, self.tag.owner, self.tag.size.0, self.cluster)
+    }
+}
+
+impl CopyName {
+    /// Gives nothing unless the file is named exactly as the store would name a copy.
+    pub(crate) fn of(path: &Path) -> Option<Self> {
+        let text = path.file_name()?.to_str()?;
+        let [id, owner, size, cluster] = text.split('-').collect::<Vec<_>>()[..] else { return None };
+        let tag =
+            Tag { id: id.parse().ok()?, owner: owner.parse().ok()?, size: ByteCount(size.parse().ok()?) };
+        let name = Self { cluster: ClusterId(u64::from_str_radix(cluster, 16).ok()?), tag };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+/// The copies in a folder, with their paths. A folder that does not exist has none.
+pub fn list_copies(folder: &Path) -> io::Result<Vec<(CopyName, PathBuf)>> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let mut copies = Vec::new();
+    for entry in entries {
+        let path = entry?.path();
+        copies.extend(CopyName::of(&path).map(|name| (name, path)));
+    }
+    Ok(copies)
+}
+
+/// A copy that is open for reading only.
+pub struct OfflineCopy(CopyReader);
+
+impl OfflineCopy {
+    pub fn open(name: CopyName, path: &Path) -> io::Result<Self> {
+        Ok(Self(CopyReader::new(Arc::new(DirectFile::open(path)?), name.tag.id, 1)))
+    }
+
+    /// Reads as [`DirectFile::read`] does, and verifies the checksum of every page.
+    pub fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        self.0.read(bytes, buffer)
+    }
+}

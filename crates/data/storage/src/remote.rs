@@ -1,0 +1,250 @@
+//! Reading and writing copies that other machines hold.
+//!
+//! A frozen holder looks like a slow one until it is declared dead, which takes seconds. So a read
+//! does not wait to find out: it asks the next holder as well, takes the first answer, and
+//! remembers who kept it waiting.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidewater_datasource::{Open, Paths, ReadAt};
+use tidewater_rpc::{Connection, Dialer, PATIENCE, Service};
+use tidewater_sys::align_down;
+use tidewater_types::{FileId, InputFile, Location, StoredFile, TaskError, WorkerId};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep};
+
+use crate::buffers::{Buffers, on_disk};
+use crate::put::Put;
+use crate::shelf::Tag;
+use crate::transfer::{Digest, Request, Source, TransferError, hear};
+
+/// How long a holder has to answer before the next is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// How long a holder may stall part way through, while there are others to try.
+const FIRST_STALL: Duration = Duration::from_secs(1);
+/// How long a holder that failed or dawdled is asked last.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
+
+/// A download is asked for in pieces, so that a change of holder repeats little.
+const DOWNLOAD_PIECE_BYTES: u64 = 4 << 20;
+const UPLOAD_BUFFER_BYTES: usize = 3 << 20;
+
+/// Clones share their connections and what they have learnt.
+#[derive(Clone)]
+pub struct Remote {
+    pub(crate) dialer: Dialer,
+    pub(crate) runtime: Handle,
+    shunned: Arc<Mutex<HashMap<WorkerId, Instant>>>,
+}
+
+/// One read's holders that are still worth asking, and what went wrong with the others.
+pub(crate) struct Candidates {
+    file: FileId,
+    holders: Vec<WorkerId>,
+    complaints: Vec<String>,
+}
+
+impl Candidates {
+    pub fn new(file: FileId, holders: &[WorkerId]) -> Self {
+        Self { file, holders: holders.to_vec(), complaints: Vec::new() }
+    }
+
+    pub fn strike(&mut self, holder: WorkerId, error: &TransferError) {
+        self.holders.retain(|&other| other != holder);
+        self.complaints.push(format!("{holder}: {error}"));
+    }
+
+    fn exhausted(&self) -> TaskError {
+        let detail =
+            if self.complaints.is_empty() { "it has no holder".into() } else { self.complaints.join("; ") };
+        TaskError::FileUnreadable { file: self.file, detail }
+    }
+}
+
+impl Remote {
+    /// The runtime is the one that the dialer's connections belong to.
+    pub fn new(dialer: Dialer, runtime: Handle) -> Self {
+        Self { dialer, runtime, shunned: Arc::default() }
+    }
+
+    /// Writes the whole of a stored file to `out`, from its start.
+    pub async fn download(&self, file: &StoredFile, out: &File) -> Result<(), TaskError> {
+        let failed = |error| TaskError::Local(format!("could not write a copy of file {}: {error}", file.id));
+        let out = Arc::new(out.try_clone().map_err(failed)?);
+        let mut piece = Vec::new();
+        for offset in (0..file.size.0).step_by(DOWNLOAD_PIECE_BYTES as usize) {
+            piece.resize(DOWNLOAD_PIECE_BYTES.min(file.size.0 - offset) as usize, 0);
+            self.read(Candidates::new(file.id, &file.holders), offset, &mut piece).await?;
+            let out = out.clone();
+            piece =
+                on_disk(move || out.write_all_at(&piece, offset).map(|()| piece)).await.map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    /// Stores a file on all the holders at once, and returns when each has fsynced it. `read_at` fills a
+    /// buffer with the file's bytes from an offset, and may block.
+    pub async fn upload(
+        &self,
+        tag: Tag,
+        read_at: impl Fn(&mut [u8], u64) -> io::Result<()> + Send + Sync + 'static,
+        holders: &[WorkerId],
+    ) -> Result<(), TaskError> {
+        let source: Source = Arc::new(move |bytes: Range<u64>, buffer: &mut [u8]| {
+            let count = (bytes.end - bytes.start) as usize;
+            read_at(&mut buffer[..count], bytes.start).map(|()| 0..count)
+        });
+        let buffers = Buffers::within(UPLOAD_BUFFER_BYTES);
+        let puts = holders.iter().map(async |&peer| {
+            let mut put = Put::open(&self.dialer, peer, tag).await?;
+            put.send_all(source.clone(), tag.size.0, &buffers).await?;
+            put.confirm(&self.dialer).await
+        });
+        try_join_all(puts.collect::<Vec<_>>()).await.map(drop)
+    }
+
+    /// Fills the buffer with the file's bytes from `offset` on.
+    async fn read(
+        &self,
+        mut candidates: Candidates,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<(), TaskError> {
+        let mut quick_tries = candidates.holders.len().saturating_sub(1);
+        loop {
+            let (mut connection, _) =
+                self.first_to_answer(&mut candidates, offset..offset + buffer.len() as u64).await?;
+            let stall = if quick_tries > 0 { FIRST_STALL } else { PATIENCE };
+            match receive_body(&mut connection, buffer, stall).await {
+                Ok(true) => {
+                    self.dialer.release(connection);
+                    return Ok(());
+                }
+                Ok(false) if quick_tries > 0 => quick_tries -= 1,
+                Ok(false) => candidates.strike(connection.peer(), &TransferError::Peer("it stalled".into())),
+                Err(error) => candidates.strike(connection.peer(), &error),
+            }
+            self.shun(connection.peer());
+        }
+    }
+
+    /// Asks the candidates for some bytes, one after another without waiting for failure, and gives
+    /// the connection on which a body is about to arrive.
+    pub(crate) async fn first_to_answer(
+        &self,
+        candidates: &mut Candidates,
+        bytes: Range<u64>,
+    ) -> Result<(Connection, Tag), TaskError> {
+        let request = Request::Read { file: candidates.file, bytes };
+        let mut waiting = self.best_first(&candidates.holders).into_iter();
+        let mut asked = FuturesUnordered::new();
+        let mut latest = None;
+        loop {
+            if let Some(holder) = waiting.next() {
+                latest.replace(holder).inspect(|&passed_over| self.shun(passed_over));
+                asked.push(self.ask(holder, &request));
+            }
+            tokio::select! {
+                answer = asked.next() => match answer {
+                    Some((_, Ok(answer))) => return Ok(answer),
+                    Some((holder, Err(error))) => candidates.strike(holder, &error),
+                    None => return Err(candidates.exhausted()),
+                },
+                () = sleep(HEDGE_AFTER), if waiting.len() > 0 => {}
+            }
+        }
+    }
+
+    async fn ask(
+        &self,
+        holder: WorkerId,
+        request: &Request,
+    ) -> (WorkerId, Result<(Connection, Tag), TransferError>) {
+        let asking = async {
+            let mut connection = self.dialer.call(holder, Service::Store, request).await?;
+            let tag = hear(&mut connection).await?;
+            Ok((connection, tag))
+        };
+        (holder, asking.await)
+    }
+
+    fn shun(&self, holder: WorkerId) {
+        self.shunned.lock().insert(holder, Instant::now());
+    }
+
+    fn best_first(&self, holders: &[WorkerId]) -> Vec<WorkerId> {
+        let mut shunned = self.shunned.lock();
+        shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
+        let mut holders = holders.to_vec();
+        holders.sort_by_key(|holder| shunned.get(holder).copied());
+        holders
+    }
+
+    pub(crate) fn file(&self, id: FileId, holders: &[WorkerId]) -> Arc<dyn ReadAt> {
+        Arc::new(RemoteFile { remote: self.clone(), id, holders: holders.to_vec() })
+    }
+
+    /// As [`ReadAt::read`]. It blocks, so it must not be called on the runtime.
+    fn read_at(
+        &self,
+        candidates: Candidates,
+        bytes: Range<u64>,
+        buffer: &mut [u8],
+    ) -> Result<Range<usize>, TaskError> {
+        let first = align_down(bytes.start);
+        let at = (bytes.start - first) as usize..(bytes.end - first) as usize;
+        self.runtime.block_on(self.read(candidates, bytes.start, &mut buffer[at.clone()]))?;
+        Ok(at)
+    }
+}
+
+/// Says whether the whole body came, or the holder stalled.
+async fn receive_body(
+    connection: &mut Connection,
+    buffer: &mut [u8],
+    stall: Duration,
+) -> Result<bool, TransferError> {
+    if connection.receive_some(buffer, stall).await? < buffer.len() {
+        return Ok(false);
+    }
+    let mut digest = Digest::default();
+    digest.add(buffer);
+    connection.set_patience(stall);
+    match digest.check(connection).await {
+        Err(TransferError::Net(error)) if matches!(error.trouble, tidewater_rpc::Trouble::Silent(_)) => {
+            Ok(false)
+        }
+        checked => checked.map(|()| true),
+    }
+}
+
+struct RemoteFile {
+    remote: Remote,
+    id: FileId,
+    holders: Vec<WorkerId>,
+}
+
+impl ReadAt for RemoteFile {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        self.remote.read_at(Candidates::new(self.id, &self.holders), bytes, buffer)
+    }
+}
+
+impl Open for Remote {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        match &file.location {
+            Location::Path { .. } | Location::Object { .. } => Paths.open(file),
+            Location::Stored { id, holders } => Ok(self.file(*id, holders)),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What is said on a store connection, and the two halves of moving a file's bytes.
+//!
+//! ```text
+//! Read(file, bytes) ->                    Put(tag) ->
+//!        <- Answer<Tag>, body, digest              <- Answer<()>
+//!                                         Section, body, digest ->   until the last section
+//!                                                  <- Answer<()>, once fsynced
+//! ```
+//!
+//! A body has no frames, so either end can stop at any byte and give its buffer back when the other
+//! stalls: the sender reads the rest from its disk again, and the taker writes down what it has.
+//! That is why a paused peer starves nobody, and why workers that all send to each other cannot
+//! deadlock.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_rpc::{Connection, NetError};
+use tidewater_sys::{ALIGN, align_down};
+use tidewater_types::FileId;
+
+use crate::buffers::{Buffers, on_disk};
+use crate::copy::CopyWriter;
+use crate::shelf::Tag;
+
+pub(crate) const MESSAGE_BYTES: usize = 4 << 10;
+
+/// How long a buffer is kept for a peer that takes nothing. Giving up costs a second read.
+const SEND_STALL: Duration = Duration::from_millis(50);
+/// How long a buffer is kept for a peer that sends nothing. Giving up costs only a shorter write.
+const TAKE_STALL: Duration = Duration::from_millis(10);
+/// A peer that stalls this often without sending a page is given up on.
+const MOST_IDLE_TURNS: u32 = 32;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Read { file: FileId, bytes: Range<u64> },
+    Put(Tag),
+}
+
+/// Announces the next body of a put. A file that is sent as it is written has no size to announce.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Section {
+    pub bytes: u64,
+    pub is_last: bool,
+}
+
+/// A refusal gives its reason in words.
+pub(crate) type Answer<T> = Result<T, String>;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum TransferError {
+    #[error("{}", .0.trouble)]
+    Net(#[from] NetError),
+    /// The peer refused, or broke the rules.
+    #[error("{0}")]
+    Peer(String),
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+}
+
+/// Reads as [`tidewater_sys::DirectFile::read`] does, and may block.
+pub(crate) type Source = Arc<dyn Fn(Range<u64>, &mut [u8]) -> io::Result<Range<usize>> + Send + Sync>;
+
+pub(crate) async fn hear<T: DeserializeOwned>(connection: &mut Connection) -> Result<T, TransferError> {
+    connection.receive_message::<Answer<T>>(MESSAGE_BYTES).await?.map_err(TransferError::Peer)
+}
+
+/// The checksum of a body. TCP's own is too weak for terabytes.
+#[derive(Default)]
+pub(crate) struct Digest(crc32fast::Hasher);
+
+impl Digest {
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    pub async fn check(self, connection: &mut Connection) -> Result<(), TransferError> {
+        if connection.receive_message::<u32>(MESSAGE_BYTES).await? != self.0.finalize() {
+            return Err(TransferError::Peer("bytes were changed on the way".into()));
+        }
+        Ok(())
+    }
+}
+
+/// Sends a body and its digest. A `preface` is sent first, but only once the first block is in
+/// hand, so that a reader who hears it can count on the disk behind it; or else the reason why not.
+pub(crate) async fn send_body(
+    connection: &mut Connection,
+    buffers: &Buffers,
+    source: Source,
+    mut bytes: Range<u64>,
+    mut preface: Option<Tag>,
+) -> Result<(), TransferError> {
+    let mut digest = Digest::default();
+    while !bytes.is_empty() || preface.is_some() {
+        connection.writable().await?;
+        let (mut buffer, source) = (buffers.lend().await?, source.clone());
+        let block = bytes.start..bytes.end.min(align_down(bytes.start).saturating_add(buffer.len() as u64));
+        let read = on_disk(move || Ok((source(block, &mut buffer)?, buffer))).await;
+        if let Some(tag) = preface.take() {
+            connection.send_message(&read.as_ref().map(|_| tag).map_err(ToString::to_string)).await?;
+        }
+        let (at, buffer) = read?;
+        let sent = connection.send_some(&buffer[at.clone()], SEND_STALL).await?;
+        digest.add(&buffer[at][..sent]);
+        bytes.start += sent as u64;
+    }
+    Ok(connection.send_message(&digest.0.finalize()).await?)
+}
+
+/// Takes a body and its digest, and adds it to a copy.
+pub(crate) async fn take_body(
+    connection: &mut Connection,
+    buffers: &Buffers,
+    mut writer: CopyWriter,
+    mut left: u64,
+) -> Result<CopyWriter, TransferError> {
+    let mut digest = Digest::default();
+    // The start of a page whose end has yet to come.
+    let mut partial = Vec::new();
+    let mut idle_turns = 0;
+    while left > 0 {
+        connection.readable().await?;
+        let mut buffer = buffers.lend().await?;
+        let (head, room) = buffer.split_at_mut(partial.len());
+        head.copy_from_slice(&partial);
+        let wanted = left.min(room.len() as u64) as usize;
+        let count = connection.receive_some(&mut room[..wanted], TAKE_STALL).await?;
+        digest.add(&room[..count]);
+        left -= count as u64;
+        let filled = partial.len() + count;
+        let ready = if left == 0 { filled } else { filled - filled % ALIGN };
+        partial = buffer[ready..filled].to_vec();
+        idle_turns = if ready == 0 { idle_turns + 1 } else { 0 };
+        if idle_turns > MOST_IDLE_TURNS {
+            return Err(TransferError::Peer("it sends too slowly".into()));
+        }
+        CopyWriter::pad(&mut buffer, ready);
+        writer = on_disk(move || writer.append(&buffer, ready).map(|()| writer)).await?;
+    }
+    digest.check(connection).await.map(|()| writer)
+}

@@ -1,0 +1,306 @@
+//! Several stores in one process, talking over loopback.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidewater_datasource::Open;
+use tidewater_rpc::{ClusterId, Dialer, Identity, Listener, Service};
+use tidewater_storage::{Change, FileWriter, Remote, Store, StoreConfig, Tag};
+use tidewater_sys::{Cancel, DirectFile, Pages};
+use tidewater_types::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
+use tokio::runtime::Runtime;
+
+const JOB: JobId = JobId(5);
+/// What one page of checksums covers.
+const SEGMENT: usize = 4 << 20;
+/// A worker that accepts connections and says nothing, as a frozen process does.
+const FROZEN: WorkerId = WorkerId(99);
+
+/// Workers w1, w2 and so on, each with the store's share of a 64 MiB cap.
+struct Cluster {
+    stores: Vec<Arc<Store>>,
+    client: Dialer,
+    damage: mpsc::Receiver<(WorkerId, FileId)>,
+    runtime: Runtime,
+    folder: TempDir,
+    _frozen: Listener,
+}
+
+impl Cluster {
+    fn new(size: u64) -> Self {
+        let (runtime, folder) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
+        let bind = || Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (listeners, frozen): (Vec<_>, _) =
+            ((1..=size).map(|id| (WorkerId(id), bind())).collect(), bind());
+        let mut addresses: Vec<_> = listeners.iter().map(|(id, one)| (*id, one.address().unwrap())).collect();
+        addresses.push((FROZEN, frozen.address().unwrap()));
+        let dialer = |me| {
+            let dialer = Dialer::new(me, None);
+            addresses.iter().for_each(|(id, address)| dialer.set_address(*id, &address.to_string()));
+            dialer
+        };
+        let (report, damage) = mpsc::channel();
+        let start = |(worker, listener): (WorkerId, Listener)| {
+            let (dialer, report) = (dialer(Identity { cluster: ClusterId(1), worker }), report.clone());
+            let store = Store::new(StoreConfig {
+                folder: folder.path().join(worker.to_string()),
+                memory: ByteCount::mib(1),
+                dialer: dialer.clone(),
+                runtime: runtime.handle().clone(),
+                on_change: Box::new(move |change| {
+                    if let Change::Damaged(file) = change {
+                        report.send((worker, file)).unwrap();
+                    }
+                }),
+            });
+            let (store, served) = store.map(|store| (store.clone(), store)).unwrap();
+            runtime.spawn(listener.serve(dialer, move |arrival| {
+                let store = served.clone();
+                tokio::spawn(async move { store.serve(arrival.open().unwrap()).await });
+            }));
+            store
+        };
+        let stores = listeners.into_iter().map(start).collect();
+        Self { stores, client: dialer(Identity::UNKNOWN), damage, runtime, folder, _frozen: frozen }
+    }
+
+    fn remote(&self) -> Remote {
+        Remote::new(self.client.clone(), self.runtime.handle().clone())
+    }
+
+    fn download(&self, file: &StoredFile, holders: &[u64]) -> Result<Vec<u8>, TaskError> {
+        let out = tempfile::NamedTempFile::new().unwrap();
+        let file = StoredFile { holders: workers(holders), ..file.clone() };
+        self.runtime.block_on(self.remote().download(&file, out.as_file()))?;
+        Ok(fs::read(out.path()).unwrap())
+    }
+
+    fn on_disk(&self, worker: u64) -> Vec<PathBuf> {
+        let folder = self.folder.path().join(WorkerId(worker).to_string());
+        fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    fn flip_a_bit(&self, worker: u64, offset: u64) {
+        let file = File::options().read(true).write(true).open(&self.on_disk(worker)[0]).unwrap();
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
+        file.sync_all().unwrap();
+    }
+}
+
+fn workers(ids: &[u64]) -> Vec<WorkerId> {
+    ids.iter().copied().map(WorkerId).collect()
+}
+
+fn content(size: usize) -> Vec<u8> {
+    (0..size as u64).map(|n| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
+}
+
+fn create(store: &Store, copies: &[u64]) -> FileWriter {
+    store.create(JOB, &workers(copies), 1 << 20, &Cancel::default()).unwrap()
+}
+
+fn save(store: &Store, bytes: &[u8], copies: &[u64]) -> Result<StoredFile, TaskError> {
+    let mut writer = create(store, copies);
+    writer.write_all(bytes).unwrap();
+    writer.save(1)
+}
+
+fn check_ranges(open: &dyn Open, file: &StoredFile, bytes: &[u8]) {
+    let location = Location::Stored { id: file.id, holders: file.holders.clone() };
+    let reader = open.open(&InputFile { location, size: file.size, cuts: vec![] }).unwrap();
+    let size = bytes.len();
+    for range in [0..size, 0..0, size / 3..size / 2, size.saturating_sub(5000)..size, size..size] {
+        let wanted = range.start as u64..range.end as u64;
+        let mut buffer = Pages::new(DirectFile::room_for(&wanted));
+        let at = reader.read(wanted, &mut buffer).unwrap();
+        assert!(buffer[at] == bytes[range.clone()], "{range:?} of {size}");
+    }
+}
+
+#[test]
+fn files_of_any_size_read_back_near_and_far() {
+    let cluster = Cluster::new(3);
+    for size in [0, 1, 4095, 4096, 4097, 300_000, SEGMENT - 1, SEGMENT, SEGMENT + 1, 2 * SEGMENT + 77] {
+        let bytes = content(size);
+        let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+        assert_eq!((file.size.as_usize(), &file.holders), (size, &workers(&[1, 2])));
+        cluster.stores.iter().for_each(|store| check_ranges(&**store, &file, &bytes));
+        assert!(cluster.download(&file, &[2]).unwrap() == bytes);
+    }
+    assert!(cluster.damage.try_recv().is_err());
+}
+
+#[test]
+fn an_upload_is_found_after_a_restart_and_a_draft_is_not() {
+    let cluster = Cluster::new(2);
+    let bytes = content(1_000_001);
+    let size = ByteCount(bytes.len() as u64);
+    let read_at = move |out: &mut [u8], offset: u64| (&bytes[offset as usize..]).read_exact(out);
+    let (remote, holders) = (cluster.remote(), workers(&[1, 2]));
+    let tag = Tag { id: FileId(3), owner: JOB, size };
+    cluster.runtime.block_on(remote.upload(tag, read_at, &holders)).unwrap();
+    std::mem::forget(create(&cluster.stores[1], &[]));
+    let restarted = Store::new(StoreConfig {
+        folder: cluster.folder.path().join("w2"),
+        memory: ByteCount::mib(1),
+        dialer: Dialer::new(Identity::UNKNOWN, None),
+        runtime: cluster.runtime.handle().clone(),
+        on_change: Box::new(|change| assert!(!matches!(change, Change::Damaged(_)))),
+    });
+    let restarted = restarted.unwrap();
+    assert_eq!(restarted.inventory(), cluster.stores[0].inventory());
+    assert_eq!(cluster.on_disk(2).len(), 1);
+    check_ranges(
+        &*restarted,
+        &StoredFile { id: FileId(3), size, rows: 0, holders: vec![] },
+        &content(1_000_001),
+    );
+    restarted.delete(FileId(3)).unwrap();
+    assert!(restarted.inventory().is_empty() && cluster.on_disk(2).is_empty());
+}
+
+#[test]
+fn a_flipped_bit_is_read_around_reported_and_repaired() {
+    // In the checksums, in the first block, and in the middle of a transfer.
+    for offset in [8, 5000, 900_000] {
+        let cluster = Cluster::new(2);
+        let bytes = content(1_000_000);
+        let file = save(&cluster.stores[0], &bytes, &[2]).unwrap();
+        cluster.flip_a_bit(1, offset);
+        assert!(matches!(cluster.download(&file, &[1]), Err(TaskError::FileUnreadable { .. })));
+        assert!(cluster.download(&file, &[1, 2]).unwrap() == bytes);
+        check_ranges(&*cluster.stores[0], &file, &bytes);
+        assert_eq!(cluster.damage.try_iter().collect::<Vec<_>>(), [(WorkerId(1), file.id)]);
+        cluster.runtime.block_on(cluster.stores[0].fetch(&file)).unwrap();
+        assert_eq!(cluster.stores[0].inventory(), cluster.stores[1].inventory());
+        assert!(cluster.download(&file, &[1]).unwrap() == bytes);
+    }
+}
+
+#[test]
+fn the_scrub_finds_corrupt_short_and_missing_copies() {
+    let cluster = Cluster::new(4);
+    let file = save(&cluster.stores[0], &content(100_000), &[2, 3, 4]).unwrap();
+    cluster.flip_a_bit(1, 100_000);
+    File::options().write(true).open(&cluster.on_disk(2)[0]).unwrap().set_len(8192).unwrap();
+    fs::remove_file(&cluster.on_disk(3)[0]).unwrap();
+    cluster.stores.iter().for_each(|store| cluster.runtime.block_on(store.scrub_once()));
+    assert_eq!(cluster.damage.try_iter().collect::<Vec<_>>(), [1, 2, 3].map(|id| (WorkerId(id), file.id)));
+}
+
+#[test]
+fn damage_that_a_reader_meets_ends_the_scrubs_rest() {
+    let cluster = Cluster::new(1);
+    let store = cluster.stores[0].clone();
+    let [read, unread] = [(); 2].map(|()| save(&store, &content(100_000), &[]).unwrap());
+    for path in cluster.on_disk(1) {
+        File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
+    }
+    cluster.runtime.spawn(async move { store.scrub().await });
+    cluster.download(&read, &[1]).unwrap_err();
+    let before_the_rest_is_over = Duration::from_secs(15);
+    let found = [(); 2].map(|()| cluster.damage.recv_timeout(before_the_rest_is_over).unwrap().1);
+    assert_eq!(found, [read.id, unread.id]);
+}
+
+#[test]
+fn a_frozen_holder_is_not_waited_for() {
+    let cluster = Cluster::new(1);
+    let bytes = content(2 * SEGMENT);
+    let file = save(&cluster.stores[0], &bytes, &[]).unwrap();
+    let file = StoredFile { holders: vec![FROZEN, WorkerId(1)], ..file };
+    let (remote, out) = (cluster.remote(), tempfile::tempfile().unwrap());
+    let before_any_deadline = tidewater_rpc::PATIENCE - Duration::from_secs(1);
+    let download = async { tokio::time::timeout(before_any_deadline, remote.download(&file, &out)).await };
+    cluster.runtime.block_on(download).unwrap().unwrap();
+}
+
+#[test]
+fn a_save_that_fails_or_is_cancelled_leaves_nothing_here() {
+    let cluster = Cluster::new(2);
+    fs::remove_dir(cluster.folder.path().join("w2")).unwrap();
+    let refused = save(&cluster.stores[0], &content(100_000), &[2]);
+    assert!(matches!(refused, Err(TaskError::Peer { peer: WorkerId(2), .. })), "{refused:?}");
+    let cancel = Cancel::default();
+    cancel.cancel();
+    assert_eq!(
+        cluster.stores[0].create(JOB, &[FROZEN], 0, &cancel).unwrap().save(0),
+        Err(TaskError::Cancelled)
+    );
+    drop(create(&cluster.stores[0], &[]));
+    assert!(cluster.stores[0].inventory().is_empty() && cluster.on_disk(1).is_empty());
+}
+
+/// Waits for something that another thread is about to bring about.
+fn eventually(is_so: impl Fn() -> bool) {
+    assert!((0..3000).any(|_| is_so() || {
+        std::thread::sleep(Duration::from_millis(10));
+        false
+    }));
+}
+
+#[test]
+fn a_copy_grows_as_the_file_does_and_counts_only_once_saved() {
+    let (cluster, bytes) = (Cluster::new(3), content(SEGMENT + 77));
+    let start = |holder| {
+        let mut writer = create(&cluster.stores[0], &[holder]);
+        writer.write_all(&bytes[..SEGMENT / 2]).unwrap();
+        eventually(|| cluster.on_disk(holder).iter().any(|draft| draft.metadata().unwrap().len() > 1 << 20));
+        writer
+    };
+    let (mut slow, abandoned) = (start(2), start(3));
+    drop(abandoned);
+    eventually(|| cluster.on_disk(3).is_empty());
+    // A task may have nothing to write for longer than a holder waits for a silent peer.
+    std::thread::sleep(tidewater_rpc::PATIENCE + Duration::from_secs(1));
+    assert!(cluster.stores.iter().all(|store| store.inventory().is_empty()));
+    slow.write_all(&bytes[SEGMENT / 2..]).unwrap();
+    assert!(cluster.download(&slow.save(1).unwrap(), &[2]).unwrap() == bytes);
+}
+
+#[test]
+fn a_writer_that_waits_for_a_frozen_holder_can_be_called_off() {
+    let (cluster, cancel) = (Cluster::new(1), Cancel::default());
+    let mut writer = cluster.stores[0].create(JOB, &[FROZEN], 0, &cancel).unwrap();
+    let writing = std::thread::spawn(move || writer.write_all(&content(SEGMENT)).map(|()| writer.save(1)));
+    cancel.cancel();
+    assert_eq!(writing.join().unwrap().unwrap(), Err(TaskError::Cancelled));
+    assert!(cluster.on_disk(1).is_empty());
+}
+
+#[test]
+fn everyone_sends_to_everyone_beside_paused_peers() {
+    let cluster = Cluster::new(4);
+    let bytes = content(3 * SEGMENT);
+    let first = save(&cluster.stores[0], &bytes, &[]).unwrap();
+    // More readers than there are buffers ask for the whole file, and then take none of it.
+    let read_request = (0u8, first.id, 0..first.size.0);
+    let pause = || cluster.runtime.block_on(cluster.client.call(WorkerId(1), Service::Store, &read_request));
+    let mut paused: Vec<_> = (0..12).map(|_| pause().unwrap()).collect();
+    std::thread::scope(|scope| {
+        for (me, store) in (1..).zip(&cluster.stores) {
+            let (bytes, others) = (&bytes, (1..=4).filter(|&id| id != me).collect::<Vec<_>>());
+            scope.spawn(move || save(store, bytes, &others).unwrap());
+        }
+    });
+    for held in cluster.stores[3].inventory() {
+        let file = StoredFile { id: held.tag.id, ..first.clone() };
+        assert!(cluster.download(&file, &[1]).unwrap() == bytes);
+    }
+    assert_eq!(cluster.stores[3].inventory().len(), 4);
+
+    // A paused reader has lost nothing by giving up its buffer.
+    let mut resumed = vec![0; bytes.len()];
+    cluster.runtime.block_on(async {
+        paused[11].receive(100).await.unwrap();
+        paused[11].receive_some(&mut resumed, tidewater_rpc::PATIENCE).await.unwrap();
+    });
+    assert!(resumed == bytes);
+}

@@ -1,0 +1,516 @@
+//! The command line. Scripts rely on it: add to it, and change nothing.
+
+pub mod deadline;
+pub mod examples;
+mod logging;
+pub mod security;
+mod servers;
+pub mod settings;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
+use tidewater_client::PlannerLimits;
+use tidewater_rpc::ClusterId;
+use tidewater_types::{ByteCount, JobId, MemoryPlan, Speeds, WorkerId};
+
+use self::deadline::Deadline;
+use self::security::{CredentialsCommand, Keys, Locks};
+pub use self::servers::{Node, Serve};
+use crate::local::MOST_WORKERS;
+use crate::terminal::rows::Format;
+
+/// Exact GROUP BY over Parquet and CSV, on a cluster of small machines that may fail
+#[derive(Debug, Parser)]
+#[command(name = "tidewater", version, max_term_width = 110, after_help = examples::TIDEWATER)]
+#[command(arg = settings::flag())]
+pub enum Command {
+    /// Make sample scans, roll them up on a local cluster, and show the totals
+    #[command(after_help = examples::DEMO)]
+    Demo(Demo),
+    /// Run a query
+    #[command(after_help = examples::RUN)]
+    Run(Box<Run>),
+    /// Start, stop and look at a cluster
+    #[command(subcommand, after_help = examples::CLUSTER)]
+    Cluster(ClusterCommand),
+    /// Store, fetch, show, list and drop a cluster's tables
+    #[command(subcommand, after_help = examples::TABLE)]
+    Table(TableCommand),
+    /// List, follow and cancel a cluster's jobs
+    #[command(subcommand, after_help = examples::JOB)]
+    Job(JobCommand),
+    /// Make sample scans of any size, and check their rollup
+    #[command(subcommand, after_help = examples::SCANS)]
+    Scans(ScansCommand),
+    /// Offer a cluster over Arrow Flight SQL, with a web page and metrics
+    #[command(after_help = examples::SERVE)]
+    Serve(Serve),
+    /// Run one worker of a cluster
+    #[command(after_help = examples::NODE)]
+    Node(Node),
+    /// Export the tables of a cluster that has lost its majority for good, from the data folders that survive
+    #[command(after_help = examples::RECOVER)]
+    Recover(Recover),
+    /// Make the keys that a cluster needs beyond loopback
+    #[command(subcommand, after_help = examples::CREDENTIALS)]
+    Credentials(CredentialsCommand),
+    /// Print a completion script for a shell
+    #[command(after_help = examples::COMPLETIONS)]
+    Completions {
+        /// The shell that will read it
+        shell: clap_complete::Shell,
+    },
+    /// Once standard input ends, stop a temporary cluster and remove its folder
+    #[command(hide = true)]
+    Sweep { folder: PathBuf },
+    /// Start some of a local cluster's workers, and restart those that crash
+    #[command(hide = true)]
+    Supervise {
+        folder: PathBuf,
+        slots: Vec<usize>,
+        /// The process not to outlive
+        #[arg(long)]
+        die_with: Option<i32>,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum ScansCommand {
+    /// Write scans as Parquet files, in a new folder
+    #[command(after_help = examples::SCANS_WRITE)]
+    Write {
+        /// A new folder
+        dir: PathBuf,
+        #[command(flatten)]
+        night: NightArgs,
+    },
+    /// Have a cluster's workers make scans, and save them as a table
+    #[command(after_help = examples::SCANS_SAVE)]
+    Save {
+        /// The table's name
+        name: String,
+        #[command(flatten)]
+        night: NightArgs,
+        #[command(flatten)]
+        copies: Copies,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Print the rollup's SQL
+    #[command(after_help = examples::SCANS_SQL)]
+    Sql,
+    /// Print the digest that the rollup must have, worked out on this machine without the engine
+    #[command(after_help = examples::SCANS_EXPECT)]
+    Expect {
+        #[command(flatten)]
+        night: NightArgs,
+    },
+    /// Print the digest of a saved rollup
+    #[command(after_help = examples::SCANS_DIGEST)]
+    Digest {
+        /// The table's name
+        name: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct NightArgs {
+    /// How many scans there are
+    #[arg(long, value_parser = value_parser!(u64).range(1..))]
+    pub rows: u64,
+    /// Each seed gives other scans
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The share of all scans that one hub makes
+    #[arg(long, default_value_t = 0.3)]
+    pub hub: f64,
+    /// How many scans go in each file
+    #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..))]
+    pub rows_per_file: u64,
+}
+
+#[derive(Debug, Args)]
+pub struct Recover {
+    /// Workers' data folders, which are only read. With none, use what OUT has collected already
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    pub data: Vec<PathBuf>,
+    /// A new or empty folder, or that of an earlier recovery to add to. Tables appear in OUT/tables
+    #[arg(long, value_name = "OUT")]
+    pub output: PathBuf,
+    /// Answer in JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Demo {
+    /// How many scans to make
+    #[arg(long, default_value_t = 16_000_000, value_parser = value_parser!(u64).range(1..))]
+    pub rows: u64,
+    #[command(flatten)]
+    pub size: Size,
+}
+
+#[derive(Debug, Args)]
+#[command(group(ArgGroup::new("query").required(true)))]
+pub struct Run {
+    /// The query. EXPLAIN shows its plan, and EXPLAIN ANALYZE runs it and adds each stage's figures
+    #[arg(group = "query")]
+    pub sql: Option<String>,
+    /// Read the query from a file
+    #[arg(short, long, group = "query")]
+    pub file: Option<PathBuf>,
+    /// A Parquet or CSV file, a folder of them or a glob, in s3:// or at a path that every worker can read
+    #[arg(long = "table", value_name = "NAME=PATH", value_parser = named_path)]
+    pub tables: Vec<(String, String)>,
+    /// Keep the result in the cluster as a table, replacing NAME atomically
+    #[arg(long, value_name = "NAME", requires = "cluster")]
+    pub save: Option<String>,
+    #[command(flatten)]
+    pub delivery: Delivery,
+    /// Print the job's id once it is accepted, and do not wait. See `job wait`
+    #[arg(long, requires = "cluster", conflicts_with_all = ["output", "report"])]
+    pub detach: bool,
+    /// The same id again gives the same job, not a second one. It is refused with other SQL, input or options
+    #[arg(long, value_name = "ID")]
+    pub request_id: Option<String>,
+
+    /// A local cluster's folder, or workers' addresses. Without it, a cluster is started for this query
+    #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER", help_heading = "Cluster")]
+    pub cluster: Option<String>,
+    #[command(flatten, next_help_heading = "Cluster")]
+    pub pin: Pin,
+    #[command(flatten)]
+    pub size: Size,
+    #[command(flatten)]
+    pub keys: Keys,
+    #[command(flatten)]
+    pub patience: Patience,
+    #[command(flatten)]
+    pub planning: Planning,
+    #[command(flatten)]
+    pub copies: Copies,
+
+    #[command(flatten, next_help_heading = "Planning and sizing")]
+    pub limits: Limits,
+    /// With EXPLAIN, plan as if the input were this large, with the same kind of rows
+    #[arg(long, value_name = "SIZE", help_heading = "Planning and sizing")]
+    pub input_size: Option<ByteCount>,
+
+    #[command(flatten, next_help_heading = "Overruling the planner")]
+    pub tuning: Tuning,
+}
+
+/// What happens while a job runs and after it.
+#[derive(Debug, Default, Args)]
+pub struct Delivery {
+    /// Write the result to a new or empty folder, here or in s3://, as Parquet: all of it or none
+    #[arg(long, value_name = "DIR")]
+    pub output: Option<PathBuf>,
+    /// Print the result, in this form. `run` prints a table unless given --output or --save
+    #[arg(long, value_enum)]
+    pub format: Option<Format>,
+    /// Write the job's report as JSON, on failure too
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// When it is due, shown against the time left: 06:00, 90m or 2027-01-02T06:00:00Z
+    #[arg(long, value_name = "TIME")]
+    pub deadline: Option<Deadline>,
+}
+
+#[derive(Debug, Args)]
+pub struct Tuning {
+    /// The most workers that one merge reads from
+    #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(2..))]
+    pub fan_in: Option<u32>,
+    /// How many times a record may cross the network in an exchange
+    #[arg(long, value_name = "L", value_parser = value_parser!(u32).range(1..))]
+    pub levels: Option<u32>,
+    /// Whether workers fetch and merge their input in waves before they reduce it, with one level
+    #[arg(long, value_name = "true|false")]
+    pub merge_on_reducers: Option<bool>,
+    /// Give each task less memory than its worker could
+    #[arg(long, value_name = "SIZE")]
+    pub task_memory: Option<ByteCount>,
+    /// About how much input one map task reads
+    #[arg(long, value_name = "SIZE")]
+    pub split_size: Option<ByteCount>,
+    /// Whether to compress shuffle data, which takes processor time and saves network and disk
+    #[arg(long, value_name = "true|false")]
+    pub compress: Option<bool>,
+}
+
+/// What the planner should assume of each worker's hardware. Nothing enforces these limits.
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Limits {
+    /// What a worker's disk can read, and write, in a second [default: 500MB]
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_DISK_BANDWIDTH")]
+    pub disk_bandwidth: Option<ByteCount>,
+    /// The operations that a worker's disk can do in a second [default: 50000]
+    #[arg(long, value_name = "N", env = "TIDEWATER_DISK_IOPS", value_parser = value_parser!(u64).range(1..))]
+    pub disk_iops: Option<u64>,
+    /// What a worker's link can send, and receive, in a second [default: 1250MB]
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_LINK_BANDWIDTH")]
+    pub link_bandwidth: Option<ByteCount>,
+}
+
+impl From<Limits> for Speeds {
+    fn from(limits: Limits) -> Self {
+        Self {
+            link_bytes_per_s: limits.link_bandwidth.map(|rate| rate.0),
+            disk_bytes_per_s: limits.disk_bandwidth.map(|rate| rate.0),
+            disk_operations_per_s: limits.disk_iops,
+        }
+    }
+}
+
+/// The size of a local cluster.
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Size {
+    /// Workers in a local cluster [default: one for each core, from 3 to 8]
+    ///
+    /// With neither this nor --memory, `run` starts one worker with all the cores and most of the free memory.
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MOST_WORKERS)))]
+    pub workers: Option<u32>,
+    /// The cap on each local worker's whole process [default: 64MiB]
+    #[arg(long, value_name = "SIZE", value_parser = memory_cap)]
+    pub memory: Option<ByteCount>,
+    /// The most tasks that each local worker runs at once [default: its share of this machine's cores]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=1024))]
+    pub cores: Option<u32>,
+    /// The most data that each local worker sends, and receives, in a second [default: no limit]
+    #[arg(long, value_name = "SIZE")]
+    pub network_rate: Option<ByteCount>,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Patience {
+    /// How long to look for a leader before giving up with exit code 4
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_PATIENCE", default_value = "30s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub patience: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Planning {
+    /// How long the planning of a query may take before it is refused. CSV input adds 1 s for each 10 MiB
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
+    #[arg(value_parser = humantime::parse_duration)]
+    planning_timeout: Duration,
+    /// The memory in which one query is planned [default: 512MiB in a gateway, and otherwise 8GiB]
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_PLANNING_MEMORY", value_parser = planning_memory)]
+    planning_memory: Option<ByteCount>,
+}
+
+impl Planning {
+    /// A gateway has many queries at once, from many users.
+    pub const GATEWAY_MEMORY: ByteCount = ByteCount::mib(512);
+    pub const CLIENT_MEMORY: ByteCount = ByteCount::mib(8 << 10);
+    /// The planner's threads take most of this.
+    const MIN_MEMORY: ByteCount = ByteCount::mib(128);
+
+    pub fn limits(&self, default_memory: ByteCount) -> PlannerLimits {
+        PlannerLimits {
+            timeout: self.planning_timeout,
+            memory: self.planning_memory.unwrap_or(default_memory),
+        }
+    }
+}
+
+fn planning_memory(text: &str) -> Result<ByteCount, String> {
+    match text.parse::<ByteCount>().map_err(|error| error.to_string())? {
+        memory if memory < Planning::MIN_MEMORY => {
+            Err(format!("planning needs at least {}", Planning::MIN_MEMORY))
+        }
+        memory => Ok(memory),
+    }
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Pin {
+    /// Talk only to the cluster with this id, which `cluster status` shows [default: a local cluster's own]
+    #[arg(long, value_name = "ID", env = "TIDEWATER_CLUSTER_ID", requires = "cluster")]
+    pub cluster_id: Option<ClusterId>,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub struct Copies {
+    /// How many machines keep each saved file
+    #[arg(long, value_name = "N", env = "TIDEWATER_COPIES", default_value_t = 3)]
+    #[arg(value_parser = value_parser!(u8).range(2..))]
+    pub copies: u8,
+}
+
+/// A cluster that is already running.
+#[derive(Debug, Args)]
+pub struct Target {
+    /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
+    #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
+    pub cluster: String,
+    #[command(flatten)]
+    pub pin: Pin,
+    #[command(flatten)]
+    pub keys: Keys,
+    #[command(flatten)]
+    pub patience: Patience,
+    /// Answer in JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct Folder {
+    /// The local cluster's folder
+    #[arg(long, value_name = "DIR", env = "TIDEWATER_CLUSTER")]
+    pub cluster: PathBuf,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum ClusterCommand {
+    /// Start a local cluster, one process a worker. Run again, it restarts those that are not running,
+    /// and adds workers if --workers has grown
+    #[command(after_help = examples::CLUSTER_UP)]
+    Up {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        size: Size,
+        #[command(flatten)]
+        locks: Locks,
+    },
+    /// List the workers
+    #[command(after_help = examples::CLUSTER_STATUS)]
+    Status(Target),
+    /// Stop a local cluster's processes, and keep its data
+    #[command(after_help = examples::CLUSTER_DOWN)]
+    Down(Folder),
+    /// Move a worker's copies elsewhere, let its tasks end, and take it out of the cluster
+    #[command(after_help = examples::CLUSTER_DRAIN)]
+    Drain {
+        /// Its id, as `cluster status` shows it
+        worker: WorkerId,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Take a dead worker out of the cluster for good
+    #[command(after_help = examples::CLUSTER_REMOVE)]
+    Remove {
+        /// Its id, as `cluster status` shows it
+        worker: WorkerId,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum TableCommand {
+    /// Store Parquet or CSV files as a table, replacing NAME atomically
+    #[command(after_help = examples::TABLE_PUT)]
+    Put {
+        /// The table's name
+        name: String,
+        /// A file, a folder or a glob, here or in s3://
+        path: String,
+        #[command(flatten)]
+        copies: Copies,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Write a table to a new or empty folder, here or in s3://, as Parquet: all of it or none
+    #[command(after_help = examples::TABLE_GET)]
+    Get {
+        /// The table's name
+        name: String,
+        /// A new or empty folder
+        dir: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Print a table's first rows
+    #[command(after_help = examples::TABLE_SHOW)]
+    Show {
+        /// The table's name
+        name: String,
+        /// How many rows to print
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        rows: usize,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// List the tables
+    #[command(after_help = examples::TABLE_LIST)]
+    List(Target),
+    /// Remove a table
+    #[command(after_help = examples::TABLE_DROP)]
+    Drop {
+        /// The table's name
+        name: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub enum JobCommand {
+    /// List the jobs, oldest first
+    #[command(after_help = examples::JOB_LIST)]
+    List(Target),
+    /// Show a job's report
+    #[command(after_help = examples::JOB_SHOW)]
+    Show(JobTarget),
+    /// Follow a job to its end, and exit as `run` would. Ctrl-C leaves the job running
+    #[command(after_help = examples::JOB_WAIT)]
+    Wait {
+        #[command(flatten)]
+        job: JobTarget,
+        #[command(flatten)]
+        delivery: Delivery,
+    },
+    /// Stop a job
+    #[command(after_help = examples::JOB_CANCEL)]
+    Cancel(JobTarget),
+}
+
+#[derive(Debug, Args)]
+#[group(required = true, multiple = false)]
+pub struct WhichJob {
+    /// The job's id, as `run` and `job list` print it
+    pub id: Option<JobId>,
+    /// In place of its id, the request id that `run` was given
+    #[arg(long, value_name = "REQUEST")]
+    pub request_id: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct JobTarget {
+    #[command(flatten)]
+    pub job: WhichJob,
+    #[command(flatten)]
+    pub target: Target,
+}
+
+fn named_path(text: &str) -> Result<(String, String), &'static str> {
+    let parts = text.split_once('=').filter(|(name, path)| !name.is_empty() && !path.is_empty());
+    parts
+        .map(|(name, path)| (name.into(), path.into()))
+        .ok_or("give a name and a path, as in scans=data/scans")
+}
+
+fn memory_cap(text: &str) -> Result<ByteCount, String> {
+    let cap = text.parse()?;
+    MemoryPlan::check_cap(cap).map(|()| cap).map_err(|failure| failure.message)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn the_definitions_are_consistent() {
+        super::Command::command().debug_assert();
+    }
+}

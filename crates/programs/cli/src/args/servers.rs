@@ -1,0 +1,100 @@
+//! The options of the two commands that keep running: the gateway and a worker.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, value_parser};
+use tidewater_types::ByteCount;
+
+use super::logging::Logging;
+use super::security::Door;
+use super::{Patience, Pin, Planning, memory_cap, named_path};
+
+#[derive(Debug, Args)]
+pub struct Serve {
+    /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
+    #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
+    pub cluster: String,
+    #[command(flatten)]
+    pub pin: Pin,
+    /// The address for Arrow Flight SQL
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_FLIGHT", default_value = "127.0.0.1:7441")]
+    pub flight: SocketAddr,
+    /// The address for the web page and /metrics
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_HTTP", default_value = "127.0.0.1:7442")]
+    pub http: SocketAddr,
+    /// A file with the secret that clients give as a bearer token, or as a password
+    /// [default: `token` among the credentials]
+    #[arg(long, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
+    pub token_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub door: Door,
+    /// Also offer a Parquet or CSV file, a folder of them or a glob, in s3:// or where every worker can read it
+    #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
+    pub tables: Vec<(String, String)>,
+    /// The most Flight SQL queries to serve at once. Any more wait for 10 s, and are then refused
+    #[arg(long, value_name = "N", env = "TIDEWATER_MAX_QUERIES", default_value_t = 32)]
+    #[arg(value_parser = value_parser!(u16).range(1..=256))]
+    pub max_queries: u16,
+    #[command(flatten)]
+    pub planning: Planning,
+    #[command(flatten)]
+    pub patience: Patience,
+    #[command(flatten)]
+    pub logging: Logging,
+}
+
+#[derive(Debug, Args)]
+pub struct Node {
+    /// The worker's own folder, for its log, its copies of tables and its runs
+    #[arg(long, value_name = "DIR", env = "TIDEWATER_DATA")]
+    pub data: PathBuf,
+    /// A folder in tmpfs that outlives the process. With it, a restart needs only a majority of the workers
+    #[arg(long, value_name = "DIR", env = "TIDEWATER_RUNTIME_DIR", default_value = tidewater_worker::DEFAULT_RUNTIME_DIR)]
+    pub runtime_dir: PathBuf,
+    /// The address to listen on
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_LISTEN", default_value = "127.0.0.1:7440")]
+    pub listen: SocketAddr,
+    /// The host:port at which others reach this worker [default: that of --listen]
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_ADVERTISE")]
+    pub advertise: Option<String>,
+    /// The addresses of the cluster's founders. With none, this worker founds a cluster alone
+    #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
+    pub peers: Vec<String>,
+    #[command(flatten)]
+    pub door: Door,
+    /// The cap on the whole process
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = memory_cap)]
+    pub memory: ByteCount,
+    /// The most tasks to run at once [default: one for each core]
+    #[arg(long, value_name = "N", env = "TIDEWATER_CORES", value_parser = value_parser!(u32).range(1..))]
+    pub cores: Option<u32>,
+    /// Its machine or rack. Two copies of a file never share one [default: the host's name]
+    #[arg(long, env = "TIDEWATER_LABEL")]
+    pub label: Option<String>,
+    /// The most data to send, and to receive, in a second
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_NETWORK_RATE")]
+    pub network_rate: Option<ByteCount>,
+    #[command(flatten)]
+    pub limits: super::Limits,
+    /// After SIGTERM, how long to go on serving the jobs that need this worker. Their work here is then redone
+    #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub grace: Duration,
+    /// Vote at once after a restart, without first checking that the disk is not an old copy.
+    /// Only for when too few workers are left to check: with an old disk, it can lose saved tables
+    #[arg(long)]
+    pub trust_disk: bool,
+    /// Answer GET /healthz and /readyz at this address, over plain HTTP. They tell nothing of the data
+    #[arg(long, value_name = "ADDR", env = "TIDEWATER_HEALTH")]
+    pub health: Option<SocketAddr>,
+    #[command(flatten)]
+    pub logging: Logging,
+    /// In a local cluster, the file to keep locked while running
+    #[arg(long, hide = true)]
+    pub hold: Option<PathBuf>,
+    /// In a local cluster, the process not to outlive
+    #[arg(long, hide = true)]
+    pub die_with: Option<i32>,
+}

@@ -1,0 +1,123 @@
+//! Settings from a file, under those from flags and the environment.
+//!
+//! A *setting* is a flag that has an environment variable. Its key in the file is the flag's name, so the
+//! command line's definition is the only list of them. A section is named after a command. Its keys, like
+//! those before any section, apply to every command under it that has such a flag.
+//!
+//! What the file adds is put on the command line, where it is checked like anything else.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs;
+use std::path::PathBuf;
+
+use clap::parser::ValueSource;
+use clap::{Arg, ArgAction, ArgMatches, CommandFactory, Parser, value_parser};
+use tidewater_types::Failure;
+use toml::{Table, Value};
+
+use crate::args::Command;
+use crate::error::unusable;
+
+const CONFIG: &str = "config";
+pub const VARIABLE: &str = "TIDEWATER_CONFIG";
+
+pub fn flag() -> Arg {
+    let help = "A TOML file of settings: any flag that has a variable, by its name. Flags and variables win";
+    let flag = Arg::new(CONFIG).long(CONFIG).env(VARIABLE).value_name("FILE").help(help);
+    flag.global(true).display_order(998).value_parser(value_parser!(PathBuf))
+}
+
+/// Ends the process if the command line is wrong, or asks for help.
+pub fn parse() -> Result<Command, Failure> {
+    let mut words: Vec<OsString> = std::env::args_os().collect();
+    let given = Command::command().ignore_errors(true).try_get_matches_from(&words).unwrap_or_default();
+    let Ok(Some(path)) = given.try_get_one::<PathBuf>(CONFIG) else { return Ok(Command::parse_from(words)) };
+    let text = fs::read_to_string(path).map_err(unusable(path))?;
+    let added =
+        flags_from(&text, &given).map_err(|why| Failure::invalid(format!("{}: {why}", path.display())))?;
+    let end = words.iter().position(|word| word == "--").unwrap_or(words.len());
+    words.splice(end..end, added.into_iter().map(OsString::from));
+    Ok(Command::parse_from(words))
+}
+
+/// The flags that a file adds to what was given.
+fn flags_from(text: &str, mut given: &ArgMatches) -> Result<Vec<String>, String> {
+    let file: Table = text.parse().map_err(|error: toml::de::Error| error.to_string())?;
+    let root = Command::command();
+    check(&file, &root)?;
+    let (mut command, mut sections) = (&root, vec![Some(&file)]);
+    while let Some((name, inner)) = given.subcommand() {
+        (command, given) = (command.find_subcommand(name).expect("it was just matched"), inner);
+        sections.push(sections[sections.len() - 1].and_then(|section| section.get(name)?.as_table()));
+    }
+    // Inner sections come later, and win.
+    let values: BTreeMap<_, _> =
+        sections.into_iter().flatten().flatten().filter(|(_, it)| !it.is_table()).collect();
+    let mut flags = Vec::new();
+    for (key, value) in values {
+        let is_unset = |arg: &&Arg| {
+            matches!(given.value_source(arg.get_id().as_str()), None | Some(ValueSource::DefaultValue))
+        };
+        if let Some(arg) = setting(command, key).filter(is_unset) {
+            flags.extend(as_flags(key, arg, value)?);
+        }
+    }
+    Ok(flags)
+}
+
+/// Looks at the whole file, so that a mistake shows whichever command reads it first.
+fn check(section: &Table, command: &clap::Command) -> Result<(), String> {
+    let known = settings_under(command);
+    for (key, value) in section {
+        match (value.as_table(), command.find_subcommand(key), known.get(key.as_str())) {
+            (Some(inner), Some(command), _) => check(inner, command)?,
+            (Some(_), None, _) => {
+                return Err(format!("[{key}] is not a command of `{}`", command.get_name()));
+            }
+            (None, _, Some(arg)) => drop(as_flags(key, arg, value)?),
+            (None, _, None) => {
+                let (name, known) = (command.get_name(), known.into_keys().collect::<Vec<_>>().join(", "));
+                return Err(format!("`{key}` is not a setting of `{name}`, which has: {known}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn settings(command: &clap::Command) -> impl Iterator<Item = (&str, &Arg)> {
+    let settable = command.get_arguments().filter(|arg| arg.get_env().is_some() && arg.get_id() != CONFIG);
+    settable.filter_map(|arg| Some((arg.get_long()?, arg)))
+}
+
+fn setting<'a>(command: &'a clap::Command, key: &str) -> Option<&'a Arg> {
+    settings(command).find_map(|(name, arg)| (name == key).then_some(arg))
+}
+
+fn settings_under(command: &clap::Command) -> BTreeMap<&str, &Arg> {
+    command.get_subcommands().flat_map(settings_under).chain(settings(command)).collect()
+}
+
+/// A list repeats a flag that may be repeated, and is otherwise joined by commas.
+fn as_flags(key: &str, arg: &Arg, value: &Value) -> Result<Vec<String>, String> {
+    let text = |value: &Value| match value {
+        Value::String(text) => Ok(text.clone()),
+        Value::Integer(number) => Ok(number.to_string()),
+        other => Err(format!("`{key}` takes text or a whole number, and not a {}", other.type_str())),
+    };
+    let texts = match (arg.get_action(), value) {
+        (ArgAction::SetTrue, &Value::Boolean(is_on)) => {
+            return Ok(is_on.then(|| format!("--{key}")).into_iter().collect());
+        }
+        (ArgAction::SetTrue, _) => return Err(format!("`{key}` takes true or false")),
+        (ArgAction::Append, Value::Array(list)) => list.iter().map(text).collect::<Result<_, _>>()?,
+        (_, Value::Array(list)) => vec![list.iter().map(text).collect::<Result<Vec<_>, _>>()?.join(",")],
+        (_, value) => vec![text(value)?],
+    };
+    let flags: Vec<_> = texts.iter().map(|text| format!("--{key}={text}")).collect();
+    let alone = arg.clone().env(None).required(false);
+    match clap::Command::new("").no_binary_name(true).arg(alone).try_get_matches_from(&flags) {
+        Ok(_) => Ok(flags),
+        Err(error) => Err(error.to_string().lines().next().unwrap_or_default().replace("error: ", "")),
+    }
+}

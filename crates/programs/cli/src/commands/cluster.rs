@@ -1,0 +1,267 @@
+//! `tidewater cluster`.
+
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use serde::Serialize;
+use tidewater_client::{Cluster, WorkerState, WorkerStatus};
+use tidewater_rpc::ClusterId;
+use tidewater_types::{ByteCount, QuorumRisk, Resource, Speeds, WorkerId};
+
+use super::{Place, connect, warn_of_quorum_risk};
+use crate::args::security::Locks;
+use crate::args::{ClusterCommand, Size, Target};
+use crate::error::Result;
+use crate::local::{LocalCluster, Slot};
+use crate::terminal::report::percent;
+use crate::terminal::{count, duration, note, print, print_json, table};
+
+const SHARED_MACHINE: &str =
+    "Its copies share one machine: they outlive a worker, but not this machine's disk.";
+
+pub async fn execute(command: ClusterCommand) -> Result<()> {
+    match command {
+        ClusterCommand::Up { folder, size, locks } => up(&folder.cluster, size, &locks).await?,
+        ClusterCommand::Status(target) => status(&target).await?,
+        ClusterCommand::Down(folder) => {
+            let stopped = count(LocalCluster::open(&folder.cluster)?.down()? as u64, "worker");
+            note(format!("Stopped {stopped}. The data stays in {}.", folder.cluster.display()));
+        }
+        ClusterCommand::Drain { worker, target } => {
+            connect(&target)?.drain(worker).await?;
+            note(format!("Draining {worker}. It leaves `cluster status` once its copies have moved."));
+        }
+        ClusterCommand::Remove { worker, target } => remove(worker, &target).await?,
+    }
+    Ok(())
+}
+
+async fn up(folder: &Path, size: Size, locks: &Locks) -> Result<()> {
+    let began = Instant::now();
+    let started = LocalCluster::up(folder, size, locks, false).await?;
+    note(format!(
+        "The cluster in {} is up: {} of {}, of which {} started now, in {}.\n{SHARED_MACHINE}",
+        folder.display(),
+        count(started.cluster.filled_slots().len() as u64, "worker"),
+        started.cluster.memory(),
+        indicatif::HumanCount(started.workers.len() as u64),
+        duration(began.elapsed().as_secs_f64())
+    ));
+    warn_of_quorum_risk(started.quorum_risk);
+    if !started.frozen.is_empty() {
+        note(format!("Frozen by a signal, and left as they are: {}.", started.frozen.join(", ")));
+    }
+    Ok(())
+}
+
+async fn remove(worker: WorkerId, target: &Target) -> Result<()> {
+    let place = Place::of(&target.cluster)?;
+    let client = place.connect(target.pin, &target.keys, target.patience)?;
+    let leaving = client.cluster().await?.workers.into_iter().find(|known| known.member.id == worker);
+    client.remove(worker).await?;
+    if let (Place::Local(local), Some(left)) = (place, leaving) {
+        local.vacate(&left.member.address)?;
+    }
+    note(format!("Removed {worker}."));
+    Ok(())
+}
+
+#[derive(Serialize)]
+struct Status {
+    /// None when no worker has ever founded the cluster.
+    cluster_id: Option<String>,
+    /// None when there is no leader.
+    term: Option<u64>,
+    copies_share_a_machine: bool,
+    warnings: Vec<String>,
+    workers: Vec<Worker>,
+}
+
+#[derive(Serialize)]
+struct Worker {
+    /// Empty while no leader knows the worker.
+    id: String,
+    state: WorkerState,
+    leader: bool,
+    address: String,
+    #[serde(flatten)]
+    facts: Option<Facts>,
+    #[serde(flatten)]
+    process: Option<Process>,
+}
+
+/// What the leader knows.
+#[derive(Serialize)]
+struct Facts {
+    draining: bool,
+    /// None unless it has been found slow.
+    slow: Option<Slow>,
+    /// None unless a job has done without it lately, although it is alive.
+    excluded: Option<Excluded>,
+    /// None unless it is down.
+    down_for_s: Option<u64>,
+    label: String,
+    cores: u32,
+    memory_bytes: ByteCount,
+    peak_rss_bytes: ByteCount,
+    free_disk_bytes: ByteCount,
+    speeds: Speeds,
+}
+
+#[derive(Serialize)]
+struct Slow {
+    resource: Resource,
+    /// The resource's rate as a share of that of the other workers.
+    relative_rate: f64,
+}
+
+#[derive(Serialize)]
+struct Excluded {
+    job: String,
+    reason: String,
+    /// Zero while the job is running.
+    ended_s_ago: u64,
+}
+
+/// What this machine knows of a local worker.
+#[derive(Serialize)]
+struct Process {
+    pid: Option<i32>,
+    data_dir: PathBuf,
+}
+
+/// With no leader to ask, a local cluster's processes are still listed.
+async fn status(target: &Target) -> Result<()> {
+    let place = Place::of(&target.cluster)?;
+    let (answer, cluster_id) = match &place {
+        Place::Local(local) if local.is_stopped() => (Ok(None), local.id()),
+        _ => {
+            let client = place.connect(target.pin, &target.keys, target.patience)?;
+            (client.cluster().await.map(Some), client.cluster_id())
+        }
+    };
+    let slots = match (&place, &answer) {
+        (_, Err(tidewater_client::Error::Failed(failure))) => return Err(failure.clone().into()),
+        (Place::Local(local), _) => local.slots(),
+        (_, Err(error)) => return Err(error.clone().into()),
+        (_, Ok(_)) => Vec::new(),
+    };
+    let status = Status::new(cluster_id, answer.as_ref().ok().and_then(Option::as_ref), slots);
+    if target.json { print_json(&status) } else { status.print() }?;
+    Ok(answer.map(drop)?)
+}
+
+impl Status {
+    fn new(id: Option<ClusterId>, cluster: Option<&Cluster>, slots: Vec<Slot>) -> Self {
+        let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| Worker {
+            id: worker.member.id.to_string(),
+            state: worker.state,
+            leader: cluster.is_some_and(|cluster| cluster.leader == worker.member.id),
+            address: worker.member.address.clone(),
+            facts: Some(Facts {
+                draining: worker.draining,
+                slow: worker
+                    .slowness
+                    .map(|it| Slow { resource: it.measure.resource(), relative_rate: it.relative_rate() }),
+                excluded: worker.exclusion.as_ref().map(|it| Excluded {
+                    job: it.job.to_string(),
+                    reason: it.reason.clone(),
+                    ended_s_ago: it.ago.as_secs(),
+                }),
+                down_for_s: worker.down_for.map(|time| time.as_secs()),
+                label: worker.member.label.clone(),
+                cores: worker.member.cores,
+                memory_bytes: worker.member.memory,
+                peak_rss_bytes: worker.peak_rss,
+                free_disk_bytes: worker.free_disk,
+                speeds: worker.speeds,
+            }),
+            process: None,
+        });
+        let (term, workers) = (cluster.map(|cluster| cluster.term), known.collect());
+        let mut warnings: Vec<_> =
+            cluster.and_then(Cluster::quorum_risk).iter().map(QuorumRisk::to_string).collect();
+        for worker in cluster.iter().flat_map(|cluster| &cluster.workers) {
+            warnings.extend(slowness_warning(worker).into_iter().chain(exclusion_warning(worker)));
+        }
+        let mut status = Self {
+            cluster_id: id.map(|id| id.to_string()),
+            term,
+            copies_share_a_machine: !slots.is_empty(),
+            warnings,
+            workers,
+        };
+        slots.into_iter().for_each(|slot| status.add(slot));
+        status
+    }
+
+    fn add(&mut self, slot: Slot) {
+        let pid = slot.pid().map(|pid| pid.as_raw_pid());
+        let at = match self.workers.iter().rposition(|worker| worker.address == slot.address) {
+            Some(at) => at,
+            // It was drained or removed.
+            None if pid.is_none() && self.term.is_some() => return,
+            None => {
+                let (id, state, address) = (String::new(), WorkerState::Joining, slot.address);
+                self.workers.push(Worker { id, state, leader: false, address, facts: None, process: None });
+                self.workers.len() - 1
+            }
+        };
+        self.workers[at].process = Some(Process { pid, data_dir: slot.data });
+        if pid.is_none() {
+            self.workers[at].state = WorkerState::Down;
+        }
+    }
+
+    fn print(&self) -> std::io::Result<()> {
+        let rows = self.workers.iter().map(|worker| {
+            let state = match worker.state {
+                WorkerState::Down => "down",
+                _ if worker.facts.as_ref().is_some_and(|facts| facts.draining) => "draining",
+                _ if worker.facts.as_ref().is_some_and(|facts| facts.excluded.is_some()) => "excluded",
+                _ if worker.leader => "leader",
+                _ if worker.facts.as_ref().is_some_and(|facts| facts.slow.is_some()) => "slow",
+                WorkerState::Up => "up",
+                WorkerState::Joining => "joining",
+            };
+            let fact = |text: fn(&Facts) -> String| worker.facts.as_ref().map(text).unwrap_or_default();
+            vec![
+                worker.id.clone(),
+                state.into(),
+                worker.address.clone(),
+                fact(|facts| facts.label.clone()),
+                fact(|facts| facts.cores.to_string()),
+                fact(|facts| format!("{} of {}", facts.peak_rss_bytes, facts.memory_bytes)),
+                fact(|facts| facts.free_disk_bytes.to_string()),
+            ]
+        });
+        print(table(&["worker", "state", "address", "label", ">cores", ">peak memory", ">free disk"], rows))?;
+        if let Some(id) = &self.cluster_id {
+            note(format!("The cluster's id is {id}."));
+        }
+        if self.copies_share_a_machine {
+            note(format!("This is a local cluster. {SHARED_MACHINE}"));
+        }
+        self.warnings.iter().for_each(|warning| note(format!("warning: {warning}.")));
+        Ok(())
+    }
+}
+
+fn slowness_warning(worker: &WorkerStatus) -> Option<String> {
+    let slowness = worker.slowness?;
+    Some(format!(
+        "{} has a slow {}, with {} of the other workers' rate, and gets no tasks until it recovers",
+        worker.member.id,
+        slowness.measure.resource(),
+        percent(slowness.relative_rate())
+    ))
+}
+
+fn exclusion_warning(worker: &WorkerStatus) -> Option<String> {
+    let exclusion = worker.exclusion.as_ref()?;
+    let when = match exclusion.ago.as_secs() {
+        0 => "does without it".into(),
+        seconds => format!("did without it until {} ago", duration(seconds as f64)),
+    };
+    Some(format!("{} is alive, but job {} {when}: {}", worker.member.id, exclusion.job, exclusion.reason))
+}

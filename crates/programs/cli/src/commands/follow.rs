@@ -1,0 +1,204 @@
+//! Following one job to its end, and handing over what it made: the part that `run`, `job wait` and
+//! `demo` share.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use tidewater_client::{Client, Fingerprint, Output, Readable};
+use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
+use tokio::time::timeout;
+
+use super::{export, print_rows, warn_of_quorum_risk};
+use crate::args::Delivery;
+use crate::args::deadline::Deadline;
+use crate::error::{Error, Result, unusable};
+use crate::terminal::note;
+use crate::terminal::progress::{Progress, margin};
+use crate::terminal::rows::Format;
+
+/// Reports come five times a second, so this much silence deserves a word.
+const QUIET: Duration = Duration::from_secs(2);
+
+pub struct Follower {
+    id: JobId,
+    delivery: Delivery,
+    output: Option<Output>,
+    /// The latest that was heard.
+    report: JobReport,
+    /// The job saves a table, and the cluster has yet to confirm that this would outlast a machine.
+    has_unconfirmed_save: bool,
+}
+
+impl Follower {
+    /// Refuses, before anything runs, a place that the result or the report could not be put in.
+    pub async fn new(id: JobId, delivery: Delivery) -> Result<Self> {
+        let report = JobReport { id: id.to_string(), ..JobReport::default() };
+        let mut follower = Self { id, delivery, output: None, report, has_unconfirmed_save: false };
+        // This also replaces an earlier job's report, which must not pass for this one's.
+        follower.write_report()?;
+        if let Some(given) = &follower.delivery.output {
+            match Output::check(given, format!("job {id}")).await {
+                Ok(output) => follower.output = Some(output),
+                Err(error) => return Err(follower.note_failure(error.into())),
+            }
+        }
+        Ok(follower)
+    }
+
+    pub fn report(&self) -> &JobReport {
+        &self.report
+    }
+
+    pub fn format(&self) -> Option<Format> {
+        self.delivery.format
+    }
+
+    pub fn deadline(&self) -> Option<Deadline> {
+        self.delivery.deadline
+    }
+
+    /// See [`Output::bind_to_request`].
+    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
+        Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
+    }
+
+    /// Says that the job saves a table, which [`Self::deliver`] must then have confirmed.
+    pub fn expect_save(&mut self) {
+        self.has_unconfirmed_save = true;
+    }
+
+    pub fn print_unless_exported(&mut self, format: Format) {
+        if self.output.is_none() {
+            self.delivery.format.get_or_insert(format);
+        }
+    }
+
+    /// Shows an accepted job's progress until it ends. A job that failed is an error.
+    pub async fn watch(&mut self, client: &Client) -> Result<()> {
+        let mut progress = Progress::new(self.delivery.deadline);
+        while !self.report.state.has_ended() {
+            let mut next = std::pin::pin!(client.watch(self.id));
+            let heard = match timeout(QUIET, &mut next).await {
+                Ok(report) => report?,
+                Err(_) => {
+                    progress.say("The leader is not answering. Looking for the next one.");
+                    next.await?
+                }
+            };
+            let heard = heard.ok_or_else(|| Error::Unknown("the cluster has forgotten the job".into()))?;
+            // A new leader does not count the work that was lost with the last.
+            self.report = JobReport { progress: heard.progress.max(self.report.progress), ..heard };
+            progress.show(&self.report);
+        }
+        if let (Some(deadline), JobState::Succeeded) = (self.delivery.deadline, self.report.state) {
+            progress.say(&format!("Against the deadline: {}.", margin(deadline.seconds_away())));
+        }
+        self.verdict()
+    }
+
+    /// Succeeds only if the job did, because it was too late to stop it.
+    pub async fn cancel(&mut self, client: &Client) -> Result<()> {
+        self.report = client.cancel(self.id).await?;
+        self.verdict()
+    }
+
+    fn verdict(&self) -> Result<()> {
+        match (&self.report.error, self.report.state) {
+            (None, JobState::Succeeded) => Ok(()),
+            (error, _) => {
+                let cause = error.clone().unwrap_or_else(|| Failure::internal("no cause was given"));
+                Err(Failure::new(cause.kind, format!("job {} failed: {cause}", self.id)).into())
+            }
+        }
+    }
+
+    /// Confirms, exports and prints the result of a job that has succeeded, as far as each was asked for.
+    pub async fn deliver(&mut self, client: &Client) -> Result<()> {
+        if self.has_unconfirmed_save {
+            warn_of_quorum_risk(client.confirm_save().await?);
+            self.has_unconfirmed_save = false;
+        }
+        let output = self.output.as_ref().filter(|output| !output.is_whole());
+        if output.is_some() || self.delivery.format.is_some() {
+            let snapshot = client.open(Readable::Result(self.id)).await?;
+            if let Some(output) = output {
+                export(&snapshot, output).await?;
+            }
+            if let Some(format) = self.delivery.format {
+                print_rows(&snapshot, format, usize::MAX).await?;
+            }
+            snapshot.close().await;
+        }
+        Ok(())
+    }
+
+    /// Writes the report, whatever the outcome.
+    pub fn conclude(mut self, outcome: Result<()>) -> Result<()> {
+        match outcome {
+            Ok(()) => self.write_report(),
+            Err(error) => Err(self.note_failure(error)),
+        }
+    }
+
+    fn note_failure(&mut self, error: Error) -> Error {
+        let id = self.id;
+        let error = match error {
+            Error::Unknown(cause)
+                if self.report.state == JobState::Succeeded && self.has_unconfirmed_save =>
+            {
+                Error::Unknown(format!(
+                    "job {id} succeeded and {cause}.\n`tidewater job wait {id}` confirms it."
+                ))
+            }
+            Error::Unknown(cause) if self.report.state == JobState::Succeeded => {
+                Error::Unknown(format!("job {id} succeeded, but its result was not fetched: {cause}"))
+            }
+            Error::Unknown(cause) => Error::Unknown(format!(
+                "{cause}.\nThe outcome of job {id} is unknown. Later, `tidewater job show {id}` will tell it."
+            )),
+            Error::Failed(cause) if self.report.state == JobState::Succeeded => {
+                let message = format!("job {id} succeeded, but its result was not fetched: {cause}");
+                Failure::new(FailureKind::Faults, message).into()
+            }
+            // The cluster never took the job, so it has no report of its own.
+            Error::Failed(cause) if self.report.state == JobState::Queued => {
+                (self.report.state, self.report.error) = (JobState::Failed, Some(cause.clone()));
+                cause.into()
+            }
+            other => other,
+        };
+        if let Err(unwritten) = self.write_report() {
+            note(format!("warning: {unwritten}"));
+        }
+        error
+    }
+
+    fn write_report(&self) -> Result<()> {
+        let write = |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.report)? + "\n"));
+        Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(unusable(path)))?)
+    }
+}
+
+/// Truncating a file first would wait for the file system's journal, just when workers on the same disk
+/// are deleting the job's runs, and so come between the commit and the exit.
+fn overwrite(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(text.as_bytes())?;
+    if file.metadata()?.len() > text.len() as u64 { file.set_len(text.len() as u64) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_left_of_a_longer_report() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["a long report", "short", "a longer report still"] {
+            overwrite(file.path(), text).unwrap();
+            assert_eq!(std::fs::read_to_string(file.path()).unwrap(), text);
+        }
+    }
+}

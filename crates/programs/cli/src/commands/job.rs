@@ -1,0 +1,95 @@
+//! `tidewater job`.
+
+use serde_json::json;
+use tidewater_client::{JobName, JobSummary};
+use tidewater_types::{JobId, JobReport};
+
+use super::connect;
+use super::follow::Follower;
+use crate::args::{Delivery, JobCommand, JobTarget, WhichJob};
+use crate::error::{Error, Result};
+use crate::interrupt::Interrupts;
+use crate::terminal::grid::Grid;
+use crate::terminal::report::{describe, state_name, summary};
+use crate::terminal::{duration, note, print, print_json, screen_width};
+
+/// The least and the most of a job's SQL that a list shows.
+const SQL_WIDTHS: [usize; 2] = [16, 80];
+
+pub async fn execute(command: JobCommand) -> Result<()> {
+    match command {
+        JobCommand::List(target) => list(&connect(&target)?.jobs().await?, target.json),
+        JobCommand::Show(JobTarget { job, target }) => {
+            let report = connect(&target)?.job(id_of(job)).await?;
+            Ok(if target.json { print_json(&report) } else { print(describe(&report)) }?)
+        }
+        JobCommand::Wait { job, delivery } => wait(job, delivery).await,
+        JobCommand::Cancel(JobTarget { job, target }) => {
+            let id = id_of(job);
+            let report = connect(&target)?.cancel(id).await?;
+            note(match &report.error {
+                Some(error) => format!("Job {id} has ended: {error}."),
+                None => format!("Job {id} had already succeeded."),
+            });
+            print_if(target.json, &report)
+        }
+    }
+}
+
+async fn wait(JobTarget { job, target }: JobTarget, delivery: Delivery) -> Result<()> {
+    let (id, interrupts) = (id_of(job), Interrupts::listen()?);
+    let mut follower = interrupts.guard(Follower::new(id, delivery)).await?;
+    let following = async {
+        let client = connect(&target)?;
+        // An id that was never accepted is a bad argument, and no unknown outcome.
+        client.job(id).await?;
+        // A job that is too old to be listed may have saved a table too.
+        let listed = client.glance_at_jobs().await?.into_iter().find(|job| job.id == id);
+        if listed.is_none_or(|job| job.table.is_some()) {
+            follower.expect_save();
+        }
+        follower.watch(&client).await?;
+        follower.deliver(&client).await.map(|()| note(summary(follower.report())))
+    };
+    let outcome = tokio::select! {
+        outcome = following => outcome,
+        () = interrupts.reach(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
+    };
+    if follower.report().state.has_ended() {
+        print_if(target.json, follower.report())?;
+    }
+    follower.conclude(outcome)
+}
+
+fn id_of(WhichJob { id, request_id }: WhichJob) -> JobId {
+    id.unwrap_or_else(|| JobName::new(request_id.as_deref()).id)
+}
+
+fn print_if(as_json: bool, report: &JobReport) -> Result<()> {
+    Ok(if as_json { print_json(report) } else { Ok(()) }?)
+}
+
+fn list(jobs: &[JobSummary], as_json: bool) -> Result<()> {
+    if as_json {
+        let entry = |JobSummary { id, state, progress, seconds, sql, table, label }: &JobSummary| {
+            json!({
+                "id": id.to_string(), "state": state, "progress": progress, "seconds": seconds,
+                "sql": sql, "table": table, "label": label,
+            })
+        };
+        return Ok(print_json(&jobs.iter().map(entry).collect::<Vec<_>>())?);
+    }
+    let rows = jobs.iter().map(|job| {
+        let progress = format!("{:.0}%", job.progress * 100.0);
+        vec![job.id.to_string(), state_name(job.state).into(), progress, duration(job.seconds), String::new()]
+    });
+    let mut grid = Grid::new(&["job", "state", ">progress", ">time", "sql"], rows);
+    let room =
+        (screen_width().saturating_sub(grid.width()) + "sql".len()).clamp(SQL_WIDTHS[0], SQL_WIDTHS[1]);
+    for (row, job) in grid.rows.iter_mut().zip(jobs) {
+        let words =
+            job.sql.split(|c: char| c.is_whitespace() || c.is_control()).filter(|word| !word.is_empty());
+        row[4] = console::truncate_str(&words.collect::<Vec<_>>().join(" "), room, "…").into();
+    }
+    Ok(print(grid.draw(screen_width()))?)
+}

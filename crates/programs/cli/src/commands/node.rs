@@ -1,0 +1,41 @@
+//! `tidewater node`: one worker.
+
+use tidewater_rpc::credentials::NODE_FILE;
+use tidewater_types::{Failure, FailureKind};
+use tidewater_worker::Config;
+
+use crate::args::Node;
+use crate::args::security::is_loopback;
+use crate::error::{Result, unusable};
+use crate::local;
+
+/// Starts no thread before the worker does, which must first set up the allocator.
+pub fn serve(node: Node) -> Result<()> {
+    if let Some(parent) = node.die_with {
+        local::die_with(parent)?;
+    }
+    let _held = node.hold.map(|lock| local::hold(&lock).map_err(unusable(&lock))).transpose()?;
+    node.logging.start();
+    let credentials = node.door.locks.keys.of_worker()?;
+    if credentials.is_none() {
+        node.door.check_plain(node.listen, NODE_FILE)?;
+    }
+    let config = Config {
+        credentials,
+        allowed: node.door.locks.allowed(is_loopback(node.listen))?,
+        data: node.data,
+        runtime_dir: node.runtime_dir,
+        listen: node.listen,
+        health: node.health,
+        advertise: node.advertise,
+        peers: node.peers,
+        memory: node.memory,
+        cores: node.cores.unwrap_or(local::usable_cores() as u32),
+        label: node.label,
+        network_rate: node.network_rate,
+        speeds: node.limits.into(),
+        trust_disk: node.trust_disk,
+        grace: node.grace,
+    };
+    tidewater_worker::run(config).map_err(|error| Failure::new(FailureKind::Faults, error.to_string()).into())
+}

@@ -1,0 +1,237 @@
+//! `tidewater run`: check, plan, submit, follow, fetch.
+
+use tidewater_client::{
+    Client, Estimate, Explain, InputState, JobName, Options, Overrides, Planner, Prepared, Query,
+    check_table_names,
+};
+use tidewater_types::{Destination, Failure, FailureKind, Speeds};
+
+use super::follow::Follower;
+use super::{Place, warn_of_a_lone_copy};
+use crate::args::{Run, Tuning};
+use crate::error::{Error, Result, unusable};
+use crate::interrupt::Interrupts;
+use crate::local::{Temporary, imagined_members, size_for_one_query};
+use crate::terminal::progress::while_doing;
+use crate::terminal::report::{describe, summary};
+use crate::terminal::rows::Format;
+use crate::terminal::{count, note, print, screen_width, wrap};
+
+const PLANNING: &str = "Planning";
+
+pub async fn run(mut args: Run) -> Result<()> {
+    let interrupts = Interrupts::listen()?;
+    let name = JobName::new(args.request_id.as_deref());
+    let follower = interrupts.guard(Follower::new(name.id, std::mem::take(&mut args.delivery))).await?;
+    let mut running = Running { args, name, follower, temporary: None, is_retry: false };
+    let outcome = running.run(&interrupts).await;
+    running.follower.conclude(outcome)
+}
+
+struct Running {
+    args: Run,
+    name: JobName,
+    follower: Follower,
+    temporary: Option<Temporary>,
+    /// Whether the cluster had accepted this request before.
+    is_retry: bool,
+}
+
+impl Running {
+    async fn run(&mut self, interrupts: &Interrupts) -> Result<()> {
+        let Some((client, prepared)) = interrupts.guard(self.prepare()).await? else { return Ok(()) };
+        let (request_id, due) = (self.args.request_id.clone(), self.follower.deadline().map(Into::into));
+        let prepared = prepared.map(|prepared| prepared.labelled(request_id, due));
+        let explained = prepared.as_ref().filter(|prepared| prepared.explain != Explain::No);
+        let analyzing = explained.is_some();
+        if let Some(prepared) = explained {
+            self.explain(prepared.explanation(), prepared.estimate(), prepared.explain)?;
+            if prepared.explain == Explain::Plan {
+                return Ok(());
+            }
+        }
+        if self.is_retry {
+            note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
+        }
+        if self.args.detach {
+            unless_abandoned(submit(&client, self.name, prepared), interrupts).await?;
+            return Ok(print(self.name.id)?);
+        }
+        if !analyzing && self.args.save.is_none() {
+            self.follower.print_unless_exported(Format::Table);
+        }
+        if self.args.save.is_some() {
+            self.follower.expect_save();
+        }
+        see_through(&client, self.name, prepared, &mut self.follower, interrupts).await?;
+        if analyzing {
+            print(format!("\n{}", describe(self.follower.report())))?;
+        } else {
+            note(summary(self.follower.report()));
+        }
+        match &self.args.save {
+            Some(table) => {
+                let copies = self.follower.report().output.copies;
+                let made = count(copies.into(), "copy");
+                note(match self.is_retry {
+                    true => format!("That job saved {table}, in {made}. This run did not save it again."),
+                    false => format!("Saved as {table}, in {made}."),
+                });
+                warn_of_a_lone_copy(copies as usize);
+            }
+            // The result of a request id stays for a while, for whoever tries again.
+            None if self.name.repeatable => {}
+            None => client.release(self.name.id).await,
+        }
+        Ok(())
+    }
+
+    /// Gives no plan if the job exists already and cannot be planned again, and nothing at all if an
+    /// EXPLAIN has been answered without a cluster.
+    async fn prepare(&mut self) -> Result<Option<(Client, Option<Prepared>)>> {
+        check_table_names(&self.args.tables)?;
+        let sql = match &self.args.file {
+            Some(path) => std::fs::read_to_string(path).map_err(unusable(path))?,
+            None => self.args.sql.clone().unwrap_or_default(),
+        };
+        let checking = Query::check(sql.clone(), self.args.tables.clone(), self.planner());
+        let query = while_doing("Looking at the input", checking).await;
+        let Some(cluster) = &self.args.cluster else { return self.prepare_alone(query?).await };
+        // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
+        let query = if self.name.repeatable { query } else { Ok(query?) };
+        let client = Place::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.patience)?;
+        match while_doing(PLANNING, async { client.prepare(query?, self.options()).await }).await {
+            Ok(prepared) => {
+                if self.name.repeatable && prepared.explain != Explain::Plan {
+                    self.is_retry = client.recognize(self.name.id, prepared.fingerprint).await?;
+                    self.follower.bind_to_request(prepared.fingerprint, !self.is_retry)?;
+                }
+                Ok(Some((client, Some(prepared))))
+            }
+            Err(tidewater_client::Error::Failed(cause)) if self.name.repeatable => {
+                self.recognize_unplanned(&client, &sql, cause).await?;
+                Ok(Some((client, None)))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Succeeds if a request whose planning failed with `cause` is a retry of one that was accepted.
+    async fn recognize_unplanned(&mut self, client: &Client, sql: &str, cause: Failure) -> Result<()> {
+        let fingerprint =
+            client.fingerprint_unplanned(sql, &self.args.tables, &self.options(), self.planner()).await?;
+        let is_unreadable = fingerprint.input == InputState::Unreadable;
+        match client.recognize(self.name.id, fingerprint).await {
+            Ok(true) => self.is_retry = true,
+            Ok(false) => return Err(cause.into()),
+            // The input's storage is down, so this may well be a retry of a job that has succeeded.
+            Err(tidewater_client::Error::Failed(_)) if is_unreadable && cause.kind == FailureKind::Faults => {
+                return Err(Error::Unknown(format!("the input cannot be compared with the job's: {cause}")));
+            }
+            Err(tidewater_client::Error::Failed(refusal)) if is_unreadable => {
+                return Err(Failure::new(refusal.kind, format!("{cause}.\nAlso, {refusal}")).into());
+            }
+            Err(error) => return Err(error.into()),
+        }
+        self.follower.bind_to_request(fingerprint, false)
+    }
+
+    async fn prepare_alone(&mut self, query: Query) -> Result<Option<(Client, Option<Prepared>)>> {
+        if let Some(table) = query.cluster_table() {
+            let advice = format!("give --table {table}=PATH, or --cluster for a cluster's tables");
+            return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
+        }
+        let size = size_for_one_query(self.args.size);
+        if query.needs_no_cluster() {
+            let link_bytes_per_s = size.network_rate.map(|rate| rate.0);
+            let speeds = Speeds { link_bytes_per_s, ..Speeds::default() };
+            let planning = query.plan_for(imagined_members(size), speeds, self.options());
+            let planned = while_doing(PLANNING, planning).await?;
+            self.explain(&planned.explanation, planned.estimate, Explain::Plan)?;
+            return Ok(None);
+        }
+        let cluster = self.temporary.insert(Temporary::new()?).start(size).await?;
+        let client = Client::new(cluster.addresses(), self.args.patience.patience, None);
+        let prepared = while_doing(PLANNING, client.prepare(query, self.options())).await?;
+        if self.name.repeatable {
+            self.follower.bind_to_request(prepared.fingerprint, true)?;
+        }
+        Ok(Some((client, Some(prepared))))
+    }
+
+    fn explain(&self, text: &str, estimate: Estimate, kind: Explain) -> Result<()> {
+        match self.follower.format() {
+            Some(Format::Json) if kind == Explain::Plan => {
+                Ok(print(serde_json::json!({ "estimate": estimate, "plan": text }))?)
+            }
+            _ => Ok(print(wrap(text.trim_end(), screen_width(), 2))?),
+        }
+    }
+
+    fn planner(&self) -> Planner {
+        Planner::new(self.args.planning.limits(crate::args::Planning::CLIENT_MEMORY))
+    }
+
+    fn options(&self) -> Options {
+        let Tuning { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
+            self.args.tuning;
+        Options {
+            destination: Destination { table: self.args.save.clone(), copies: self.args.copies.copies },
+            overrides: Overrides {
+                fan_in,
+                levels,
+                merge_on_reducers,
+                task_memory,
+                split_size,
+                compress,
+                speeds: self.args.limits.into(),
+                input_size: self.args.input_size,
+            },
+        }
+    }
+}
+
+/// Submits a job, follows it and delivers its result. Ctrl-C cancels it.
+pub async fn see_through(
+    client: &Client,
+    name: JobName,
+    prepared: Option<Prepared>,
+    follower: &mut Follower,
+    interrupts: &Interrupts,
+) -> Result<()> {
+    let running = async {
+        // A submission is never dropped half way, or a cancellation might overtake it.
+        submit(client, name, prepared).await?;
+        tokio::select! {
+            ended = follower.watch(client) => ended,
+            () = interrupts.reach(1) => follower.cancel(client).await,
+        }
+    };
+    unless_abandoned(running, interrupts).await?;
+    interrupts.guard(follower.deliver(client)).await
+}
+
+async fn submit(client: &Client, name: JobName, prepared: Option<Prepared>) -> Result<()> {
+    match prepared {
+        Some(prepared) => Ok(client.submit(name, prepared).await?),
+        None => Ok(()),
+    }
+}
+
+/// Lets the work outlast one Ctrl-C, but not two.
+async fn unless_abandoned(work: impl Future<Output = Result<()>>, interrupts: &Interrupts) -> Result<()> {
+    let abandoned = async {
+        interrupts.reach(1).await;
+        tokio::select! {
+            () = interrupts.reach(2) => {}
+            () = tokio::time::sleep(std::time::Duration::from_secs(1)) => {
+                note("Waiting for the cluster to confirm. Press Ctrl-C again to leave now.");
+                interrupts.reach(2).await;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        () = abandoned => Err(Error::Unknown("interrupted before the cluster had answered".into())),
+    }
+}

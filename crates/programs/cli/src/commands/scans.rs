@@ -1,0 +1,77 @@
+//! `tidewater scans`: sample data of any size, and a check of its rollup that does not use the engine.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter};
+use std::path::Path;
+
+use tidewater_client::{JobName, Readable};
+use tidewater_datagen::{Digest, Night, ROLLUP};
+use tidewater_types::{Destination, Failure};
+use tokio::task::JoinSet;
+
+use super::connect;
+use super::follow::Follower;
+use super::run::see_through;
+use crate::args::{Delivery, NightArgs, ScansCommand, Target};
+use crate::error::{Error, Result, unusable};
+use crate::interrupt::Interrupts;
+use crate::local::usable_cores;
+use crate::terminal::{count, note, print};
+
+pub async fn execute(command: ScansCommand) -> Result<()> {
+    match command {
+        ScansCommand::Write { dir, night } => write(night.into(), &dir).await,
+        ScansCommand::Save { name, night, copies, target } => {
+            save(night.into(), Destination { table: Some(name), copies: copies.copies }, &target).await
+        }
+        ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
+        ScansCommand::Expect { night } => Ok(print(Night::from(night).reference())?),
+        ScansCommand::Digest { name, target } => Ok(print(digest(name, &target).await?)?),
+    }
+}
+
+impl From<NightArgs> for Night {
+    fn from(NightArgs { rows, seed, hub, rows_per_file }: NightArgs) -> Self {
+        Self { seed, rows, hub, rows_per_file }
+    }
+}
+
+/// Writes the files into a new folder, on every core.
+pub async fn write(night: Night, folder: &Path) -> Result<()> {
+    fs::create_dir(folder).map_err(unusable(folder))?;
+    let writers = usable_cores();
+    let mut writing = JoinSet::new();
+    for first in 0..writers as u64 {
+        let folder = folder.to_owned();
+        writing.spawn_blocking(move || {
+            (first..night.files()).step_by(writers).try_for_each(|file| {
+                let out = BufWriter::new(File::create(folder.join(format!("scans-{file:05}.parquet")))?);
+                night.write_file(file, out)?.into_inner().map(drop).map_err(io::Error::from)
+            })
+        });
+    }
+    writing.join_all().await.into_iter().try_for_each(|written| written.map_err(Error::from))
+}
+
+async fn save(night: Night, destination: Destination, target: &Target) -> Result<()> {
+    let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobName::new(None));
+    let prepared = interrupts.guard(client.prepare_scans(night, destination)).await?;
+    let mut follower = Follower::new(name.id, Delivery::default()).await?;
+    follower.expect_save();
+    see_through(&client, name, Some(prepared), &mut follower, &interrupts).await?;
+    let (output, seconds) = (&follower.report().output, follower.report().seconds);
+    let copies = count(output.copies.into(), "copy");
+    note(format!("Saved {} ({}) in {copies}, in {seconds:.1} s.", count(output.rows, "scan"), output.bytes));
+    Ok(())
+}
+
+async fn digest(name: String, target: &Target) -> Result<Digest> {
+    let snapshot = connect(target)?.open(Readable::Table(name.clone())).await?;
+    let batches = snapshot.batches();
+    let not_a_rollup =
+        move |error| Failure::invalid(format!("{name} is not a result of the rollup: {error}"));
+    let digesting = move || batches.map(|batch| Ok(Digest::of_batch(&batch?).map_err(&not_a_rollup)?)).sum();
+    let digest = tokio::task::spawn_blocking(digesting).await.map_err(io::Error::from)?;
+    snapshot.close().await;
+    digest
+}

@@ -1,0 +1,78 @@
+//! `tidewater serve`: the gateway, in front of a running cluster.
+
+use std::io::Write;
+use std::net::SocketAddr;
+
+use tidewater_client::check_table_names;
+use tidewater_gateway::{Gateway, Listener, Token};
+use tidewater_rpc::credentials::{self, GATEWAY_FILE, TOKEN_FILE};
+use tidewater_types::Failure;
+use tidewater_worker::QueuedStderr;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::Place;
+use crate::args::Serve;
+use crate::args::security::is_loopback;
+use crate::error::Result;
+use crate::terminal::print;
+use crate::terminal::report::describe_within;
+
+pub async fn serve(args: Serve) -> Result<()> {
+    args.logging.start();
+    check_table_names(&args.tables)?;
+    let token = read_token(&args)?;
+    let client = Place::of(&args.cluster)?.connect(args.pin, &args.door.locks.keys, args.patience)?;
+    let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
+    // It reads only the tables that its operator has named, wherever those are.
+    let allowed = args.door.locks.allowed(true)?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (grpc, web) = if flight.is_encrypted() { ("grpc+tls", "https") } else { ("grpc", "http") };
+    print(format!("flight {grpc}://{}\nhttp {web}://{}", flight.address(), http.address()))?;
+    let stop = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+    };
+    let describe = |report: &_| describe_within(report, usize::MAX);
+    let gateway = Gateway {
+        client: client.clone(),
+        token,
+        tables: args.tables,
+        allowed,
+        most_queries: args.max_queries,
+        planner_limits: args.planning.limits(crate::args::Planning::GATEWAY_MEMORY),
+        describe,
+    };
+    // The gateway starts even while its cluster is down, so wrong addresses may show only later.
+    tokio::select! {
+        () = gateway.serve(flight, http, stop) => {}
+        Err(error) = client.check_addresses() => return Err(error.into()),
+    }
+    Ok(QueuedStderr.flush()?)
+}
+
+fn read_token(args: &Serve) -> Result<Token, Failure> {
+    let usual = args.door.locks.keys.credentials.as_ref().map(|folder| folder.join(TOKEN_FILE));
+    let path = args.token_file.clone().or(usual);
+    let path = path.ok_or_else(|| Failure::invalid("give --token-file, or --credentials with a token"))?;
+    let token = Token::read(&path)?;
+    if !is_loopback(args.flight) || !is_loopback(args.http) {
+        credentials::read_secret(&path)?;
+    }
+    Ok(token)
+}
+
+/// With TLS if the credentials have a certificate for it. A mere client's serve on loopback.
+async fn listen(args: &Serve, address: SocketAddr) -> Result<Listener, Failure> {
+    let folder = args.door.locks.keys.credentials.as_deref();
+    let tls = folder
+        .filter(|folder| folder.join(GATEWAY_FILE).exists())
+        .map(credentials::of_gateway)
+        .transpose()?;
+    if tls.is_none() {
+        args.door.check_plain(address, GATEWAY_FILE)?;
+    }
+    Listener::bind(address, tls).await
+}

@@ -1,0 +1,76 @@
+//! `tidewater table`.
+
+use serde_json::json;
+use tidewater_client::{Output, Readable, TableSummary};
+use tidewater_types::{ByteCount, Manifest};
+
+use super::{connect, export, print_rows, warn_of_a_lone_copy, warn_of_quorum_risk};
+use crate::args::{TableCommand, Target};
+use crate::error::Result;
+use crate::interrupt::Interrupts;
+use crate::terminal::rows::Format;
+use crate::terminal::{count, note, print, print_json, progress, table};
+
+pub async fn execute(command: TableCommand) -> Result<()> {
+    match command {
+        TableCommand::Put { name, path, copies, target } => {
+            let (client, bar) = (connect(&target)?, progress::transfer("storing", ByteCount(0)));
+            let stored = |size: ByteCount, total: ByteCount| {
+                bar.set_length(total.0);
+                bar.inc(size.0);
+            };
+            let (manifest, risk) = client.put(&name, &path, copies.copies, stored).await?;
+            drop(bar);
+            warn_of_quorum_risk(risk);
+            warn_of_a_lone_copy(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
+            announce(&format!("Stored {name}"), &name, &manifest, &target)
+        }
+        TableCommand::Get { name, dir, target } => {
+            let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
+            let snapshot = interrupts.guard(client.open(Readable::Table(name.clone()))).await?;
+            let manifest = snapshot.manifest().clone();
+            // No other version of a table, in this cluster or another, starts with the same file.
+            let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
+            let owner = format!("table {name}, with {version}");
+            let exported =
+                interrupts.guard(async { export(&snapshot, &Output::check(&dir, owner).await?).await }).await;
+            snapshot.close().await;
+            exported?;
+            announce(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)
+        }
+        TableCommand::Show { name, rows, target } => {
+            let snapshot = connect(&target)?.open(Readable::Table(name)).await?;
+            print_rows(&snapshot, if target.json { Format::Json } else { Format::Table }, rows).await?;
+            note(format!("{} in all.", count(snapshot.manifest().rows(), "row")));
+            snapshot.close().await;
+            Ok(())
+        }
+        TableCommand::List(target) => list(&connect(&target)?.tables().await?, target.json),
+        TableCommand::Drop { name, target } => {
+            connect(&target)?.drop_table(&name).await?;
+            note(format!("Dropped {name}."));
+            Ok(())
+        }
+    }
+}
+
+fn announce(done: &str, name: &str, manifest: &Manifest, target: &Target) -> Result<()> {
+    let (rows, bytes, files) = (manifest.rows(), manifest.size(), manifest.files.len() as u64);
+    note(format!("{done}: {}, {bytes}.", count(rows, "row")));
+    if target.json {
+        print_json(&json!({"name": name, "rows": rows, "bytes": bytes, "files": files}))?;
+    }
+    Ok(())
+}
+
+fn list(tables: &[TableSummary], as_json: bool) -> Result<()> {
+    if as_json {
+        return Ok(print_json(&tables)?);
+    }
+    let rows = tables.iter().map(|summary| {
+        let TableSummary { name, rows, bytes, files, copies, .. } = summary;
+        let rows = indicatif::HumanCount(*rows).to_string();
+        vec![name.clone(), rows, bytes.to_string(), files.to_string(), copies.to_string()]
+    });
+    Ok(print(table(&["table", ">rows", ">size", ">files", ">copies"], rows))?)
+}

@@ -1,0 +1,37 @@
+//! Ctrl-C. The first asks for a tidy stop, and the second gives up on that.
+
+use tidewater_types::{Failure, FailureKind};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use crate::error::{Error, Result};
+
+/// Counts the presses. While none of these has been made, Ctrl-C simply ends the process.
+pub struct Interrupts(watch::Receiver<u32>);
+
+impl Interrupts {
+    pub fn listen() -> Result<Self> {
+        let (count, counted) = watch::channel(0);
+        let mut presses = signal(SignalKind::interrupt())?;
+        tokio::spawn(async move {
+            while presses.recv().await.is_some() {
+                count.send_modify(|count| *count += 1);
+            }
+        });
+        Ok(Self(counted))
+    }
+
+    /// Ends once there have been this many in all.
+    pub async fn reach(&self, presses: u32) {
+        let _ = self.0.clone().wait_for(|&count| count >= presses).await;
+    }
+
+    /// Drops the work at the first Ctrl-C.
+    pub async fn guard<T, E: Into<Error>>(&self, work: impl Future<Output = Result<T, E>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            () = self.reach(1) => Err(Failure::new(FailureKind::Cancelled, "cancelled by Ctrl-C").into()),
+            outcome = work => outcome.map_err(Into::into),
+        }
+    }
+}

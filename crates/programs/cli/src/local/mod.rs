@@ -1,0 +1,373 @@
+//! A cluster on one machine: a real worker process for each, with its own port, folder and label.
+//!
+//! ```text
+//! DIR/cluster.json   the workers' addresses, their cap, and where their credentials are
+//! DIR/workers/3/     the data folder of the third
+//! DIR/logs/3.log
+//! DIR/locks/3        locked for as long as its process lives
+//! DIR/locks/supervisors
+//! ```
+//!
+//! A *slot* is such a numbered place. It keeps its address for good, while the worker in it gets a new
+//! id whenever its data is lost. Each cluster has a loopback IP address of its own, so no other
+//! program takes a stopped worker's port, and no other cluster answers there. A slot whose worker was
+//! drained or removed stays empty until the cluster is asked to grow.
+
+mod process;
+mod start;
+mod supervisor;
+mod temporary;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{self, Path, PathBuf};
+use std::time::Duration;
+
+use rustix::process::Pid;
+use serde::{Deserialize, Serialize};
+use tidewater_client::Client;
+use tidewater_datasource::Allowed;
+use tidewater_rpc::ClusterId;
+use tidewater_sys::available_memory;
+use tidewater_types::{ByteCount, Failure, FailureKind, Member, WorkerId};
+use tidewater_worker::{DEFAULT_RUNTIME_DIR, Layout, departure_mark, mark_departure, remove_restart_markers};
+
+pub use process::{die_with, hold};
+pub use start::Started;
+pub use supervisor::supervise;
+pub use temporary::{Temporary, sweep};
+
+use crate::args::Size;
+use crate::args::security::{Keys, Locks};
+use crate::error::{Result, unusable};
+
+pub const MOST_WORKERS: u32 = 4096;
+const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
+const ROSTER: &str = "cluster.json";
+const SUBFOLDERS: [&str; 3] = ["workers", "logs", "locks"];
+/// Below those that the kernel hands out by itself.
+const PORTS: std::ops::Range<u16> = 20_000..32_000;
+/// A killed process ends at once, unless it is stuck in the disk's driver.
+const DYING: Duration = Duration::from_secs(30);
+
+pub struct LocalCluster {
+    folder: PathBuf,
+    roster: Roster,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Roster {
+    memory: ByteCount,
+    /// The first this many founded the cluster, and the rest joined it.
+    founders: usize,
+    addresses: Vec<SocketAddr>,
+    credentials: Option<PathBuf>,
+    #[serde(default)]
+    allow_paths: Vec<String>,
+    /// Like the cap, it applies to each worker from its next start.
+    network_rate: Option<ByteCount>,
+    cores: Option<u32>,
+}
+
+pub struct Slot {
+    number: usize,
+    pub address: String,
+    pub data: PathBuf,
+    log: PathBuf,
+    lock: PathBuf,
+}
+
+impl Slot {
+    /// None when its process is not running.
+    pub fn pid(&self) -> Option<Pid> {
+        process::holder(&self.lock)
+    }
+
+    fn is_empty(&self) -> bool {
+        departure_mark(&self.data).exists()
+    }
+}
+
+impl LocalCluster {
+    pub fn open(folder: &Path) -> Result<Self> {
+        Self::find(folder)?.ok_or_else(|| {
+            let folder = folder.display();
+            Failure::invalid(format!("{folder} holds no cluster: `tidewater cluster up` starts one")).into()
+        })
+    }
+
+    fn find(folder: &Path) -> Result<Option<Self>> {
+        let folder = path::absolute(folder).map_err(unusable(folder))?;
+        let path = folder.join(ROSTER);
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(unusable(&path))?,
+        };
+        let roster = serde_json::from_slice(&text).map_err(|error| unusable(&path)(error.into()))?;
+        Ok(Some(Self { folder, roster }))
+    }
+
+    /// Makes the cluster's folder, or adds slots to it. It starts no process.
+    fn lay_out(folder: &Path, size: Size, locks: &Locks) -> Result<Self> {
+        let mut cluster = match Self::find(folder)? {
+            Some(cluster) => cluster,
+            None => {
+                check_unclaimed(folder)?;
+                let founders = size.workers.map_or_else(default_workers, |workers| workers as usize);
+                let roster = Roster { memory: DEFAULT_MEMORY, founders, ..Roster::default() };
+                Self { folder: path::absolute(folder)?, roster }
+            }
+        };
+        cluster.change_locks(locks)?;
+        let (empty, filled): (Vec<_>, Vec<_>) = cluster.slots().into_iter().partition(Slot::is_empty);
+        let (roster, present) = (&mut cluster.roster, filled.len());
+        let usual = if present == 0 { roster.founders } else { present };
+        let wanted = size.workers.map_or(usual, |workers| workers as usize);
+        if wanted < present {
+            return Err(Failure::invalid(format!(
+                "the cluster in {} has {present} workers, and --workers cannot shrink it: see `cluster drain`",
+                folder.display()
+            ))
+            .into());
+        }
+        roster.memory = size.memory.unwrap_or(roster.memory);
+        roster.network_rate = size.network_rate.or(roster.network_rate);
+        roster.cores = size.cores.or(roster.cores);
+        roster.grow_to(wanted.max(roster.addresses.len()))?;
+        for slot in empty.iter().take(wanted - present) {
+            fs::remove_file(departure_mark(&slot.data)).map_err(unusable(&slot.data))?;
+        }
+        cluster.save().map_err(unusable(folder))?;
+        Ok(cluster)
+    }
+
+    /// What is not given stays as it was. All the workers must agree, so none may be running at a change.
+    fn change_locks(&mut self, Locks { keys, allow_paths }: &Locks) -> Result<()> {
+        keys.of_worker()?;
+        Allowed::only(allow_paths)?;
+        let absolute = |prefix: &String| match prefix.contains("://") {
+            true => Ok(prefix.clone()),
+            false => path::absolute(prefix).map(|folder| folder.to_string_lossy().into_owned()),
+        };
+        let credentials = keys.credentials.as_deref().map(path::absolute).transpose()?;
+        let credentials = credentials.or(self.roster.credentials.clone());
+        let given = if allow_paths.is_empty() { &self.roster.allow_paths } else { allow_paths };
+        let allow_paths: Vec<_> = given.iter().map(absolute).collect::<Result<_, _>>()?;
+        if (&credentials, &allow_paths) != (&self.roster.credentials, &self.roster.allow_paths)
+            && !self.is_stopped()
+        {
+            let advice = "--credentials and --allow-path cannot change while workers run: see `cluster down`";
+            return Err(Failure::invalid(advice).into());
+        }
+        (self.roster.credentials, self.roster.allow_paths) = (credentials, allow_paths);
+        Ok(())
+    }
+
+    /// The cluster that most of the data folders belong to. Nothing else records it, so it cannot go stale
+    /// when the cluster is founded afresh.
+    pub fn id(&self) -> Option<ClusterId> {
+        let mut folders = BTreeMap::<u64, usize>::new();
+        for slot in self.slots() {
+            for cluster in Layout::new(&slot.data).marked_clusters().unwrap_or_default() {
+                *folders.entry(cluster.0).or_default() += 1;
+            }
+        }
+        let marks: usize = folders.values().sum();
+        folders.into_iter().find(|&(_, count)| 2 * count > marks).map(|(id, _)| ClusterId(id))
+    }
+
+    /// The client is pinned to this cluster's id, unless another is given.
+    ///
+    /// The cluster's own credentials serve unless others are given. One that has none is reached without.
+    pub fn connect(&self, pinned: Option<ClusterId>, given: &Keys, patience: Duration) -> Result<Client> {
+        let credentials = self.roster.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
+        Ok(Client::pinned(
+            self.addresses(),
+            pinned.or_else(|| self.id()),
+            patience,
+            Keys { credentials }.of_client()?,
+        ))
+    }
+
+    fn save(&self) -> std::io::Result<()> {
+        // The umask narrows these permissions, as for any new file.
+        let permissions = fs::Permissions::from_mode(0o666);
+        let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(&self.folder)?;
+        draft.write_all(&serde_json::to_vec_pretty(&self.roster)?)?;
+        draft.as_file().sync_all()?;
+        draft.persist(self.folder.join(ROSTER))?;
+        // After the roster, which is what marks these folders as the cluster's.
+        for name in SUBFOLDERS {
+            fs::create_dir_all(self.folder.join(name))?;
+        }
+        File::open(&self.folder)?.sync_all()
+    }
+
+    pub fn slots(&self) -> Vec<Slot> {
+        let slot = |(number, address): (usize, &SocketAddr)| Slot {
+            number,
+            address: address.to_string(),
+            data: self.folder.join(format!("workers/{number}")),
+            log: self.folder.join(format!("logs/{number}.log")),
+            lock: self.folder.join(format!("locks/{number}")),
+        };
+        (1..).zip(&self.roster.addresses).map(slot).collect()
+    }
+
+    /// Those that are meant to have a worker.
+    pub fn filled_slots(&self) -> Vec<Slot> {
+        self.slots().into_iter().filter(|slot| !slot.is_empty()).collect()
+    }
+
+    /// Empties the slot of a worker that has been removed. One that is only frozen joins again if it wakes.
+    pub fn vacate(&self, address: &str) -> Result<()> {
+        for slot in self.slots().iter().filter(|slot| slot.address == address) {
+            mark_departure(&slot.data).map_err(unusable(&slot.data))?;
+        }
+        Ok(())
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.roster.addresses.iter().map(SocketAddr::to_string).collect()
+    }
+
+    pub fn memory(&self) -> ByteCount {
+        self.roster.memory
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.slots().iter().all(|slot| slot.pid().is_none())
+    }
+
+    /// Kills every worker, and says how many were running. A worker must survive a power cut anyway,
+    /// and a frozen one would not hear anything gentler.
+    pub fn down(&self) -> Result<usize> {
+        let _turn = take_turn(&self.folder)?;
+        let running = kill(&self.slots())?;
+        // A supervisor may have been about to restart a worker, or may just have done so.
+        while process::holder(&self.supervisors_lock()).is_some() {
+            if let Some(supervisor) = process::kill_holder(&self.supervisors_lock())?
+                && !process::await_end(&supervisor, DYING)?
+            {
+                break;
+            }
+        }
+        kill(&self.slots())?;
+        if let Some(cluster) = self.id() {
+            remove_restart_markers(DEFAULT_RUNTIME_DIR.as_ref(), cluster);
+        }
+        Ok(running)
+    }
+
+    /// Each supervisor holds a shared lock on this file.
+    fn supervisors_lock(&self) -> PathBuf {
+        self.folder.join("locks/supervisors")
+    }
+}
+
+impl Roster {
+    fn grow_to(&mut self, workers: usize) -> Result<()> {
+        let random_ip =
+            || Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        let last = self.addresses.last().copied().unwrap_or_else(|| (random_ip(), PORTS.start).into());
+        // A program that listens on every address has its port on this one too.
+        let free = (last.port() + 1..PORTS.end).map(|port| SocketAddr::new(last.ip(), port));
+        let free = free.filter(|address| TcpListener::bind(address).is_ok());
+        self.addresses.extend(free.take(workers - self.addresses.len()));
+        if self.addresses.len() < workers {
+            let message = format!("there are not {workers} free ports on {}", last.ip());
+            return Err(Failure::new(FailureKind::Refused, message).into());
+        }
+        Ok(())
+    }
+}
+
+/// The workers that a new local cluster of this size would have. If their stated cores do not fit this
+/// machine, they are planned as separate machines.
+pub fn imagined_members(size: Size) -> Vec<Member> {
+    let workers = size.workers.map_or_else(default_workers, |workers| workers as usize);
+    let are_apart = size.cores.is_some_and(|cores| workers * cores as usize > usable_cores());
+    let member = |number: usize| Member {
+        id: WorkerId(number as u64),
+        address: if are_apart { format!("host-{number}:0") } else { String::new() },
+        label: label(number),
+        memory: size.memory.unwrap_or(DEFAULT_MEMORY),
+        cores: size.cores.unwrap_or(cores_each(workers)),
+    };
+    (1..=workers).map(member).collect()
+}
+
+/// The size of a cluster that runs one query. Unless the user has chosen a size, that is one worker with all
+/// the cores and most of the free memory: more workers would only add copying between them.
+pub fn size_for_one_query(size: Size) -> Size {
+    match available_memory() {
+        Some(available) if size.workers.is_none() && size.memory.is_none() => {
+            Size { workers: Some(1), memory: Some(worker_memory_within(ByteCount(available))), ..size }
+        }
+        _ => size,
+    }
+}
+
+/// Leaves a quarter for the page cache and other programs, and at least enough for the client.
+fn worker_memory_within(available: ByteCount) -> ByteCount {
+    const CLIENT_MEMORY: ByteCount = ByteCount::mib(96);
+    let bytes = available.0.saturating_sub(CLIENT_MEMORY.0.max(available.0 / 4));
+    ByteCount::mib(bytes >> 20).max(DEFAULT_MEMORY)
+}
+
+/// The cores that this process may use, after its affinity and its cgroup's quota.
+pub fn usable_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn default_workers() -> usize {
+    usable_cores().clamp(3, 8)
+}
+
+fn cores_each(workers: usize) -> u32 {
+    (usable_cores() / workers).max(1) as u32
+}
+
+/// Each slot plays a machine of its own, so that files get their copies.
+fn label(number: usize) -> String {
+    format!("local-{number}")
+}
+
+/// A new cluster may share its folder with other files, but must not take over a subfolder that exists.
+fn check_unclaimed(folder: &Path) -> Result<(), Failure> {
+    let Some(name) = SUBFOLDERS.iter().find(|name| folder.join(name).symlink_metadata().is_ok()) else {
+        return Ok(());
+    };
+    Err(Failure::invalid(format!(
+        "{} has no {ROSTER}, so it is not a cluster's folder, but it already holds \"{name}\": choose another \
+         folder. If it was a cluster's, `tidewater recover` can export the tables from its workers' folders",
+        folder.display()
+    )))
+}
+
+/// Keeps two commands from starting or stopping one cluster's workers at once. Each turn is bounded.
+fn take_turn(folder: &Path) -> Result<File> {
+    let turn = fs::create_dir_all(folder).and_then(|()| File::open(folder)).map_err(unusable(folder))?;
+    turn.lock()?;
+    Ok(turn)
+}
+
+/// Says how many were running. All are signalled before any is waited for, so that none spends effort on
+/// the others' deaths.
+fn kill(slots: &[Slot]) -> Result<usize> {
+    tidewater_sys::process::raise_open_file_limit();
+    let mut dying = Vec::new();
+    for slot in slots {
+        dying.extend(process::kill_holder(&slot.lock)?.map(|handle| (handle, &slot.address)));
+    }
+    for (handle, address) in &dying {
+        if !process::await_end(handle, DYING)? {
+            let message = format!("the worker at {address} was killed, but is still there after {DYING:?}");
+            return Err(Failure::new(FailureKind::Faults, message).into());
+        }
+    }
+    Ok(dying.len())
+}

@@ -1,0 +1,87 @@
+//! The `tidewater` command.
+//!
+//! One binary is both the worker (`tidewater node`) and its client (everything else). The commands
+//! are thin: `tidewater-client` talks to the cluster, `local` starts and stops processes on this
+//! machine, and `terminal` decides how things look.
+
+mod args;
+mod commands;
+mod error;
+mod interrupt;
+mod local;
+mod terminal;
+
+use std::io;
+use std::process::ExitCode;
+
+use clap::CommandFactory;
+
+use crate::args::Command;
+use crate::error::Result;
+
+/// Enough to keep a few downloads and their checksums going.
+const CLIENT_THREADS: usize = 4;
+/// A client reads every input file's footer on many threads, and unmapping a buffer interrupts them all.
+const CLIENT_SPARE_PAGES: usize = 8 << 20;
+
+#[global_allocator]
+static ALLOCATOR: tidewater_executor::Allocator = tidewater_executor::Allocator;
+
+fn main() -> ExitCode {
+    abort_on_panic();
+    if std::env::args_os().skip(1).eq([tidewater_executor::ARGUMENT]) {
+        return tidewater_executor::main();
+    }
+    if std::env::args_os().skip(1).eq([tidewater_client::PLANNER_ARGUMENT]) {
+        tidewater_sys::keep_spare_pages(CLIENT_SPARE_PAGES);
+        tidewater_executor::Allocator::abort_on_failure();
+        return tidewater_client::planner_main();
+    }
+    let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
+    outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
+}
+
+/// A panic means a broken invariant, so it ends the process, whichever thread it is on.
+///
+/// The `panic = "abort"` setting would do the same, but tests cannot use it, so every dependency would be built twice.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn execute(command: Command) -> Result<()> {
+    match command {
+        Command::Demo(demo) => as_client(commands::demo::demo(demo)),
+        Command::Run(run) => as_client(commands::run::run(*run)),
+        Command::Cluster(command) => as_client(commands::cluster::execute(command)),
+        Command::Table(command) => as_client(commands::table::execute(command)),
+        Command::Job(command) => as_client(commands::job::execute(command)),
+        Command::Scans(command) => as_client(commands::scans::execute(command)),
+        Command::Serve(serve) => as_client(commands::serve::serve(serve)),
+        Command::Node(node) => commands::node::serve(node),
+        Command::Recover(recover) => commands::recover::execute(recover),
+        Command::Credentials(command) => commands::credentials::execute(command),
+        Command::Completions { shell } => print_completions(shell),
+        Command::Sweep { folder } => local::sweep(&folder),
+        Command::Supervise { folder, slots, die_with } => local::supervise(&folder, &slots, die_with),
+    }
+}
+
+fn as_client(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tidewater_sys::keep_spare_pages(CLIENT_SPARE_PAGES);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // Threads still at work were interrupted, and are neither waited for nor left without a runtime.
+    std::mem::forget(runtime);
+    outcome
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "tidewater", &mut script);
+    Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+}

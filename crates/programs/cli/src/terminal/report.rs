@@ -1,0 +1,198 @@
+//! A job's report, for people.
+
+use indicatif::HumanCount;
+use tidewater_types::{
+    ByteCount, JobReport, JobState, PrunedReport, Receipt, SlowWorkerReport, WorkerReport,
+};
+
+use super::grid::Grid;
+use super::{count, duration, screen_width, wrap};
+
+/// Facts start in this column, after their names.
+const FACT_COLUMN: usize = 10;
+
+pub fn state_name(state: JobState) -> &'static str {
+    match state {
+        JobState::Queued => "queued",
+        JobState::Running => "running",
+        JobState::Succeeded => "succeeded",
+        JobState::Failed => "failed",
+    }
+}
+
+/// One line on a job that succeeded.
+pub fn summary(report: &JobReport) -> String {
+    if report.forgotten {
+        let rows = count(report.output.rows, "row");
+        return format!(
+            "Job {} made {rows}, too many jobs ago for the rest of its report to be kept.",
+            report.id
+        );
+    }
+    format!(
+        "Job {} turned {} ({}) into {} in {}.",
+        report.id,
+        count(report.input.rows, "row"),
+        report.input.bytes,
+        count(report.output.rows, "row"),
+        duration(report.seconds)
+    )
+}
+
+/// The whole report: what `job show` and EXPLAIN ANALYZE print.
+pub fn describe(report: &JobReport) -> String {
+    describe_within(report, screen_width())
+}
+
+pub fn describe_within(report: &JobReport, width: usize) -> String {
+    let state = match (&report.error, report.state) {
+        (Some(error), _) if report.forgotten => {
+            return wrap(&format!("Job {}: {error}", report.id), width, 2);
+        }
+        (None, _) if report.forgotten => return wrap(&summary(report), width, 2),
+        (Some(error), _) => format!("failed after {}: {error}", duration(report.seconds)),
+        (None, JobState::Succeeded) => format!("succeeded in {}", duration(report.seconds)),
+        (None, state) => format!("{}, {:.0}% done", state_name(state), report.progress * 100.0),
+    };
+    let mut lines = vec![wrap(&format!("Job {} {state}", report.id), width, 2)];
+    let grids = [stages(report), hot_keys(report)];
+    lines.extend(grids.iter().filter(|grid| !grid.rows.is_empty()).map(|grid| grid.draw(width)));
+    for (name, fact) in facts(report) {
+        let fact = wrap(&fact, width.saturating_sub(FACT_COLUMN), 0);
+        lines.extend(
+            fact.lines()
+                .zip([name].into_iter().chain(std::iter::repeat("")))
+                .map(|(line, name)| format!("{name:FACT_COLUMN$}{line}")),
+        );
+    }
+    lines.join("\n")
+}
+
+/// A share from 0 to 1, with two digits where it is small.
+pub fn percent(share: f64) -> String {
+    match share * 100.0 {
+        percent @ 9.95.. => format!("{percent:.0}%"),
+        percent @ 0.095.. => format!("{percent:.1}%"),
+        _ => "<0.1%".into(),
+    }
+}
+
+/// How fast a stage reads the input, or the runs of the stage before.
+pub fn rate(report: &JobReport, at: usize) -> Option<String> {
+    let stage = &report.stages[at];
+    let whole = at.checked_sub(1).map_or(report.input.bytes, |before| report.stages[before].run_bytes);
+    let read = whole.0 as f64 * f64::from(stage.done) / f64::from(stage.tasks.max(1));
+    let seconds = stage.ended_s - stage.started_s;
+    (read > 0.0 && seconds > 0.0).then(|| format!("{}/s", ByteCount((read / seconds) as u64)))
+}
+
+fn stages(report: &JobReport) -> Grid {
+    let rows = report.stages.iter().enumerate().map(|(at, stage)| {
+        let time = |seconds| if stage.done > 0 { duration(seconds) } else { String::new() };
+        vec![
+            stage.name.clone(),
+            format!("{}/{}", stage.done, stage.tasks),
+            time(stage.started_s),
+            time(stage.ended_s),
+            rate(report, at).unwrap_or_default(),
+            stage.received_bytes.to_string(),
+            stage.spilled_bytes.to_string(),
+        ]
+    });
+    Grid::new(&["stage", ">tasks", ">from", ">to", ">reading", ">received", ">spilled"], rows)
+}
+
+fn hot_keys(report: &JobReport) -> Grid {
+    let rows = report
+        .hot_keys
+        .iter()
+        .map(|hot| vec![hot.key.clone(), HumanCount(hot.rows).to_string(), percent(hot.share)]);
+    let title =
+        if report.hot_keys.iter().all(|hot| hot.exact) { "hottest keys" } else { "hottest keys, estimated" };
+    Grid::new(&[title, ">rows", ">share"], rows)
+}
+
+fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
+    let JobReport { input, output, shuffle, redone, workers, .. } = report;
+    let mut facts = vec![("input", format!("{}, {}", count(input.rows, "row"), input.bytes))];
+    if input.pruned != PrunedReport::default() {
+        let PrunedReport { files, file_bytes, row_groups } = input.pruned;
+        let (files, row_groups) = (count(files, "file"), count(row_groups, "row group"));
+        facts
+            .push(("pruned", format!("{files} ({file_bytes}) by their folders, {row_groups} by statistics")));
+    }
+    if report.state == JobState::Succeeded {
+        let copies = count(output.copies.into(), "copy");
+        facts.push(("output", format!("{}, {}, {copies}", count(output.rows, "row"), output.bytes)));
+    }
+    facts.push((
+        "shuffle",
+        format!(
+            "{}, fan-in {}; {} in {} (median {}) over {}",
+            count(shuffle.levels.into(), "level"),
+            shuffle.fan_in,
+            shuffle.bytes,
+            count(shuffle.transfers, "transfer"),
+            shuffle.median_transfer_bytes,
+            count(shuffle.connections, "connection")
+        ),
+    ));
+    let spilled: ByteCount = report.stages.iter().map(|stage| stage.spilled_bytes).sum();
+    let spill = spread(workers, "wrote", |worker| worker.spilled_bytes);
+    facts.push(("spill", spill.map_or(spilled.to_string(), |spread| format!("{spilled}; {spread}"))));
+    facts.extend(spread(workers, "received", |worker| worker.received_bytes).map(|fact| ("skew", fact)));
+    facts.extend(report.stages.iter().filter(|stage| stage.split > 0).map(|stage| {
+        let tasks = count(stage.split.into(), "task");
+        (
+            "split",
+            format!("{tasks} of stage {}, into {}", stage.name, count(stage.fragments.into(), "fragment")),
+        )
+    }));
+    facts.extend(spread(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|fact| ("memory", fact)));
+    let lost =
+        if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
+    let (tasks, backups) = (count(redone.tasks, "task"), count(redone.backup_attempts, "backup attempt"));
+    facts.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
+    facts.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
+    facts.extend(report.excluded_workers.iter().map(|worker| {
+        ("excluded", format!("{} after {}: {}", worker.id, duration(worker.at_s), worker.reason))
+    }));
+    facts.extend(report.coverage.as_ref().map(|receipt| ("coverage", coverage(receipt))));
+    facts
+}
+
+fn slow_worker(worker: &SlowWorkerReport) -> String {
+    let SlowWorkerReport { id, resource, relative_rate, at_s } = worker;
+    let rate = percent(*relative_rate);
+    format!("{id} had a slow {resource} after {}, with {rate} of the other workers' rate", duration(*at_s))
+}
+
+/// The worker with the most of one figure, against the median. None if no worker has any.
+fn spread(
+    workers: &[WorkerReport],
+    verb: &str,
+    figure: impl Fn(&WorkerReport) -> ByteCount,
+) -> Option<String> {
+    let mut sorted: Vec<_> = workers.iter().map(|worker| (figure(worker), &worker.id)).collect();
+    sorted.sort();
+    let (most, worker) = sorted.last().filter(|(most, _)| most.0 > 0)?;
+    Some(match sorted[(sorted.len() - 1) / 2].0 {
+        ByteCount(0) => format!("{worker} {verb} {most}, and most workers nothing"),
+        median => format!("{worker} {verb} {most}, {:.2} times the median", most.0 as f64 / median.0 as f64),
+    })
+}
+
+fn coverage(receipt: &Receipt) -> String {
+    let exchanges = receipt.exchanges.iter().map(|exchange| {
+        let (ranges, pieces) =
+            (count(exchange.ranges.into(), "range"), count(exchange.pieces.into(), "piece"));
+        format!("{}: {ranges} × {pieces}, each once\n", exchange.name)
+    });
+    format!(
+        "{}{} × {} = {} counted",
+        exchanges.collect::<String>(),
+        count(receipt.kept_rows, "row"),
+        count(receipt.grouping_sets.into(), "grouping set"),
+        HumanCount(receipt.grouped_rows)
+    )
+}

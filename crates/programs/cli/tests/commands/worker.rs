@@ -1,0 +1,215 @@
+//! One worker's process: its folder, its port, and what it does when it is removed.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use crate::cluster::{check_trips, save_trips};
+use crate::common::{Cluster, Running, Signal, Worker, command, duckdb, eventually, is_alive, tidewater};
+use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
+
+#[test]
+fn a_folder_or_a_port_that_is_in_use_is_refused() {
+    let cluster = Cluster::start(1);
+    let first = cluster.leader();
+    let node = |data: &str, listen: &str| {
+        tidewater(&["node", "--data", data, "--listen", listen, "--memory", "64MiB"])
+    };
+    node(first.data_dir.to_str().unwrap(), "127.0.0.1:0").ended_with(1, "another worker is using");
+    node(&cluster.path("second"), &first.address).ended_with(1, "could not listen");
+}
+
+#[test]
+fn a_folder_of_another_format_is_refused_and_left_alone() {
+    let cluster = Cluster::start(1);
+    save_trips(&cluster);
+    let worker = cluster.leader();
+    worker.kill();
+    let (ours, theirs) = (worker.data_dir.join("log/format-7"), worker.data_dir.join("log/format-1"));
+    fs::rename(&ours, &theirs).unwrap();
+    cluster.run(&["cluster", "up"]).ended_with(1, "another format");
+    fs::rename(theirs, ours).unwrap();
+    cluster.up();
+    check_trips(&cluster);
+}
+
+#[test]
+fn a_worker_that_a_job_needs_stays_for_its_grace_or_until_a_second_signal() {
+    for (grace, signals) in [("1s", 1), ("1h", 2)] {
+        let cluster = Cluster::with_environment(3, "64MiB", vec![("TIDEWATER_GRACE", grace.into())]);
+        let job = cluster.run(&["run", ENDLESS, "--table", &endless(cluster.path("")), "--detach"]);
+        let job = job.succeeded().stdout;
+        let report = || cluster.ask(&["job", "show", job.trim()]);
+        eventually("a task on each", || (report()["stages"][0]["running"].as_u64() > Some(4)).then_some(()));
+        let worker = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
+        worker.signal(Signal::TERM);
+        if signals == 2 {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            assert!(is_alive(worker.pid.unwrap()));
+            worker.signal(Signal::TERM);
+        }
+        eventually("its end", || worker.pid.filter(|&pid| !is_alive(pid)));
+        eventually("its loss", || (report()["redone"]["lost_workers"][0] == *worker.id).then_some(()));
+        assert_eq!(report()["state"], "running");
+    }
+}
+
+#[test]
+fn a_worker_waits_a_moment_for_its_last_process_to_let_go() {
+    let cluster = Cluster::start(1);
+    let worker = cluster.leader();
+    worker.kill();
+    let lock = fs::File::open(worker.data_dir.join("lock")).unwrap();
+    lock.lock().unwrap();
+    let up = cluster.spawn(&["cluster", "up"]);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    lock.unlock().unwrap();
+    up.wait().succeeded();
+}
+
+#[test]
+fn workers_that_share_a_label_refuse_to_save() {
+    let cluster = Cluster::start(1);
+    let (table, first) = (trips(cluster.path("")), cluster.leader());
+    let save = || cluster.run(&["run", TOTALS, "--table", &table, "--save", "totals"]);
+    let put = || cluster.run(&["table", "put", "t", &cluster.path("trips.csv")]);
+    let join = |name: &str, label: &str, count: usize| {
+        let (data, peers) = (cluster.path(name), &first.address);
+        let node =
+            ["node", "--data", &data, "--listen", "127.0.0.1:0", "--memory", "64MiB", "--peers", peers];
+        let node = Running::start(command(&node).args(["--label", label]));
+        let workers = || cluster.ask(&["cluster", "status"])["workers"].as_array().unwrap().clone();
+        eventually("a worker to join", || {
+            (workers().iter().filter(|worker| worker["state"] == "up").count() == count).then_some(())
+        });
+        (node, workers()[count - 1]["id"].as_str().unwrap().to_owned())
+    };
+    for outcome in [save(), put()] {
+        outcome.ended_with(0, "only one copy, because the cluster has only one worker");
+    }
+
+    let _twin = join("twin", "local-1", 2);
+    for outcome in [save(), put()] {
+        outcome.ended_with(3, "--label");
+    }
+    assert_eq!(cluster.run(&["run", TOTALS, "--format", "csv"]).succeeded().stdout, TOTALS_CSV);
+
+    let (_other, id) = join("other", "elsewhere", 3);
+    save().ended_with(0, "in 2 copies");
+    cluster.run(&["cluster", "drain", &id]).ended_with(3, "--label");
+}
+
+/// A connection that has said a proper hello, as a client of the same version would.
+fn greeted(address: &str, service: u8) -> TcpStream {
+    let mut answer = Vec::new();
+    let mut probe = TcpStream::connect(address).unwrap();
+    probe.write_all(b"TIDEWR\xff\xff").unwrap();
+    probe.read_to_end(&mut answer).unwrap();
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(&[&answer[..8], &[service], &[0; 24]].concat()).unwrap();
+    stream.read_exact(&mut answer).unwrap();
+    stream
+}
+
+#[test]
+fn garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap() {
+    let cluster = Cluster::start(1);
+    let worker = cluster.leader();
+    let mut noise = (1..).map(|n: u64| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8);
+    let mut stalled = Vec::new();
+    for service in 0..4 {
+        for length in (0..200).chain([u32::MAX]) {
+            let frame: Vec<u8> = length.to_le_bytes().into_iter().chain(noise.by_ref().take(200)).collect();
+            let _ = greeted(&worker.address, service).write_all(&frame);
+        }
+        // Together these would be far over the cap, if each were given room on its word.
+        for _ in 0..150 {
+            let mut stream = greeted(&worker.address, service);
+            stream.set_nonblocking(true).unwrap();
+            let _ = stream.write_all(&[&(1u32 << 20).to_le_bytes()[..], &[0; 900 << 10]].concat());
+            stalled.push(stream);
+        }
+    }
+    assert_eq!(cluster.leader().pid, worker.pid);
+    drop(stalled);
+    save_trips(&cluster);
+    check_trips(&cluster);
+    assert!(worker.peak_kib() <= 64 << 10, "{} KiB", worker.peak_kib());
+}
+
+#[test]
+fn jobs_beside_a_very_long_list_of_files_stay_within_the_cap() {
+    const FILES: usize = 32_000;
+    let cluster = Cluster::start(3);
+    let (many, scans) = (cluster.path(&"deep-".repeat(12)), cluster.path("scans"));
+    fs::create_dir(&many).unwrap();
+    let name = |n: usize| format!("{many}/part-{n:05}-{:032x}-c000.snappy.parquet", rand::random::<u128>());
+    let first = name(0);
+    duckdb(&format!("COPY (SELECT 2 AS n) TO '{first}'"));
+    (1..FILES).for_each(|n| fs::hard_link(&first, name(n)).unwrap());
+    tidewater(&["scans", "write", &scans, "--rows", "6000000"]).succeeded();
+    let rollup = tidewater(&["scans", "sql"]).succeeded().stdout;
+
+    let (table, sum) = (format!("t={many}"), "SELECT sum(n) AS n FROM t");
+    let mut long = [(); 2].map(|()| cluster.spawn(&["run", sum, "--table", &table, "--format", "csv"]));
+    while !long.iter_mut().all(Running::has_ended) {
+        cluster.run(&["run", &rollup, "--table", &format!("scans={scans}"), "--save", "totals"]).succeeded();
+    }
+    for job in long {
+        assert_eq!(job.wait().succeeded().stdout, format!("n\n{}\n", 2 * FILES));
+    }
+    let peaks: Vec<_> = cluster.workers().iter().map(Worker::peak_kib).collect();
+    println!("peaks of {peaks:?} KiB");
+    assert!(peaks.iter().all(|&peak| peak <= 64 << 10), "{peaks:?} KiB");
+}
+
+#[test]
+fn a_reboot_while_another_of_three_is_down_says_what_to_do() {
+    let cluster = Cluster::start(3);
+    save_trips(&cluster);
+    let workers = cluster.workers();
+    workers[..2].iter().for_each(Worker::kill);
+    let empty_memory = tempfile::tempdir_in(tidewater_worker::DEFAULT_RUNTIME_DIR).unwrap();
+    let restart = |more: &[&str]| {
+        let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
+        let node = ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--label", "second"];
+        Running::start(command(&node).arg("--runtime-dir").arg(empty_memory.path()).args(more))
+    };
+    let unproven = restart(&[]);
+    eventually("the advice", || {
+        let outcome = cluster.run(&["table", "list", "--patience", "3s"]).ended_with(4, "no majority");
+        outcome.stderr.contains(&format!("{} has restarted", workers[1].address)).then_some(())
+    });
+    drop(unproven);
+    let _trusted = restart(&["--trust-disk"]);
+    check_trips(&cluster);
+}
+
+#[test]
+fn a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one() {
+    let cluster = Cluster::start(4);
+    save_trips(&cluster);
+    let frozen = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
+    frozen.signal(Signal::STOP);
+    eventually("the removal", || {
+        let outcome = cluster.run(&["cluster", "remove", &frozen.id]);
+        (outcome.code == Some(0)).then_some(()).or_else(|| {
+            outcome.ended_with(2, "is not down");
+            None
+        })
+    });
+    let others = || {
+        let workers = cluster.workers();
+        assert!(workers.iter().all(|worker| worker.id != frozen.id), "{workers:#?}");
+        workers
+    };
+    others();
+    frozen.signal(Signal::CONT);
+    // While the process starts afresh, it is not listed at all.
+    let is_whole = |workers: &Vec<Worker>| workers.iter().filter(|worker| worker.state == "up").count() == 4;
+    let workers = eventually("its return", || Some(others()).filter(is_whole));
+    let back = workers.iter().find(|worker| worker.address == frozen.address).unwrap();
+    assert_eq!((workers.len(), back.pid), (4, frozen.pid));
+    eventually("three copies", || (cluster.ask(&["table", "list"])[0]["copies"] == 3).then_some(()));
+    check_trips(&cluster);
+}

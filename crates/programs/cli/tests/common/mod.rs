@@ -1,0 +1,200 @@
+//! What the tests of real processes share: the binary, local clusters and Python.
+
+// Each test binary compiles this module, and uses a different part of it.
+#![allow(dead_code, unused_imports)]
+
+mod cluster;
+mod gateway;
+
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+pub use cluster::{Cluster, Worker, check_workers};
+pub use gateway::{Gateway, TOKEN};
+use parking_lot::Mutex;
+use rustix::process::Pid;
+pub use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater_audit::family::MemoryWatch;
+pub use tidewater_audit::family::{descendants, is_alive};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
+/// Far longer than anything takes, even on a loaded machine. Past it, something has hung.
+pub const HANG: Duration = Duration::from_secs(180);
+
+/// A folder on the same disk as the build, because /tmp may be memory.
+pub fn scratch() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+pub fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
+}
+
+/// The start of loopback addresses that no other test uses, such as "127.3.77.".
+pub fn own_network() -> String {
+    format!("127.{}.{}.", rand::random_range(1..255), rand::random::<u8>())
+}
+
+pub fn read_json(path: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// Waits until `found` gives a value.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(value) = found() {
+            return value;
+        }
+        assert!(started.elapsed() < HANG, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Runs a script where `duckdb` and `pyarrow` can be imported, and gives what it printed.
+#[track_caller]
+pub fn python(script: &str, arguments: &[&str]) -> String {
+    Running::start(Command::new(python_path()).arg("-c").arg(script).args(arguments))
+        .wait()
+        .succeeded()
+        .stdout
+}
+
+pub fn python_path() -> PathBuf {
+    let path = in_repository("target/venv/bin/python");
+    assert!(path.exists(), "the tests need DuckDB and pyarrow: run `cargo xtask setup`");
+    path
+}
+
+/// Runs statements in DuckDB, and gives the rows of the last as lines of comma-separated values.
+#[track_caller]
+pub fn duckdb(sql: &str) -> Vec<String> {
+    let script = "import duckdb, sys\n\
+        duckdb.execute('SET enable_progress_bar = false')\n\
+        for row in duckdb.execute(sys.argv[1]).fetchall(): print(*row, sep=',')";
+    python(script, &[sql]).lines().map(String::from).collect()
+}
+
+/// The binary, with these arguments.
+pub fn command(arguments: &[impl AsRef<OsStr>]) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments).env_remove("TIDEWATER_CLUSTER");
+    command
+}
+
+/// Runs the binary to its end.
+#[track_caller]
+pub fn tidewater(arguments: &[&str]) -> Outcome {
+    Running::start(&mut command(arguments)).wait()
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+static MEMORY_WATCHES: Mutex<BTreeMap<u32, MemoryWatch>> = Mutex::new(BTreeMap::new());
+
+/// Samples the memory of a process and its descendants from now on, unless that is being done already.
+pub fn watch_memory(pid: u32) {
+    let mut watches = MEMORY_WATCHES.lock();
+    watches.retain(|_, watch| !watch.has_ended());
+    watches.entry(pid).or_insert_with(|| MemoryWatch::start(pid));
+}
+
+/// The most memory that a living process has had: alone since it started, or with its descendants since
+/// [`watch_memory`].
+pub fn peak_kib(pid: u32) -> u64 {
+    watch_memory(pid);
+    let peak_bytes = MEMORY_WATCHES.lock().get(&pid).map(MemoryWatch::peak_bytes);
+    peak_bytes.filter(|_| is_alive(pid)).expect("a living process") >> 10
+}
+
+pub fn peak_mib(pid: u32) -> f64 {
+    peak_kib(pid) as f64 / 1024.0
+}
+
+/// A process whose output is being collected. It is killed if this is dropped.
+pub struct Running {
+    child: Child,
+    line: String,
+    outputs: Vec<JoinHandle<String>>,
+}
+
+impl Running {
+    pub fn start(command: &mut Command) -> Self {
+        fn collect(mut pipe: impl Read + Send + 'static) -> JoinHandle<String> {
+            thread::spawn(move || {
+                let mut bytes = Vec::new();
+                pipe.read_to_end(&mut bytes).unwrap();
+                String::from_utf8_lossy(&bytes).into_owned()
+            })
+        }
+        let mut child =
+            command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let outputs = vec![collect(child.stdout.take().unwrap()), collect(child.stderr.take().unwrap())];
+        Self { child, line: format!("{command:?}"), outputs }
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
+    #[track_caller]
+    pub fn wait(mut self) -> Outcome {
+        let status = eventually(&self.line, || self.child.try_wait().unwrap());
+        let mut next = || self.outputs.remove(0).join().unwrap();
+        Outcome { code: status.code(), stdout: next(), stderr: next(), line: self.line.clone() }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// None when a signal ended the process.
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+    line: String,
+}
+
+impl Outcome {
+    #[track_caller]
+    pub fn succeeded(self) -> Self {
+        self.ended_with(0, "")
+    }
+
+    /// Checks the exit code, and that standard error has these words.
+    #[track_caller]
+    pub fn ended_with(self, code: i32, words: &str) -> Self {
+        let Self { line, stdout, stderr, .. } = &self;
+        assert!(
+            self.code == Some(code) && stderr.contains(words),
+            "{line}\nwanted exit code {code} and '{words}', got {:?}\n{stdout}\n{stderr}",
+            self.code
+        );
+        self
+    }
+
+    #[track_caller]
+    pub fn json(self) -> Value {
+        serde_json::from_str(&self.succeeded().stdout).unwrap()
+    }
+}

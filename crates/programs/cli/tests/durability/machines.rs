@@ -1,0 +1,157 @@
+//! A cluster of `tidewater node` processes with chosen labels, as an operator would start them.
+
+use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::common::{Outcome, Running, Signal, command, eventually, own_network, scratch, signal, tidewater};
+
+/// Delays the writes of the thread named `log`, other than those of the watermark at offset 0.
+const SLOW_LOG: &str = r#"
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *bytes, size_t count, off_t offset) {
+    char thread[16];
+    prctl(PR_GET_NAME, thread);
+    if (offset > 0 && strcmp(thread, "log") == 0) usleep(500000);
+    return syscall(SYS_pwrite64, file, bytes, count, offset);
+}
+"#;
+
+pub struct Machines {
+    /// Declared first, so that the processes end before their folders are removed.
+    processes: Vec<Option<Running>>,
+    pub addresses: Vec<String>,
+    labels: Vec<String>,
+    root: TempDir,
+    /// Holds a folder for each machine's memory.
+    memory: TempDir,
+}
+
+impl Machines {
+    /// Starts one worker for each label, and waits until all are up.
+    pub fn start(labels: &[&str]) -> Self {
+        let network = own_network();
+        let mut machines = Self {
+            processes: labels.iter().map(|_| None).collect(),
+            addresses: (1..=labels.len()).map(|host| format!("{network}{host}:7440")).collect(),
+            labels: labels.iter().map(|label| label.to_string()).collect(),
+            root: scratch(),
+            memory: tempfile::tempdir_in(tidewater_worker::DEFAULT_RUNTIME_DIR).unwrap(),
+        };
+        (0..labels.len()).for_each(|worker| machines.restart(worker));
+        machines.await_all_up();
+        machines
+    }
+
+    pub fn path(&self, name: &str) -> String {
+        self.root.path().join(name).to_str().unwrap().into()
+    }
+
+    pub fn data(&self, worker: usize) -> PathBuf {
+        self.path(&format!("data-{worker}")).into()
+    }
+
+    pub fn runtime_dir(&self, worker: usize) -> PathBuf {
+        let folder = self.memory.path().join(worker.to_string());
+        fs::create_dir_all(&folder).unwrap();
+        folder
+    }
+
+    /// Starts a worker's process with these peers, and leaves it to the caller.
+    pub fn spawn(&self, worker: usize, peers: &[String]) -> Running {
+        Running::start(&mut self.node(worker, peers))
+    }
+
+    fn node(&self, worker: usize, peers: &[String]) -> Command {
+        let mut node = command(&["node", "--memory", "64MiB", "--cores", "1"]);
+        node.args(["--listen", &self.addresses[worker], "--label", &self.labels[worker]]);
+        node.args(["--health", &self.health_address(worker)]);
+        node.arg("--data").arg(self.data(worker)).arg("--runtime-dir").arg(self.runtime_dir(worker));
+        node.args(peers.iter().flat_map(|peer| ["--peers", peer]));
+        node
+    }
+
+    pub fn restart(&mut self, worker: usize) {
+        self.kill(worker);
+        self.processes[worker] = Some(self.spawn(worker, &self.addresses));
+    }
+
+    /// Each write of its log then reaches the file half a second late, while all else runs at full speed.
+    pub fn restart_with_slow_log(&mut self, worker: usize) {
+        fs::write(self.path("slow.c"), SLOW_LOG).unwrap();
+        let mut compile = Command::new("cc");
+        compile.args(["-shared", "-fPIC", "-o", "slow.so", "slow.c"]).current_dir(&self.root);
+        assert!(compile.status().unwrap().success());
+        self.kill(worker);
+        let mut node = self.node(worker, &self.addresses);
+        self.processes[worker] = Some(Running::start(node.env("LD_PRELOAD", self.path("slow.so"))));
+    }
+
+    pub fn signal(&self, worker: usize, sent: Signal) {
+        signal(self.processes[worker].as_ref().expect("a running worker").pid(), sent);
+    }
+
+    /// Asks the worker to stop, and gives what it logged.
+    pub fn stop(&mut self, worker: usize) -> Outcome {
+        self.signal(worker, Signal::TERM);
+        self.processes[worker].take().expect("a running worker").wait()
+    }
+
+    pub fn kill(&mut self, worker: usize) {
+        self.processes[worker] = None;
+    }
+
+    fn health_address(&self, worker: usize) -> String {
+        self.addresses[worker].replace(":7440", ":7443")
+    }
+
+    /// Waits until the worker itself says that it has caught up and votes.
+    pub fn await_ready(&self, worker: usize) {
+        eventually("a worker to be ready", || {
+            let mut stream = TcpStream::connect(self.health_address(worker)).ok()?;
+            stream.write_all(b"GET /readyz HTTP/1.1\r\n\r\n").ok()?;
+            io::read_to_string(stream).ok()?.starts_with("HTTP/1.1 200").then_some(())
+        });
+    }
+
+    pub fn await_all_up(&self) {
+        eventually("every worker to be up", || {
+            let outcome = self.run(&["cluster", "status", "--json", "--patience", "2s"]);
+            let status = (outcome.code == Some(0)).then(|| outcome.json())?;
+            let workers = status["workers"].as_array().unwrap();
+            let are_up = workers.iter().all(|worker| worker["state"] == "up");
+            (are_up && workers.len() == self.addresses.len()).then_some(())
+        });
+    }
+
+    #[track_caller]
+    pub fn run(&self, arguments: &[&str]) -> Outcome {
+        tidewater(&[arguments, &["--cluster", &self.addresses.join(",")]].concat())
+    }
+
+    /// Writes a CSV file with the column `n`, from 1 to `rows`, and gives its path.
+    pub fn numbers(&self, rows: u64) -> String {
+        let path = self.path(&format!("{rows}.csv"));
+        let lines: String = (1..=rows).map(|n| format!("{n}\n")).collect();
+        fs::write(&path, format!("n\n{lines}")).unwrap();
+        path
+    }
+
+    #[track_caller]
+    pub fn put(&self, table: &str, rows: u64) -> Outcome {
+        self.run(&["table", "put", table, &self.numbers(rows)]).succeeded()
+    }
+
+    #[track_caller]
+    pub fn check_rows(&self, table: &str, rows: u64) {
+        let outcome = self.run(&["run", &format!("SELECT sum(n) AS n FROM {table}"), "--format", "csv"]);
+        assert_eq!(outcome.succeeded().stdout, format!("n\n{}\n", rows * (rows + 1) / 2));
+    }
+}

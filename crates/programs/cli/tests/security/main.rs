@@ -1,0 +1,153 @@
+//! The locked door, through real processes: who gets in, what they may read, and what they cannot break.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod door;
+mod gateway;
+mod paths;
+mod plans;
+mod siege;
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
+use tidewater_control::protocol::{Reply, Request};
+use tidewater_datasource::{Paths, pin};
+use tidewater_plan::Overrides;
+use tidewater_rpc::{Connection, Dialer, Identity, NetError, Service};
+use tidewater_types::{Destination, Failure, JobId, JobPlan};
+
+use crate::common::{Cluster, HANG, scratch, tidewater};
+
+const TOTALS: &str = "SELECT city, sum(fare) AS fares FROM t GROUP BY city ORDER BY city";
+const TOTALS_CSV: &str = "city,fares\nBergen,7\nOslo,15\n";
+
+/// Writes the table that [`TOTALS`] reads, and gives the value for `--table`.
+fn trips(path: &str) -> String {
+    fs::create_dir_all(Path::new(path).parent().unwrap()).unwrap();
+    fs::write(path, "city,fare\nOslo,10\nBergen,7\nOslo,5\n").unwrap();
+    format!("t={path}")
+}
+
+/// A new set of credentials.
+struct Keys(TempDir);
+
+impl Keys {
+    fn new() -> Self {
+        let keys = Self(scratch());
+        tidewater(&["credentials", "new", &keys.folder()]).succeeded();
+        keys
+    }
+
+    fn folder(&self) -> String {
+        self.0.path().join("all").to_str().unwrap().into()
+    }
+
+    fn file(&self, name: &str) -> String {
+        format!("{}/{name}", self.folder())
+    }
+
+    /// A folder with only what one machine is given.
+    fn only(&self, name: &str) -> String {
+        let folder = self.0.path().join(name);
+        fs::create_dir_all(&folder).unwrap();
+        for name in ["ca.pem", name] {
+            fs::copy(self.file(name), folder.join(name)).unwrap();
+        }
+        folder.to_str().unwrap().into()
+    }
+
+    /// Every line of every key, and the token.
+    fn secrets(&self) -> Vec<String> {
+        let files = ["node.pem", "client.pem", "gateway.pem", "token"];
+        let texts = files.map(|name| fs::read_to_string(self.file(name)).unwrap());
+        let lines = texts.iter().flat_map(|text| text.rsplit("BEGIN PRIVATE KEY").next().unwrap().lines());
+        lines.filter(|line| !line.starts_with("---") && line.len() > 20).map(String::from).collect()
+    }
+
+    #[track_caller]
+    fn check_untold(&self, what: &str, text: &str) {
+        assert!(!self.secrets().iter().any(|secret| text.contains(secret)), "{what} has a secret:\n{text}");
+    }
+}
+
+/// A client that checks nothing before it sends.
+struct Forger {
+    runtime: tokio::runtime::Runtime,
+    connection: Connection,
+}
+
+impl Forger {
+    fn new(cluster: &Cluster) -> Self {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let (dialer, leader) = (Dialer::new(Identity::UNKNOWN, None), cluster.leader().address);
+        let mut connection = runtime.block_on(dialer.connect_to(&leader, Service::Client)).unwrap();
+        connection.set_patience(HANG);
+        Self { runtime, connection }
+    }
+
+    fn ask(&mut self, request: &Request) -> Result<Reply, NetError> {
+        self.runtime.block_on(async {
+            self.connection.send_message(request).await?;
+            self.connection.receive_message(usize::MAX).await
+        })
+    }
+
+    fn cluster(&mut self) -> tidewater_control::protocol::Cluster {
+        let Ok(Reply::Cluster(cluster)) = self.ask(&Request::Cluster) else { panic!("no leader") };
+        cluster
+    }
+
+    fn plan(&mut self, sql: &str, path: &str, overrides: Overrides) -> JobPlan {
+        let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
+        let source = pin(path).unwrap();
+        let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
+        let (destination, open) = (Destination { table: None, copies: 2 }, &Paths);
+        let request = tidewater_plan::Request {
+            sql,
+            query,
+            source: &source,
+            open,
+            workers: &workers,
+            speeds: Default::default(),
+            is_encrypted: false,
+            destination,
+            overrides,
+        };
+        tidewater_plan::plan(request).unwrap().plan
+    }
+
+    /// Gives why the job failed, if it did. One that outlasts `watches` is cancelled.
+    fn run(&mut self, plan: JobPlan, watches: usize) -> Result<Option<Failure>, NetError> {
+        let (id, as_of, label) = (JobId(rand::random()), self.cluster().as_of, Default::default());
+        let submission = tidewater_control::protocol::Submission {
+            id,
+            fingerprint: None,
+            as_of,
+            reads: None,
+            plan,
+            label,
+        };
+        if let Reply::Refused(failure) = self.ask(&Request::Submit(submission))? {
+            return Ok(Some(failure));
+        }
+        for request in std::iter::repeat_n(Request::Watch(id), watches).chain([Request::Cancel(id)]) {
+            if let Reply::Job(report) = self.ask(&request)?
+                && report.state.has_ended()
+            {
+                self.ask(&Request::Release(id))?;
+                return Ok(report.error);
+            }
+        }
+        Ok(Some(Failure::invalid("it was not taken")))
+    }
+}
+
+/// A crowd has more files open than a process may by default.
+fn allow_many_files() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+}

@@ -1,0 +1,171 @@
+//! Plans that no planner made. Each may fail its job, and none may end a worker or breach its cap.
+//!
+//! These need the whole engine, so they are fuzzed here, against a real worker. `PLANS=100000` tries more.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use rand::prelude::*;
+use tidewater_fuzz::mutate;
+use tidewater_plan::Overrides;
+use tidewater_types::{ByteCount, JobPlan};
+
+use crate::common::{Cluster, duckdb, peak_mib, scratch};
+use crate::{Forger, TOTALS, trips};
+
+const QUERIES: [&str; 6] = [
+    "SELECT s, b, count(DISTINCT n), sum(d), avg(f), min(s), grouping(s) FROM t GROUP BY ROLLUP (s, b)",
+    "SELECT n % 7, sum(DISTINCT d), count(DISTINCT s), max(at) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 3 OFFSET 1",
+    "SELECT upper(s), count(*) FROM t WHERE f > 2 AND NOT b AND s LIKE 'a%' GROUP BY 1 HAVING count(*) > 1",
+    "SELECT CASE WHEN b THEN n WHEN f IS NULL THEN 0 END, sum(d * 2) FILTER (WHERE n IN (1, 2)) FROM t GROUP BY 1",
+    "SELECT date_trunc('day', at), min(CAST(n AS VARCHAR) || s), max(round(f, 1)) FROM t GROUP BY 1 ORDER BY 3",
+    "SELECT DISTINCT substr(s, 2, length(s)), abs(n), TRY_CAST(s AS DATE), nullif(d, 1) FROM t",
+];
+
+/// Types, functions and operators travel by name, and a changed byte seldom turns one into another.
+const NAMES: [&[&str]; 3] = [
+    &[
+        "Int64",
+        "Int32",
+        "UInt8",
+        "Utf8",
+        "Utf8View",
+        "LargeUtf8",
+        "Binary",
+        "Boolean",
+        "Null",
+        "Float64",
+        "Float16",
+        "Date32",
+        "Date64",
+        "Decimal128(9, 2)",
+        "Decimal128(38, 2)",
+        "Decimal128(38, -9)",
+        "Decimal256(70, 2)",
+        "Timestamp(µs)",
+        "Timestamp(s, \"Mars\")",
+        "Time32(ns)",
+        "Time64(ns)",
+        "Duration(s)",
+        "List(Int64)",
+        "Interval(DayTime)",
+        "FixedSizeBinary(3)",
+        "Dictionary(Utf8, Utf8)",
+    ],
+    &[
+        "upper",
+        "date_trunc",
+        "round",
+        "substr",
+        "character_length",
+        "abs",
+        "nullif",
+        "concat",
+        "coalesce",
+        "sqrt",
+        "lpad",
+        "repeat",
+        "to_char",
+        "date_part",
+        "greatest",
+        "regexp_like",
+        "split_part",
+        "power",
+        "now",
+        "chr",
+    ],
+    &["%", ">", "=", "AND", "OR", "~~", "~", "*", "||", "<<", "IS DISTINCT FROM"],
+];
+
+fn rename(program: &[u8], random: &mut StdRng) -> Vec<u8> {
+    let encode = |name: &str| postcard::to_stdvec(name).unwrap();
+    let mut places = Vec::new();
+    for (kind, name) in NAMES.iter().flat_map(|kind| kind.iter().map(move |name| (kind, encode(name)))) {
+        let starts = (0..program.len()).filter(|&at| program[at..].starts_with(&name));
+        places.extend(starts.map(|at| (kind, at..at + name.len(), name.clone())));
+    }
+    let (kind, place, old) = places.choose(random).unwrap().clone();
+    let (mut program, new) = (program.to_vec(), encode(kind.choose(random).unwrap()));
+    // A type that changes everywhere at once still fits together.
+    let is_everywhere = random.random();
+    for (_, at, _) in
+        places.iter().rev().filter(|(_, at, name)| *at == place || is_everywhere && *name == old)
+    {
+        program.splice(at.clone(), new.clone());
+    }
+    program
+}
+
+/// None if the change leaves nothing that a worker would take for a plan.
+fn corrupt(sound: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
+    let mut plan = sound.clone();
+    match random.random_range(0..5) {
+        0 => {
+            (plan.sql, plan.program, plan.result_schema) = Default::default();
+            plan = postcard::from_bytes(&mutate(&postcard::to_stdvec(&plan).unwrap(), random)).ok()?;
+            (plan.program, plan.disk) = (sound.program.clone(), sound.disk);
+        }
+        1 | 2 => plan.program = rename(&sound.program, random).into(),
+        _ => plan.program = mutate(&sound.program, random).into(),
+    }
+    let is_query = matches!(postcard::from_bytes(&plan.program), Ok(tidewater_plan::Work::Query(_)));
+    is_query.then_some(plan)
+}
+
+#[test]
+fn a_corrupt_plan_fails_only_its_job() {
+    let folder = scratch();
+    let path = folder.path().join("t.parquet").to_str().unwrap().to_owned();
+    duckdb(&format!(
+        "COPY (SELECT i AS n, nullif('a' || i % 3, 'a0') AS s, i % 2 = 0 AS b, (i / 3)::DECIMAL(9, 2) AS d, \
+         i / 7 AS f, make_timestamp(i * 10_000_000_000) AS \"at\" FROM range(300) AS r(i)) TO '{path}'"
+    ));
+    let mut cluster = Cluster::start(1);
+    let mut forger = Forger::new(&cluster);
+    let levels = |number: usize| Overrides { levels: Some(1 + number as u32 % 2), ..Overrides::default() };
+    let sound: Vec<_> =
+        QUERIES.iter().enumerate().map(|(at, sql)| forger.plan(sql, &path, levels(at))).collect();
+    sound.iter().for_each(|plan| assert_eq!(forger.run(plan.clone(), 1000).unwrap(), None));
+
+    let count = std::env::var("PLANS").map_or(1500, |count| count.parse().unwrap());
+    let (mut random, mut deaths) = (StdRng::seed_from_u64(count as u64), BTreeMap::new());
+    let mut pid = cluster.leader().pid.unwrap();
+    for plan in sound.iter().cycle().filter_map(|plan| corrupt(plan, &mut random)).take(count) {
+        let program = plan.program.clone();
+        if forger.run(plan, 5).is_err() || peak_mib(pid) > 64.0 {
+            let log = fs::read_to_string(cluster.path("cluster/logs/1.log")).unwrap();
+            let words = log.split_once("panicked at").map_or("no panic", |(_, words)| words);
+            deaths
+                .entry(words.lines().next().unwrap().to_owned())
+                .or_insert((words[..words.len().min(300)].to_owned(), program));
+            cluster = Cluster::start(1);
+            (forger, pid) = (Forger::new(&cluster), cluster.leader().pid.unwrap());
+        }
+    }
+    assert!(deaths.is_empty(), "{deaths:#?}");
+}
+
+#[test]
+fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
+    let cluster = Cluster::start(1);
+    let (mut forger, path) = (Forger::new(&cluster), cluster.path("trips.csv"));
+    trips(&path);
+    let sound = forger.plan("SELECT count(*) FROM t WHERE fare IS NULL", &path, Overrides::default());
+    // IS NULL, of one operand.
+    let step = [2, 2, 1];
+    let at = sound.program.windows(5).position(|bytes| bytes == [2, 2, 1, 0, 0]).unwrap();
+    let mut outcomes = Vec::new();
+    for depth in (6..19).map(|power| 1 << power) {
+        let program = [&sound.program[..at], &step.repeat(depth), &sound.program[at..]].concat();
+        outcomes.push(forger.run(JobPlan { program: program.into(), ..sound.clone() }, 1000).unwrap());
+    }
+    assert_eq!(outcomes[..4], [None, None, None, None]);
+    assert!(outcomes.last().unwrap().as_ref().unwrap().message.contains("malformed"));
+
+    let mut plan = forger.plan(TOTALS, &path, Overrides::default());
+    let vast = tidewater_types::InputFile { size: ByteCount(1 << 40), ..plan.input.files.get(0) };
+    (plan.input.format, plan.input.split_size) = (tidewater_types::Format::Parquet, ByteCount(1));
+    plan.input.files = [vast].into_iter().collect();
+    assert!(forger.run(plan, 1000).unwrap().unwrap().message.contains("use a larger --split-size"));
+    assert!(peak_mib(cluster.leader().pid.unwrap()) <= 64.0);
+}

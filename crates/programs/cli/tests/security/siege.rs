@@ -1,0 +1,144 @@
+//! Every kind of bad caller at once, at a leader whose own tasks are using all their memory.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rand::prelude::*;
+use tidewater_control::protocol::{Reply, Request};
+use tidewater_rpc::{Connection, Credentials, Dialer, Identity, Service, Trouble};
+use tidewater_types::{ByteCount, FileId, JobId, Manifest, StoredFile, WorkerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::common::{Cluster, HANG, peak_mib, tidewater};
+use crate::{Keys, allow_many_files};
+
+const NIGHT: [&str; 4] = ["--rows", "12000000", "--rows-per-file", "4000000"];
+const MOMENT: Duration = Duration::from_millis(20);
+
+/// Connections that are being kept open.
+#[derive(Default)]
+struct Siege {
+    strangers: Vec<TcpStream>,
+    insiders: Vec<Connection>,
+    tricklers: JoinSet<()>,
+}
+
+impl Siege {
+    async fn stranger(&mut self, address: &str, words: &[u8]) {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let _ = stream.write_all(words).await;
+        self.strangers.push(stream);
+    }
+
+    /// Those with no key: garbage, another version, silence, and handshakes that stop half way.
+    async fn lay_outside(&mut self, address: &str) {
+        let (mut preface, mut newer) = (Vec::new(), TcpStream::connect(address).await.unwrap());
+        newer.write_all(b"TIDEWR\xff\x7f").await.unwrap();
+        newer.read_to_end(&mut preface).await.unwrap();
+        assert!(preface.starts_with(b"TIDEWR"));
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..400 {
+            let garbage: Vec<u8> = (0..random.random_range(1..9000)).map(|_| random.random()).collect();
+            let half_a_record = [&preface[..], b"\x16\x03\x01\x17\x00\x01\x00\xff\x00", &[0; 5000]].concat();
+            for words in [&garbage[..], &[&preface[..], &garbage].concat(), &half_a_record, b"", b"TIDE"] {
+                self.stranger(address, words).await;
+            }
+        }
+    }
+
+    /// Those with a key: more of them than there are seats, and frames that are too large, senseless or slow.
+    async fn lay_inside(&mut self, address: &str, dialer: &Dialer, service: Service, idle: usize) {
+        let connect = async || loop {
+            // A loaded machine can be slow enough to lose its turn among the stalled handshakes.
+            if let Ok(connection) = dialer.connect_to(address, service).await {
+                break connection;
+            }
+        };
+        for _ in 0..idle {
+            self.insiders.push(connect().await);
+        }
+        for start in [&u32::MAX.to_le_bytes()[..], b"\x03\0\0\0\xff\xff\xff"] {
+            let mut connection = connect().await;
+            connection.set_patience(HANG);
+            connection.send_some(start, HANG).await.unwrap();
+            match connection.receive_message(1 << 20).await.map_err(|error| error.trouble) {
+                Ok(Reply::Refused(why)) if service == Service::Client && start.len() > 4 => {
+                    assert!(why.message.contains("malformed"))
+                }
+                refusal => assert!(matches!(refusal, Err(Trouble::Closed | Trouble::Io(_))), "{refusal:?}"),
+            }
+        }
+        for size in [3_000u32, 400_000, 1_000_000, 4_000_000].into_iter().cycle().take(40) {
+            let mut connection = connect().await;
+            self.tricklers.spawn(async move {
+                let most = [&size.to_le_bytes()[..], &vec![0; size as usize - 1000]].concat();
+                let _ = connection.send_some(&most, HANG).await;
+                while connection.send_some(&[0], HANG).await.is_ok() {
+                    tokio::time::sleep(50 * MOMENT).await;
+                }
+            });
+        }
+    }
+}
+
+/// Requests that take some sixteen times their size once they are decoded, or would. All are refused.
+async fn ask_too_much(address: &str, client: &Dialer) {
+    let mut asking = JoinSet::new();
+    for files in [20_000, 130_000, 130_000, 130_000, 790_000] {
+        let file = StoredFile { id: FileId(1), size: ByteCount(1), rows: 1, holders: vec![WorkerId(1)] };
+        let manifest = Manifest { schema: Default::default(), files: vec![file; files] };
+        let request = Request::Publish { id: JobId(1), name: "t".into(), manifest };
+        let (address, client) = (address.to_owned(), client.clone());
+        let ask = async move || {
+            let mut connection = client.connect_to(&address, Service::Client).await?;
+            connection.send_message(&request).await?;
+            connection.receive_message(1 << 20).await
+        };
+        asking.spawn(timeout(HANG, async move {
+            while !matches!(ask().await, Ok(Reply::Refused(_) | Reply::NotLeader { .. })) {}
+        }));
+    }
+    asking.join_all().await.into_iter().for_each(Result::unwrap);
+}
+
+#[test]
+fn a_leader_under_siege_finishes_its_jobs_within_its_cap() {
+    allow_many_files();
+    let keys = Keys::new();
+    let cluster = Cluster::with_options(&["--workers", "3", "--credentials", &keys.folder()], Vec::new());
+    cluster.run(&[&["scans", "save", "scans"], &NIGHT[..]].concat()).succeeded();
+    let expected = tidewater(&[&["scans", "expect"], &NIGHT[..]].concat()).succeeded().stdout;
+    let (sql, before) = (tidewater(&["scans", "sql"]).succeeded().stdout, cluster.workers());
+    let roll_up = || {
+        cluster.run(&["run", &sql, "--save", "totals", "--split-size", "128MiB"]).succeeded();
+        assert_eq!(cluster.run(&["scans", "digest", "totals"]).succeeded().stdout, expected);
+    };
+
+    let (runtime, leader) = (tokio::runtime::Runtime::new().unwrap(), cluster.leader().address);
+    let dialer = |credentials| Dialer::secured(Identity::UNKNOWN, None, Some(credentials));
+    let worker = dialer(Credentials::of_worker(Path::new(&keys.folder())).unwrap());
+    let client = dialer(Credentials::of_client(Path::new(&keys.folder())).unwrap());
+    let laying = runtime.spawn(async move {
+        let mut siege = Siege::default();
+        ask_too_much(&leader, &client).await;
+        siege.lay_inside(&leader, &worker, Service::Control, 1700).await;
+        siege.lay_inside(&leader, &client, Service::Client, 600).await;
+        siege.lay_inside(&leader, &client, Service::Store, 600).await;
+        siege.lay_inside(&leader, &worker, Service::Shuffle, 200).await;
+        siege.lay_outside(&leader).await;
+        siege
+    });
+    while !laying.is_finished() {
+        roll_up();
+    }
+    let _siege = runtime.block_on(laying).unwrap();
+    roll_up();
+    for worker in before {
+        let peak = peak_mib(worker.pid.unwrap());
+        println!("{} peaked at {peak:.1} MiB{}", worker.id, if worker.leader { ", and led" } else { "" });
+        assert!(peak <= 64.0);
+    }
+}

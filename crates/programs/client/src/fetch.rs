@@ -1,0 +1,118 @@
+//! Reading a table or a job's result.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
+use tidewater_datasource::{Open, Source, conform, decode_schema, scan};
+use tidewater_sql::Sieve;
+use tidewater_types::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
+
+use crate::error::failure_of;
+use crate::lease::Lease;
+use crate::upload::READER_MEMORY_PER_COLUMN;
+use crate::{Client, Planner, Result, no_table, wrong_reply};
+
+const READER_MEMORY: usize = 64 << 20;
+
+/// One version of a table, or a job's result. Its files stay until this is closed or dropped, even
+/// if the table is replaced.
+pub struct Snapshot {
+    pub(crate) client: Client,
+    pub(crate) version: Version,
+    manifest: Manifest,
+    schema: SchemaRef,
+    pub(crate) lease: Lease,
+}
+
+impl Client {
+    pub async fn open(&self, what: Readable) -> Result<Snapshot> {
+        self.try_open(what.clone()).await?.ok_or_else(|| match what {
+            Readable::Table(name) => no_table(&name),
+            Readable::Result(id) => {
+                Failure::data(format!("the result of job {id} has been fetched or replaced, or has expired"))
+                    .into()
+            }
+        })
+    }
+
+    pub(crate) async fn try_open(&self, what: Readable) -> Result<Option<Snapshot>> {
+        let reader = Reader(rand::random());
+        let (version, manifest) = match self.leader.ask(&Request::Open { what, reader }).await? {
+            Reply::Opened { version, manifest } => (version, manifest),
+            Reply::NotFound => return Ok(None),
+            _ => return Err(wrong_reply()),
+        };
+        let lease = Lease::keep(self, Request::Renew { version, reader }, Request::Close { version, reader });
+        // Asked second, so that every holder's address is known.
+        self.cluster().await?;
+        let schema = decode_schema(&manifest.schema)?;
+        Ok(Some(Snapshot { client: self.clone(), version, manifest, schema, lease }))
+    }
+}
+
+impl Snapshot {
+    pub fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    pub async fn close(self) {
+        self.lease.end().await;
+    }
+
+    /// The rows, in order. The iterator blocks, so drive it outside the runtime's own threads.
+    pub fn batches(&self) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<> {
+        read(self.source(), None, self.client.remote.clone()).map(|batch| Ok(batch?))
+    }
+
+    /// Makes the snapshot a query's input.
+    pub(crate) async fn open_in(&self, planner: &Planner) -> Result<()> {
+        planner.open_table(self.source(), self.client.remote.clone()).await
+    }
+
+    pub(crate) fn source(&self) -> Source {
+        let files = self.manifest.files.iter().map(|file| InputFile {
+            location: Location::Stored { id: file.id, holders: file.holders.clone() },
+            size: file.size,
+            cuts: Vec::new(),
+        });
+        Source {
+            format: Format::Parquet,
+            files: files.collect(),
+            schema: self.schema(),
+            folders: Folders::default(),
+        }
+    }
+}
+
+/// The files one after another, in the logical types of the source's columns.
+pub(crate) fn read(
+    source: Source,
+    sieve: Option<Sieve>,
+    open: Arc<dyn Open>,
+) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
+    let Source { format, files, schema, folders } = source;
+    let sieve = sieve.map(Arc::new);
+    files.into_iter().flat_map(move |file| {
+        let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
+        let input = Input {
+            format,
+            split_size: file.size,
+            files: [file].into_iter().collect(),
+            folders: folders.clone().into(),
+        };
+        let schema = schema.clone();
+        let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());
+        let mut scan = scan(&input, whole, schema.clone(), memory, open.clone());
+        if let Some(sieve) = sieve.clone() {
+            scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
+        }
+        scan.spilling_to(&std::env::temp_dir())
+            .map(move |batch| conform(&batch.map_err(failure_of)?, &schema))
+    })
+}

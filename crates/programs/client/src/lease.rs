@@ -1,0 +1,70 @@
+//! Keeping a version or an upload alive while the client works on it.
+
+use std::time::Duration;
+
+use tidewater_control::protocol::{LEASE, Request};
+use tidewater_types::{Failure, FailureKind};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::{Client, Error, Result};
+
+const RENEWAL_GAP: Duration = Duration::from_secs(LEASE.as_secs() / 10);
+
+/// Renewed until it is ended or dropped. One that is dropped runs out by itself.
+pub(crate) struct Lease {
+    client: Client,
+    renewing: JoinHandle<()>,
+    /// The outcome of the latest renewal: an error if it found no majority.
+    renewals: watch::Receiver<Result<()>>,
+    ending: Request,
+}
+
+impl Lease {
+    pub fn keep(client: &Client, renewal: Request, ending: Request) -> Self {
+        let leader = client.leader.clone();
+        let (tell, renewals) = watch::channel(Ok(()));
+        let renewing = tokio::spawn(async move {
+            loop {
+                sleep(RENEWAL_GAP).await;
+                let outcome = match leader.ask(&renewal).await {
+                    Err(unknown @ Error::NoMajority { .. }) => Err(unknown),
+                    // If the lease is lost, the work that relies on it fails with a better message.
+                    // It is held while files move, and news of a death ends any transfer stuck on it.
+                    _ => leader.ask(&Request::Cluster).await.map(drop),
+                };
+                let _ = tell.send(outcome);
+            }
+        });
+        Self { client: client.clone(), renewing, renewals, ending }
+    }
+
+    /// Does work that moves files, and gives up on it once no majority has answered for the client's
+    /// patience. Transfers have longer deadlines of their own, and cannot tell one lost holder from
+    /// a lost cluster. So a fault is also held back until the next renewal has told which it was.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut renewals = self.renewals.clone();
+        let outcome = tokio::select! {
+            outcome = work => outcome,
+            Ok(lost) = renewals.wait_for(Result::is_err) => return Err(lost.clone().expect_err("waited for")),
+        };
+        if matches!(outcome, Err(Error::Failed(Failure { kind: FailureKind::Faults, .. }))) {
+            renewals.mark_unchanged();
+            let _ = renewals.changed().await;
+            renewals.borrow().clone()?;
+        }
+        outcome
+    }
+
+    pub async fn end(self) {
+        self.renewing.abort();
+        self.client.leader.mention(&self.ending).await;
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.renewing.abort();
+    }
+}

@@ -1,0 +1,135 @@
+//! Writing a table or a job's result out as Parquet files: all of them, or none.
+
+mod folder;
+mod s3;
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_control::protocol::Fingerprint;
+use tidewater_datasource::{Open, ResultWriter};
+use tidewater_s3::Url;
+use tidewater_sys::{DirectFile, Pages};
+use tidewater_types::{ByteCount, InputFile, StoredFile};
+
+use self::folder::OutputFolder;
+use self::s3::{Export, Part};
+use crate::{Error, Result, Snapshot, blocking};
+
+const FILES_AT_ONCE: usize = 8;
+const WRITER_MEMORY: usize = 1 << 20;
+
+/// A place for output that was free when it was checked: a folder on this machine, or in S3.
+#[derive(Clone, Debug)]
+pub struct Output(Place);
+
+#[derive(Clone, Debug)]
+enum Place {
+    Folder(OutputFolder),
+    S3(Export),
+}
+
+impl Output {
+    /// `owner` says what will be written, such as "job 7". In S3, the same owner may come back to a
+    /// folder that it has begun or ended.
+    pub async fn check(given: &Path, owner: String) -> Result<Self> {
+        Ok(Self(match Url::parse(&given.to_string_lossy())? {
+            Some(url) => Place::S3(blocking(move || Ok(Export::check(url, owner)?)).await?),
+            None => Place::Folder(OutputFolder::check(given)?),
+        }))
+    }
+
+    /// Says which request the owner's job serves. A job that `is_new` refuses a folder in S3 that another
+    /// request began under the same request id, on another cluster or before this one forgot the id.
+    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
+        match &mut self.0 {
+            Place::S3(export) => Ok(export.bind_to_request(fingerprint, is_new)?),
+            Place::Folder(_) => Ok(()),
+        }
+    }
+
+    /// Whether its owner has written all of it already.
+    pub fn is_whole(&self) -> bool {
+        matches!(&self.0, Place::S3(export) if export.is_whole)
+    }
+}
+
+impl Snapshot {
+    /// Writes the files into `output`, and calls `fetched` with the size of each.
+    pub async fn export(&self, output: &Output, fetched: impl Fn(ByteCount)) -> Result<()> {
+        match &output.0 {
+            Place::Folder(folder) => self.export_to_folder(folder, &fetched).await,
+            Place::S3(export) => self.export_to_s3(export, &fetched).await,
+        }
+    }
+
+    async fn export_to_folder(&self, folder: &OutputFolder, fetched: &impl Fn(ByteCount)) -> Result<()> {
+        let staged = folder.stage()?;
+        if self.manifest().files.is_empty() {
+            let (path, bytes) = (staged.file(0), self.no_rows()?);
+            let written =
+                File::create(&path).and_then(|mut file| file.write_all(&bytes).and(file.sync_all()));
+            written.map_err(|error| Error::local(&path, error))?;
+        }
+        let download = async |index, stored: &StoredFile| {
+            let path = staged.file(index);
+            let file = File::create(&path).map_err(|error| Error::local(&path, error))?;
+            self.client.remote.download(stored, &file).await?;
+            blocking(move || file.sync_all().map_err(|error| Error::local(&path, error))).await
+        };
+        self.each_file(download, fetched).await?;
+        staged.publish()
+    }
+
+    async fn export_to_s3(&self, export: &Export, fetched: &impl Fn(ByteCount)) -> Result<()> {
+        let empty = self.manifest().files.is_empty().then(|| self.no_rows()).transpose()?;
+        let stored = self.manifest().files.iter().enumerate().map(|(index, file)| Part::of(index, file));
+        let parts: Vec<Part> = stored.chain(empty.as_ref().map(|bytes| Part::empty(bytes.len()))).collect();
+        let (taker, wanted) = (export.clone(), parts.clone());
+        let sent = blocking(move || {
+            let sent = taker.begin(&wanted)?;
+            if let Some(bytes) = empty.filter(|_| sent.is_empty()) {
+                taker.send(&wanted[0], |_, _| Ok(bytes.clone()))?;
+            }
+            Ok(sent)
+        });
+        let (sent, files) = (sent.await?, self.source().files);
+        let upload = async |index: usize, _: &StoredFile| {
+            if sent.binary_search(&parts[index]).is_ok() {
+                return Ok(());
+            }
+            let (export, part, file) = (export.clone(), parts[index].clone(), files[index].clone());
+            let remote = self.client.remote.clone();
+            blocking(move || export.send(&part, |offset, count| read(&*remote, &file, offset, count))).await
+        };
+        self.each_file(upload, fetched).await?;
+        let export = export.clone();
+        blocking(move || export.end(&parts)).await
+    }
+
+    async fn each_file(
+        &self,
+        copy: impl AsyncFn(usize, &StoredFile) -> Result<()>,
+        fetched: &impl Fn(ByteCount),
+    ) -> Result<()> {
+        let (files, copy) = (stream::iter(self.manifest().files.iter().enumerate()).map(Ok), &copy);
+        let copies = files.try_for_each_concurrent(FILES_AT_ONCE, |(index, file)| async move {
+            copy(index, file).await.map(|()| fetched(file.size))
+        });
+        self.lease.guard(copies).await
+    }
+
+    /// Readers take a folder with no files for a mistake, and could not learn the columns from it.
+    fn no_rows(&self) -> Result<Vec<u8>> {
+        Ok(ResultWriter::new(Vec::new(), self.schema(), WRITER_MEMORY)?.finish()?)
+    }
+}
+
+fn read(open: &dyn Open, file: &InputFile, offset: u64, count: usize) -> Result<Vec<u8>> {
+    let bytes = offset..offset + count as u64;
+    let mut buffer = Pages::new(DirectFile::room_for(&bytes));
+    let place = open.open(file)?.read(bytes, &mut buffer)?;
+    Ok(buffer[place].to_vec())
+}

@@ -1,0 +1,167 @@
+//! Output in S3, which has no way to make a folder appear at once.
+//!
+//! The rule for readers is Hadoop's: **a folder is whole once it has `_SUCCESS`**. An export goes:
+//!
+//! 1. Create `_STARTED`, unless it exists. It names the folder's one owner, for good. For a job
+//!    with a request id, a second line identifies the request, since a request id can be reused.
+//! 2. Remove what that owner left there of another result, and send the files that are not there yet.
+//! 3. Make sure that the folder holds those files and no others, and create `_SUCCESS`, which lists them.
+//!
+//! A file's name has the id of its bytes in it, so a step that is done twice changes nothing, and an
+//! owner that was killed at any point starts again from the first.
+
+use tidewater_control::protocol::Fingerprint;
+use tidewater_datasource::{STARTED, SUCCESS};
+use tidewater_s3::{ErrorKind, Listed, Url};
+use tidewater_types::{Failure, FailureKind, FileId, StoredFile};
+
+use crate::retry::request_marks;
+use crate::{Error, Result};
+
+const PART: &str = "part-";
+
+/// A folder that was empty or its owner's when it was checked. Every call blocks.
+#[derive(Clone, Debug)]
+pub(super) struct Export {
+    folder: Url,
+    owner: String,
+    /// Whether the owner had ended an export here already.
+    pub is_whole: bool,
+    /// What `_STARTED` held when the folder was checked.
+    started: Option<String>,
+    /// Identifies the request, if the owner is a job with a request id.
+    request: Option<[String; 2]>,
+    /// Whether no cluster has confirmed that the owner's earlier tries were of the same request.
+    is_new_job: bool,
+}
+
+/// One file of an export.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Part {
+    name: String,
+    size: u64,
+}
+
+impl Part {
+    /// The names sort in the order of `index`, which is the order of the rows.
+    pub fn of(index: usize, file: &StoredFile) -> Self {
+        Self { name: format!("{PART}{index:06}-{}.parquet", file.id), size: file.size.0 }
+    }
+
+    /// The one file of a result that has no rows.
+    pub fn empty(size: usize) -> Self {
+        Self { name: format!("{PART}000000.parquet"), size: size as u64 }
+    }
+
+    /// Spark's files start with `part-` too, so the whole name is compared with those that an export writes.
+    fn is_named_as_ours(&self) -> bool {
+        let stem = self.name.strip_prefix(PART).and_then(|name| name.strip_suffix(".parquet"));
+        let is_index = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
+        let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
+        let has_index_and_id = stem
+            .and_then(|stem| stem.split_once('-'))
+            .is_some_and(|(index, id)| is_index(index) && is_id(id));
+        has_index_and_id || self.name == Self::empty(0).name
+    }
+}
+
+impl Export {
+    /// It writes nothing, so a job that fails leaves no trace.
+    pub fn check(folder: Url, owner: String) -> Result<Self, Failure> {
+        let mut export =
+            Self { folder, owner, is_whole: false, started: None, request: None, is_new_job: false };
+        let there = export.list().map_err(tidewater_s3::Error::of_argument)?;
+        let has = |name| there.iter().any(|part| part.name == name);
+        export.is_whole = has(SUCCESS);
+        if has(STARTED) {
+            let owner = export.folder.join(STARTED).text().map_err(tidewater_s3::Error::of_argument)?;
+            export.check_owner(&owner)?;
+            export.started = Some(owner);
+        } else if !there.is_empty() {
+            return Err(export.refuse("is not empty"));
+        }
+        Ok(export)
+    }
+
+    /// See [`super::Output::bind_to_request`].
+    pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<(), Failure> {
+        self.request = Some(request_marks(fingerprint));
+        self.is_new_job = is_new;
+        self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
+    }
+
+    /// Takes the folder, and gives those of `parts` that it holds already.
+    pub fn begin(&self, parts: &[Part]) -> Result<Vec<Part>> {
+        // The first check was before the job ran, and another program may have written here since.
+        Self::check(self.folder.clone(), self.owner.clone())?;
+        let request = self.request.as_ref().map(|marks| format!("request {}\n", marks.join(" ")));
+        let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
+        self.check_owner(&self.folder.join(STARTED).create(&started)?)?;
+        let there = self.list()?;
+        if there.iter().any(|part| part.name == SUCCESS) {
+            return Ok(parts.to_vec());
+        }
+        let (sent, others): (Vec<_>, Vec<_>) =
+            there.into_iter().partition(|part| parts.binary_search(part).is_ok());
+        for stale in others.iter().filter(|part| part.is_named_as_ours()) {
+            self.folder.join(&stale.name).delete()?;
+        }
+        Ok(sent)
+    }
+
+    /// `source` gives the bytes from an offset on, as many as it is asked for.
+    pub fn send(&self, part: &Part, source: impl Fn(u64, usize) -> Result<Vec<u8>>) -> Result<()> {
+        self.folder.join(&part.name).upload(part.size, source)
+    }
+
+    pub fn end(&self, parts: &[Part]) -> Result<()> {
+        let mut there = self.list()?;
+        if there.iter().any(|part| part.name == SUCCESS) {
+            return Ok(());
+        }
+        there.retain(|part| part.name != STARTED);
+        if there != parts {
+            return Err(self.refuse("was changed by someone else while it was being written").into());
+        }
+        let names: String = parts.iter().map(|part| format!("{}\n", part.name)).collect();
+        Ok(self.folder.join(SUCCESS).create(&names).map(drop)?)
+    }
+
+    /// In order, and without the empty object that some tools stand in for the folder itself.
+    fn list(&self) -> tidewater_s3::Result<Vec<Part>> {
+        let part = |listed: Listed| {
+            let name = listed.url.key().strip_prefix(self.folder.key())?.trim_start_matches('/');
+            (!name.is_empty()).then(|| Part { name: name.into(), size: listed.size })
+        };
+        let mut parts: Vec<Part> = self.folder.list()?.into_iter().filter_map(part).collect();
+        parts.sort();
+        Ok(parts)
+    }
+
+    fn check_owner(&self, started: &str) -> Result<(), Failure> {
+        let (owner, request) = started.split_once("\nrequest ").unwrap_or((started, ""));
+        let is_marked = |mark: &String| request.contains(mark.as_str());
+        let is_same_request = !self.is_new_job || self.request.iter().flatten().any(is_marked);
+        match owner.trim_end() {
+            found if found == self.owner && is_same_request => Ok(()),
+            found if found == self.owner => {
+                Err(self.refuse("holds the output of a different request that had the same request id"))
+            }
+            found => {
+                let state = if self.is_whole { "" } else { "unfinished " };
+                Err(self.refuse(&format!("is not empty, as it holds the {state}output of {found:.100}")))
+            }
+        }
+    }
+
+    fn refuse(&self, why: &str) -> Failure {
+        Failure::invalid(format!("the output folder {} {why}: remove it, or choose another", self.folder))
+    }
+}
+
+impl From<tidewater_s3::Error> for Error {
+    fn from(error: tidewater_s3::Error) -> Self {
+        let kind = if error.kind == ErrorKind::Unavailable { FailureKind::Faults } else { FailureKind::Data };
+        Failure::new(kind, error.to_string()).into()
+    }
+}

@@ -1,0 +1,282 @@
+//! The planner process.
+
+use std::collections::HashMap;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::net::UnixStream;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tidewater_datasource::{Allowed, Open, Paths, ReadAt, Source, decode_schema, encode_schema, pin_for};
+use tidewater_plan::Planned;
+use tidewater_sql::{PLANNING_STACK_BYTES, Reading, Sieve};
+use tidewater_sys::{DirectFile, child, process};
+use tidewater_types::{ByteCount, Failure, Folders, Format, InputFile, TaskError};
+
+use super::protocol::{Binding, JobRequest, StatementKind, Step, ToChild, ToParent, encode_batch};
+use crate::InputState;
+use crate::retry::digest_files;
+
+/// The batches of a selection that may wait to be asked for, so that reading goes on while the parent sends.
+const BATCHES_AHEAD: usize = 1;
+
+/// Runs steps until the parent hangs up.
+pub fn main() -> ExitCode {
+    match serve() {
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+            eprintln!("{error}. Only a client or a gateway can start a planner.");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+/// This thread only receives, so it notices that the parent has gone whatever a step is doing.
+fn serve() -> io::Result<()> {
+    let mut socket = child::attach(c"tidewater-plan")?;
+    let parent = Arc::new(Parent {
+        socket: Mutex::new(socket.try_clone()?),
+        next_read_id: AtomicU64::new(0),
+        pending_reads: Mutex::default(),
+    });
+    let (steps, pending_steps) = mpsc::channel();
+    let mut session =
+        Session { parent: parent.clone(), memory: ByteCount(0), input: None, reading: None, rows: None };
+    thread::Builder::new().spawn(move || {
+        for (step, memory) in pending_steps {
+            session.memory = memory;
+            session.limit_memory(0);
+            let reply = session.run(step);
+            session.parent.send(&ToParent::Finished(reply));
+        }
+    })?;
+    loop {
+        match child::receive(&mut socket, usize::MAX)? {
+            ToChild::Run { step, memory } => steps.send((step, memory)).expect("a panic ends the process"),
+            ToChild::Bytes { id, outcome } => {
+                let reader = parent.pending_reads.lock().remove(&id).expect("each read is answered once");
+                let _ = reader.send(outcome);
+            }
+        }
+    }
+}
+
+/// What the steps of one query leave for each other.
+struct Session {
+    parent: Arc<Parent>,
+    memory: ByteCount,
+    input: Option<(Source, Arc<dyn Open>)>,
+    reading: Option<Reading>,
+    /// A selection's encoded batches.
+    rows: Option<mpsc::Receiver<Result<Bytes, Failure>>>,
+}
+
+impl Session {
+    fn run(&mut self, step: Step) -> Bytes {
+        fn reply(outcome: Result<impl Serialize, Failure>) -> Bytes {
+            postcard::to_stdvec(&outcome).expect("plain data").into()
+        }
+        match step {
+            Step::TableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::table_name(&sql))),
+            Step::AnyTableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::any_table_name(&sql))),
+            Step::OpenPath { path, allowed } => reply(self.open_path(&path, allowed)),
+            Step::OpenTable { files, schema } => reply(self.open_table(files, &schema)),
+            Step::Describe { sql, schema } => reply(self.describe(&sql, &schema)),
+            Step::StartSelection => reply(self.start_selection()),
+            Step::NextRows => reply(self.next_rows()),
+            Step::Bind { sql } => reply(self.bind(&sql)),
+            Step::BindPath { sql, path, allowed } => reply(self.bind_path(&sql, &path, allowed)),
+            Step::PlanJob(request) => reply(self.plan_job(*request)),
+        }
+    }
+
+    fn limit_memory(&self, more: usize) {
+        let limit = self.memory.0.saturating_add(more as u64);
+        process::limit_private_memory(limit).expect("a process may change its own soft limit");
+    }
+
+    /// The parser's stack is large and hardly ever touched, but all of it would count against the limit.
+    fn with_sql_stack<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.limit_memory(PLANNING_STACK_BYTES);
+        let outcome = work();
+        self.limit_memory(0);
+        outcome
+    }
+
+    fn open_path(&mut self, path: &str, allowed: Allowed) -> Result<(Bytes, ByteCount), Failure> {
+        let open = allowed.guard(Arc::new(Paths));
+        let (source, ()) = pin_for(path, &*open, |source| Ok(((), source.schema.clone())))?;
+        let found = (encode_schema(&source.schema), size_of_files(&source.files));
+        self.input = Some((source, open));
+        Ok(found)
+    }
+
+    fn open_table(&mut self, files: Vec<InputFile>, schema: &[u8]) -> Result<(), Failure> {
+        let schema = decode_schema(schema)?;
+        let source = Source { format: Format::Parquet, files, schema, folders: Folders::default() };
+        self.input = Some((source, Arc::new(TableFiles(self.parent.clone()))));
+        Ok(())
+    }
+
+    fn describe(&mut self, sql: &str, schema: &[u8]) -> Result<(StatementKind, Bytes), Failure> {
+        let schema = decode_schema(schema)?;
+        let reading = self.with_sql_stack(|| tidewater_sql::plan_reading(sql, &schema))?;
+        Ok(match reading {
+            // A job's statement is planned again when it is bound.
+            Reading::Job(job) => (StatementKind::Job(job.explain), encode_schema(&job.query.result_schema())),
+            Reading::Selection(ref selection) => {
+                let result = encode_schema(&selection.result_schema());
+                self.reading = Some(reading);
+                (StatementKind::Selection, result)
+            }
+        })
+    }
+
+    fn start_selection(&mut self) -> Result<(), Failure> {
+        let Some(Reading::Selection(selection)) = self.reading.take() else { return Err(out_of_order()) };
+        let input = self.input.take();
+        let (sender, rows) = mpsc::sync_channel(BATCHES_AHEAD);
+        let select = move || {
+            let emit = |batch: RecordBatch| match batch.num_rows() {
+                0 => Ok(()),
+                _ => sender.send(encode_batch(&batch)).map_err(|_| out_of_order()),
+            };
+            let columns = selection.columns();
+            let outcome = match input {
+                Some((mut source, open)) => {
+                    let sieve = selection.sieve();
+                    if let Some(sieve) = &sieve {
+                        source.prune(&columns, &|extents| sieve.may_pass(extents));
+                    }
+                    selection
+                        .apply(crate::fetch::read(Source { schema: columns, ..source }, sieve, open), emit)
+                }
+                // A statement with no FROM reads one row of no columns.
+                None => {
+                    let one_row = RecordBatchOptions::new().with_row_count(Some(1));
+                    let row = RecordBatch::try_new_with_options(columns, Vec::new(), &one_row);
+                    selection.apply([row.map_err(|_| out_of_order())].into_iter(), emit)
+                }
+            };
+            let _ = outcome.map_err(|failure| sender.send(Err(failure)));
+        };
+        let started = thread::Builder::new().spawn(select);
+        started.map_err(|error| Failure::internal(format!("cannot start the query: {error}")))?;
+        self.rows = Some(rows);
+        Ok(())
+    }
+
+    /// The sender goes only once it has sent all rows or a failure, since a panic ends the process.
+    fn next_rows(&self) -> Result<Option<Bytes>, Failure> {
+        self.rows.as_ref().ok_or_else(out_of_order)?.recv().ok().transpose()
+    }
+
+    fn bind(&mut self, sql: &str) -> Result<tidewater_sql::Explain, Failure> {
+        let (source, _) = self.input.as_ref().ok_or_else(out_of_order)?;
+        let statement = self.with_sql_stack(|| tidewater_sql::plan(sql, &source.schema))?;
+        let explain = statement.explain;
+        self.reading = Some(Reading::Job(statement));
+        Ok(explain)
+    }
+
+    fn bind_path(&mut self, sql: &str, path: &str, allowed: Allowed) -> Result<Binding, Failure> {
+        self.input = None;
+        let open = allowed.guard(Arc::new(Paths));
+        let (source, (statement, listed)) = pin_for(path, &*open, |source| {
+            let listed = digest_files(&source.files);
+            let statement = self.with_sql_stack(|| tidewater_sql::plan(sql, &source.schema))?;
+            if let Some(sieve) = Sieve::new(&statement.query) {
+                source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
+            }
+            let used = statement.query.columns();
+            Ok(((statement, listed), used))
+        })?;
+        let state = match source.files.len() as u64 + source.folders.pruned_files {
+            0 => InputState::Absent,
+            _ => InputState::Files { listed, read: digest_files(&source.files) },
+        };
+        let csv_size = if source.format == Format::Csv { size_of_files(&source.files) } else { ByteCount(0) };
+        let binding = Binding { explain: statement.explain, state, csv_size };
+        self.input = Some((source, open));
+        self.reading = Some(Reading::Job(statement));
+        Ok(binding)
+    }
+
+    fn plan_job(&mut self, request: JobRequest) -> Result<Planned, Failure> {
+        let (Some(Reading::Job(statement)), Some((source, open))) = (self.reading.take(), self.input.take())
+        else {
+            return Err(out_of_order());
+        };
+        let JobRequest { sql, workers, speeds, is_encrypted, destination, overrides } = request;
+        tidewater_plan::plan(tidewater_plan::Request {
+            sql: &sql,
+            query: statement.query,
+            source: &source,
+            open: &*open,
+            workers: &workers,
+            speeds,
+            is_encrypted,
+            destination,
+            overrides,
+        })
+    }
+}
+
+fn size_of_files(files: &[InputFile]) -> ByteCount {
+    ByteCount(files.iter().map(|file| file.size.0).sum())
+}
+
+fn out_of_order() -> Failure {
+    Failure::internal("the planner was given a step without those that come before it")
+}
+
+type ReadOutcome = Result<Bytes, TaskError>;
+
+struct Parent {
+    socket: Mutex<UnixStream>,
+    next_read_id: AtomicU64,
+    pending_reads: Mutex<HashMap<u64, mpsc::Sender<ReadOutcome>>>,
+}
+
+impl Parent {
+    fn send(&self, message: &ToParent) {
+        let frame = child::encode(message).expect("plain data");
+        self.socket.lock().write_all(&frame).expect("the parent kills the planner before it hangs up");
+    }
+
+    fn read(&self, file: InputFile, bytes: Range<u64>) -> ReadOutcome {
+        let id = self.next_read_id.fetch_add(1, Ordering::Relaxed);
+        let (sender, answer) = mpsc::channel();
+        self.pending_reads.lock().insert(id, sender);
+        self.send(&ToParent::Read { id, file, bytes });
+        answer.recv().expect("a pending read is removed only to be answered")
+    }
+}
+
+/// Opens the files of a cluster table.
+struct TableFiles(Arc<Parent>);
+
+impl Open for TableFiles {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        Ok(Arc::new(TableFile { parent: self.0.clone(), file: file.clone() }))
+    }
+}
+
+struct TableFile {
+    parent: Arc<Parent>,
+    file: InputFile,
+}
+
+impl ReadAt for TableFile {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        let filled = DirectFile::place_of(&bytes);
+        buffer[filled.clone()].copy_from_slice(&self.parent.read(self.file.clone(), bytes)?);
+        Ok(filled)
+    }
+}

@@ -1,0 +1,110 @@
+//! The parent's side of a planner process.
+
+use std::io;
+use std::ops::Range;
+use std::pin::pin;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_datasource::Open;
+use tidewater_sys::child::{self, LastOutput, StandardError};
+use tidewater_sys::{DirectFile, Pages};
+use tidewater_types::{ByteCount, Failure, FailureKind, InputFile};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::process::{Child, Command};
+use tokio::task::JoinSet;
+
+use super::PLANNER_ARGUMENT;
+use super::protocol::{Step, ToChild, ToParent};
+
+/// Dropping it kills the process.
+pub struct PlannerProcess {
+    child: Child,
+    socket: UnixStream,
+    stderr: StandardError,
+    memory: ByteCount,
+    /// Each gives the message that answers a read. The child reads ahead, so they can outlast a step. Each of its
+    /// threads waits for its read, which bounds their number.
+    reads: JoinSet<io::Result<Vec<u8>>>,
+}
+
+impl PlannerProcess {
+    pub fn start(memory: ByteCount) -> Result<Self, Failure> {
+        let start = || {
+            let (command, socket, stderr) = child::command(PLANNER_ARGUMENT)?;
+            socket.set_nonblocking(true)?;
+            let child = Command::from(command).stdout(Stdio::null()).kill_on_drop(true).spawn()?;
+            Ok(Self { child, socket: UnixStream::from_std(socket)?, stderr, memory, reads: JoinSet::new() })
+        };
+        start().map_err(|error: io::Error| Failure::internal(format!("cannot start the planner: {error}")))
+    }
+
+    /// Gives the step's encoded outcome. After an error, the process is dead.
+    pub async fn run(&mut self, step: Step, table_files: Option<Arc<dyn Open>>) -> Result<Bytes, Failure> {
+        match self.exchange(step, table_files).await {
+            Ok(reply) => Ok(reply),
+            Err(error) => Err(self.explain_death(error).await),
+        }
+    }
+
+    async fn exchange(&mut self, step: Step, table_files: Option<Arc<dyn Open>>) -> io::Result<Bytes> {
+        let (mut reader, mut writer) = self.socket.split();
+        writer.write_all(&child::encode(&ToChild::Run { step, memory: self.memory })?).await?;
+        loop {
+            // It is pinned so that it keeps a partly received message when `select!` takes the other branch.
+            let mut receiving = pin!(receive(&mut reader));
+            let message = loop {
+                tokio::select! {
+                    message = &mut receiving => break message?,
+                    Some(answer) = self.reads.join_next() => writer.write_all(&answer??).await?,
+                }
+            };
+            match message {
+                ToParent::Finished(reply) => return Ok(reply),
+                ToParent::Read { id, file, bytes } => {
+                    let open = table_files.clone().ok_or_else(|| io::Error::other("an unexpected read"))?;
+                    self.reads.spawn_blocking(move || answer_read(&*open, id, &file, bytes));
+                }
+            }
+        }
+    }
+
+    async fn explain_death(&mut self, error: io::Error) -> Failure {
+        // A process that is already dying keeps its own exit status.
+        let _ = self.child.start_kill();
+        let status = self.child.wait().await.map_or_else(|error| error.to_string(), |it| it.to_string());
+        let cause = match self.stderr.read() {
+            LastOutput::OutOfMemory => {
+                let message = format!(
+                    "the query needs more than {} of memory outside the workers, and no job was submitted. That \
+                     holds its constants, its list of files and a sample of its rows: make those smaller, or raise \
+                     --planning-memory",
+                    self.memory
+                );
+                return Failure::new(FailureKind::Refused, message);
+            }
+            LastOutput::Message(printed) => printed,
+            LastOutput::Nothing => error.to_string(),
+        };
+        Failure::internal(format!("the planner crashed ({status}), and no job was submitted: {cause}"))
+    }
+}
+
+/// The child had to hold the message within its own limit, which bounds its length.
+async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<ToParent> {
+    let mut body = vec![0; socket.read_u32_le().await? as usize];
+    socket.read_exact(&mut body).await?;
+    child::decode(&body)
+}
+
+/// Blocks, and gives the message to send.
+fn answer_read(open: &dyn Open, id: u64, file: &InputFile, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut buffer = Pages::new(DirectFile::room_for(&bytes));
+    let filled = open.open(file).and_then(|file| file.read(bytes, &mut buffer));
+    child::encode(&ToChild::Bytes {
+        id,
+        outcome: filled.map(|filled| Bytes::copy_from_slice(&buffer[filled])),
+    })
+}

@@ -1,0 +1,93 @@
+//! The messages between a planner process and its parent, which [`tidewater_sys::child`] carries.
+
+use std::ops::Range;
+
+use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_datasource::Allowed;
+use tidewater_plan::Overrides;
+use tidewater_sql::Explain;
+use tidewater_types::{ByteCount, Destination, Failure, InputFile, Member, Speeds, TaskError};
+
+use crate::InputState;
+
+#[derive(Serialize, Deserialize)]
+pub enum ToChild {
+    Run {
+        step: Step,
+        memory: ByteCount,
+    },
+    /// The answer to [`ToParent::Read`].
+    Bytes {
+        id: u64,
+        outcome: Result<Bytes, TaskError>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ToParent {
+    /// Asks for part of a cluster table's file. Many reads may be outstanding.
+    Read { id: u64, file: InputFile, bytes: Range<u64> },
+    /// The step's `Result<T, Failure>`.
+    Finished(Bytes),
+}
+
+/// Each is sent by the method of [`super::Planner`] that has its name.
+#[derive(Serialize, Deserialize)]
+pub enum Step {
+    TableName { sql: String },
+    AnyTableName { sql: String },
+    OpenPath { path: String, allowed: Allowed },
+    OpenTable { files: Vec<InputFile>, schema: Bytes },
+    Describe { sql: String, schema: Bytes },
+    StartSelection,
+    NextRows,
+    Bind { sql: String },
+    BindPath { sql: String, path: String, allowed: Allowed },
+    PlanJob(Box<JobRequest>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StatementKind {
+    Job(Explain),
+    /// It only picks rows, so the planner process answers it without a job.
+    Selection,
+}
+
+/// What the parent learns of a statement over a path.
+#[derive(Serialize, Deserialize)]
+pub struct Binding {
+    pub explain: Explain,
+    pub state: InputState,
+    pub csv_size: ByteCount,
+}
+
+/// As [`tidewater_plan::Request`], without the query and its input.
+#[derive(Serialize, Deserialize)]
+pub struct JobRequest {
+    pub sql: String,
+    pub workers: Vec<Member>,
+    pub speeds: Speeds,
+    pub is_encrypted: bool,
+    pub destination: Destination,
+    pub overrides: Overrides,
+}
+
+pub fn encode_batch(batch: &RecordBatch) -> Result<Bytes, Failure> {
+    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref()).map_err(unsendable)?;
+    writer.write(batch).map_err(unsendable)?;
+    Ok(writer.into_inner().map_err(unsendable)?.into())
+}
+
+pub fn decode_batch(bytes: &[u8]) -> Result<RecordBatch, Failure> {
+    let batch = StreamReader::try_new(bytes, None).map_err(unsendable)?.next();
+    batch.ok_or_else(|| Failure::internal("the planner sent no rows"))?.map_err(unsendable)
+}
+
+fn unsendable(error: ArrowError) -> Failure {
+    Failure::internal(format!("the planner's rows cannot be passed on: {error}"))
+}

@@ -1,0 +1,250 @@
+//! From SQL to an accepted job.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tidewater_control::protocol::{
+    Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
+};
+use tidewater_datagen::Night;
+use tidewater_datasource::Allowed;
+use tidewater_plan::{Estimate, Overrides, Planned};
+use tidewater_sql::Explain;
+use tidewater_types::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::planner::{Binding, JobRequest};
+use crate::retry::fingerprint;
+use crate::table_names::{find, find_path};
+use crate::{Client, Planner, Result, Snapshot, wrong_reply};
+
+/// A job's id, fixed before the cluster hears of the job.
+#[derive(Clone, Copy, Debug)]
+pub struct JobName {
+    pub id: JobId,
+    /// Whether somebody may ask for the same job again.
+    pub repeatable: bool,
+}
+
+impl JobName {
+    /// The same request id always gives the same job. With none, the job is new.
+    pub fn new(request_id: Option<&str>) -> Self {
+        let id = request_id.map_or_else(rand::random, |request| xxh3_64(request.as_bytes()));
+        Self { id: JobId(id), repeatable: request_id.is_some() }
+    }
+}
+
+/// SQL that has been checked as far as it can be without a cluster.
+pub struct Query {
+    sql: String,
+    table: String,
+    /// None if the table is to be found in the cluster.
+    bound: Option<Bound>,
+    planner: Planner,
+}
+
+/// A statement that the planner has checked against its files, and holds.
+struct Bound {
+    explain: Explain,
+    /// None for a cluster table.
+    path: Option<String>,
+    state: InputState,
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub destination: Destination,
+    pub overrides: Overrides,
+}
+
+/// A job that is ready to submit.
+pub struct Prepared {
+    pub explain: Explain,
+    pub fingerprint: Fingerprint,
+    planned: Planned,
+    label: JobLabel,
+    as_of: Version,
+    /// Keeps a cluster table's files until the job has pinned them.
+    input: Option<Snapshot>,
+}
+
+impl Query {
+    /// `paths` gives tables by name and path, and hides any cluster table of the same name.
+    pub async fn check(sql: String, paths: Vec<(String, String)>, planner: Planner) -> Result<Self> {
+        Self::check_within(sql, paths, Allowed::anything(), planner).await
+    }
+
+    /// As [`Query::check`], on behalf of somebody who may read less than this process can.
+    pub async fn check_within(
+        sql: String,
+        paths: Vec<(String, String)>,
+        allowed: Allowed,
+        planner: Planner,
+    ) -> Result<Self> {
+        let table = planner.table_name(&sql).await?;
+        let bound = match find_path(&paths, &table)? {
+            Some(path) => {
+                let Binding { explain, state, .. } = planner.bind_path(&sql, path, &allowed).await?;
+                Some(Bound { explain, path: Some(path.into()), state })
+            }
+            None => None,
+        };
+        Ok(Self { sql, table, bound, planner })
+    }
+
+    /// The name of the table that it reads, unless that was given by its path.
+    pub fn cluster_table(&self) -> Option<&str> {
+        self.bound.is_none().then_some(&self.table)
+    }
+
+    /// The files that it reads, if its table was given by a path.
+    pub(crate) fn files(&self) -> Option<InputState> {
+        self.bound.as_ref().map(|bound| bound.state)
+    }
+
+    /// Whether it is known to be an EXPLAIN that runs nothing and reads no cluster table.
+    pub fn needs_no_cluster(&self) -> bool {
+        self.bound.as_ref().is_some_and(|bound| matches!(bound.explain, Explain::Plan))
+    }
+
+    /// Plans for workers that need not exist.
+    pub async fn plan_for(
+        mut self,
+        workers: Vec<Member>,
+        speeds: Speeds,
+        options: Options,
+    ) -> Result<Planned> {
+        let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
+        self.plan(bound, workers, speeds, false, options).await
+    }
+
+    async fn plan(
+        self,
+        bound: Bound,
+        workers: Vec<Member>,
+        speeds: Speeds,
+        is_encrypted: bool,
+        options: Options,
+    ) -> Result<Planned> {
+        if options.overrides.input_size.is_some() && bound.explain != Explain::Plan {
+            return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
+        }
+        let request = JobRequest {
+            sql: self.sql,
+            workers,
+            speeds,
+            is_encrypted,
+            destination: options.destination,
+            overrides: options.overrides,
+        };
+        self.planner.plan_job(request).await
+    }
+
+    async fn bind_to_table(&self, snapshot: &Snapshot) -> Result<Bound> {
+        snapshot.open_in(&self.planner).await?;
+        let explain = self.planner.bind(&self.sql).await?;
+        Ok(Bound { explain, path: None, state: InputState::Table(snapshot.version) })
+    }
+}
+
+impl Prepared {
+    /// Tells whoever watches the cluster what the job is called, and when it is due.
+    pub fn labelled(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
+        Self { label: JobLabel { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
+    }
+
+    /// The stages, ranges, levels and memory plan, with the reason for each choice.
+    pub fn explanation(&self) -> &str {
+        &self.planned.explanation
+    }
+
+    pub fn estimate(&self) -> Estimate {
+        self.planned.estimate
+    }
+}
+
+impl Client {
+    /// Samples the input, and plans for the workers that are up now.
+    pub async fn prepare(&self, mut query: Query, options: Options) -> Result<Prepared> {
+        let cluster = self.cluster().await?;
+        let (bound, input) = match query.bound.take() {
+            Some(bound) => (bound, None),
+            None => {
+                let snapshot = self.open_for_sql(&query.table).await?;
+                (query.bind_to_table(&snapshot).await?, Some(snapshot))
+            }
+        };
+        // To a leader that was only just elected, workers that are well still look to be joining.
+        let usable = cluster.workers.into_iter().filter(|w| w.state != WorkerState::Down && !w.draining);
+        let (slow, fast): (Vec<_>, Vec<_>) = usable.partition(|worker| worker.slowness.is_some());
+        // Slow workers get no tasks while there are others, so the plan has no part for them.
+        let mut usable = if fast.is_empty() { slow } else { fast };
+        usable.sort_by_key(|worker| worker.member.id != cluster.leader);
+        let speeds = Speeds::median(&usable.iter().map(|worker| worker.speeds).collect::<Vec<_>>());
+        let workers: Vec<_> = usable.into_iter().map(|worker| worker.member).collect();
+        if workers.is_empty() {
+            return Err(Failure::new(FailureKind::Refused, "every worker is down or draining").into());
+        }
+        let explain = bound.explain;
+        let fingerprint = fingerprint(&query.sql, bound.path.as_deref(), bound.state, &options);
+        let is_encrypted = self.leader.dialer.credentials().is_some();
+        let planning = query.plan(bound, workers, speeds, is_encrypted, options);
+        let planned = match &input {
+            Some(snapshot) => snapshot.lease.guard(planning).await?,
+            None => planning.await?,
+        };
+        Ok(Prepared {
+            explain,
+            fingerprint,
+            planned,
+            label: JobLabel::default(),
+            as_of: cluster.as_of,
+            input,
+        })
+    }
+
+    /// A job in which the workers make a table of sample scans.
+    pub async fn prepare_scans(&self, night: Night, destination: Destination) -> Result<Prepared> {
+        let planned = tidewater_plan::plan_scans(night, destination.clone())?;
+        let options = Options { destination, overrides: Overrides::default() };
+        Ok(Prepared {
+            fingerprint: fingerprint(&planned.plan.sql, None, InputState::Absent, &options),
+            explain: Explain::No,
+            planned,
+            label: JobLabel::default(),
+            as_of: self.cluster().await?.as_of,
+            input: None,
+        })
+    }
+
+    /// Returns once the job is accepted, now or earlier. From then on it does not need its client.
+    /// It fails if a different request has the same request id.
+    pub async fn submit(&self, name: JobName, prepared: Prepared) -> Result<()> {
+        let Prepared { mut planned, label, as_of, input, fingerprint, .. } = prepared;
+        let fingerprint = name.repeatable.then(|| fingerprint.into());
+        let reads = input.as_ref().map(|snapshot| snapshot.version);
+        if reads.is_some() {
+            planned.plan.input.files = Default::default();
+        }
+        let label = JobLabel { submitted_ms: unix_ms(SystemTime::now()), ..label };
+        let submission = Submission { id: name.id, fingerprint, as_of, reads, plan: planned.plan, label };
+        self.change(Request::Submit(submission), wrong_reply).await?;
+        if let Some(snapshot) = input {
+            snapshot.close().await;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn open_for_sql(&self, table: &str) -> Result<Snapshot> {
+        if let Some(snapshot) = self.try_open(Readable::Table(table.into())).await? {
+            return Ok(snapshot);
+        }
+        let tables = self.tables().await?;
+        let name = find(&tables, table, |summary| &summary.name)?.map_or(table, |summary| &summary.name);
+        self.open(Readable::Table(name.into())).await
+    }
+}
+
+/// A moment as a [`JobLabel`] gives it.
+pub fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,123 @@
+//! Fingerprinting a request, so that the cluster can tell a retry from a reused request id.
+//!
+//! A fingerprint covers what the job computes and saves. It leaves out how the client delivers the
+//! result (`--output`, `--format`), since each try delivers the job's result itself.
+
+use std::io::ErrorKind;
+use std::path::{self, PathBuf};
+
+use tidewater_control::protocol::{Fingerprint, InputState, Reply, Request};
+use tidewater_plan::Overrides;
+use tidewater_s3::Url;
+use tidewater_types::{InputFile, JobId};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::table_names::{find, find_path};
+use crate::{Client, Options, Planner, Query, Result, blocking, wrong_reply};
+
+const WILDCARDS: [char; 3] = ['*', '?', '['];
+
+impl Client {
+    /// Whether the cluster has accepted this request before. It fails if another request has the id.
+    pub async fn recognize(&self, id: JobId, fingerprint: Fingerprint) -> Result<bool> {
+        match self.leader.ask(&Request::Recognize { id, fingerprint }).await? {
+            Reply::Done => Ok(true),
+            Reply::NotFound => Ok(false),
+            _ => Err(wrong_reply()),
+        }
+    }
+
+    /// The fingerprint of a request that could not be planned. It may still be a retry: its input may
+    /// have been removed, or replaced by the job's own result.
+    pub async fn fingerprint_unplanned(
+        &self,
+        sql: &str,
+        paths: &[(String, String)],
+        options: &Options,
+        planner: Planner,
+    ) -> Result<Fingerprint> {
+        let Ok(table) = planner.table_name(sql).await else {
+            return Ok(fingerprint(sql, None, InputState::Unreadable, options));
+        };
+        let path = find_path(paths, &table)?.map(String::from);
+        let input = match path.clone() {
+            None => find(&self.tables().await?, &table, |summary| &summary.name)?
+                .map_or(InputState::Absent, |summary| InputState::Table(summary.version)),
+            Some(path) => match Query::check(sql.into(), paths.to_vec(), planner).await {
+                Ok(query) => query.files().expect("its table is given by a path"),
+                Err(_) if blocking(move || Ok(holds_nothing(&path))).await? => InputState::Absent,
+                Err(_) => InputState::Unreadable,
+            },
+        };
+        Ok(fingerprint(sql, path.as_deref(), input, options))
+    }
+}
+
+pub(crate) fn fingerprint(
+    sql: &str,
+    path: Option<&str>,
+    input: InputState,
+    options: &Options,
+) -> Fingerprint {
+    let digest = |bytes: &[u8]| xxh3_64(bytes) as u32;
+    let Overrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress, .. } =
+        options.overrides;
+    let overrides = (fan_in, levels, merge_on_reducers, task_memory, split_size, compress);
+    Fingerprint {
+        sql: digest(sql.trim().as_bytes()),
+        destination: digest(&postcard::to_stdvec(&options.destination).expect("plain data")),
+        options: digest(&postcard::to_stdvec(&overrides).expect("plain data")),
+        path: path.map_or(0, |path| digest(normalized(path).as_os_str().as_encoded_bytes())),
+        input,
+    }
+}
+
+/// Two words for the marker of an export. Tries of one request agree on at least one of them, by the
+/// same rule that the cluster applies to files.
+pub(crate) fn request_marks(fingerprint: Fingerprint) -> [String; 2] {
+    let inputs = match fingerprint.input {
+        InputState::Files { listed, read } => {
+            [InputState::Files { listed, read: 0 }, InputState::Files { listed: 0, read }]
+        }
+        other => [other; 2],
+    };
+    inputs.map(|input| {
+        let bytes = postcard::to_stdvec(&Fingerprint { input, ..fingerprint }).expect("plain data");
+        format!("{:016x}", xxh3_64(&bytes))
+    })
+}
+
+/// A digest of each file's name, size, and modification time or ETag.
+pub(crate) fn digest_files(files: &[InputFile]) -> u64 {
+    let mut hasher = Xxh3::new();
+    for file in files {
+        hasher.update(&postcard::to_stdvec(&(&file.location, file.size)).expect("plain data"));
+    }
+    hasher.digest()
+}
+
+/// Gives `day`, `./day/` and the absolute path of that folder one spelling.
+fn normalized(path: &str) -> PathBuf {
+    let absolute = if path.contains("://") { None } else { path::absolute(path).ok() };
+    absolute.unwrap_or_else(|| path.into()).components().collect()
+}
+
+/// Whether it is certain that nothing is at a path. For a glob, nothing may be in the folder before its
+/// first wildcard. It blocks.
+fn holds_nothing(path: &str) -> bool {
+    let folder = match path.find(WILDCARDS) {
+        Some(wildcard) => path[..wildcard].rsplit_once('/').map_or(".", |(folder, _)| folder),
+        None => path,
+    };
+    match Url::parse(folder) {
+        Ok(Some(url)) => {
+            url.list().is_ok_and(|listed| listed.is_empty())
+                && url.head().is_err_and(|error| error.kind != tidewater_s3::ErrorKind::Unavailable)
+        }
+        Ok(None) => match std::fs::read_dir(folder) {
+            Ok(mut entries) => entries.next().is_none(),
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        },
+        Err(_) => false,
+    }
+}

@@ -1,0 +1,65 @@
+//! A table of either kind, to look at its columns or to pick its rows without a job.
+
+use arrow::datatypes::SchemaRef;
+use tidewater_datasource::Allowed;
+use tidewater_types::ByteCount;
+
+use crate::table_names::find_path;
+use crate::{Client, Planner, Result, Snapshot};
+
+pub enum Table {
+    /// The planner that opened it has its files.
+    Outside {
+        schema: SchemaRef,
+        size: ByteCount,
+    },
+    Stored(Box<Snapshot>),
+}
+
+impl Client {
+    /// Finds the table that SQL means by this name. `paths` is as in [`crate::Query::check`].
+    pub async fn table(
+        &self,
+        name: &str,
+        paths: &[(String, String)],
+        allowed: &Allowed,
+        planner: &Planner,
+    ) -> Result<Table> {
+        let Some(path) = find_path(paths, name)? else {
+            return Ok(Table::Stored(self.open_for_sql(name).await?.into()));
+        };
+        let (schema, size) = planner.open_path(path, allowed).await?;
+        Ok(Table::Outside { schema, size })
+    }
+}
+
+impl Planner {
+    /// Starts the selection that was described, over the table that it names. [`Planner::next_rows`] then gives
+    /// its rows.
+    pub async fn select(&self, table: Option<&Table>) -> Result<()> {
+        let size = match table {
+            None => ByteCount(0),
+            Some(Table::Outside { size, .. }) => *size,
+            Some(Table::Stored(snapshot)) => {
+                snapshot.open_in(self).await?;
+                ByteCount(snapshot.manifest().files.iter().map(|file| file.size.0).sum())
+            }
+        };
+        self.start_selection(size).await
+    }
+}
+
+impl Table {
+    pub fn schema(&self) -> SchemaRef {
+        match self {
+            Self::Outside { schema, .. } => schema.clone(),
+            Self::Stored(snapshot) => snapshot.schema(),
+        }
+    }
+
+    pub async fn close(self) {
+        if let Self::Stored(snapshot) = self {
+            snapshot.close().await;
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Making a cluster table from files on the client's machine, or in S3.
+//!
+//! The input is cut into splits, and each becomes one file of the table. Every row is decoded before
+//! anything is published, so a table that exists can be read. A split that is one whole Parquet file
+//! is stored byte for byte. Any other (CSV, part of a huge file, many tiny files) is written anew. So is
+//! a file that has columns in the names of its folders, to keep them, and one in S3, to read it only once.
+
+use std::env::temp_dir;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use arrow::datatypes::SchemaRef;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_control::protocol::{Reply, Request, Upload};
+use tidewater_datasource::{Open, Paths, ResultWriter, cut, encode_schema, pin, scan};
+use tidewater_storage::Tag;
+use tidewater_sys::{Cancel, ScratchFile};
+use tidewater_types::{
+    ByteCount, FileId, Format, Input, InputFile, JobId, Manifest, QuorumRisk, Split, Splits, StoredFile,
+    TaskError, WorkerId,
+};
+use tokio::time::sleep;
+
+use crate::lease::Lease;
+use crate::{Client, Error, Result, blocking, wrong_reply};
+
+/// Small enough to spread over the workers and to repair quickly, and a terabyte still fits a manifest.
+const FILE_SIZE: ByteCount = ByteCount::mib(128);
+/// Each holds a reader and a writer, so these two bound the client's memory.
+const SPLITS_AT_ONCE: usize = 6;
+const READER_OR_WRITER_MEMORY: usize = 12 << 20;
+/// An upload reads every column, and each needs buffers of its own.
+pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
+/// Together these outlast the time in which a dead holder is declared so, and is offered no more.
+const MOST_TRIES: u32 = 12;
+const RETRY_GAP: Duration = Duration::from_secs(1);
+
+struct Uploading {
+    client: Client,
+    terms: Upload,
+    input: Input,
+    schema: SchemaRef,
+    next_copyset: AtomicU64,
+    cancel: Cancel,
+}
+
+/// A Parquet file on this machine, whose every row has been read.
+struct Checked {
+    rows: u64,
+    origin: Arc<Origin>,
+}
+
+enum Origin {
+    Given(InputFile, File),
+    Rewritten(ScratchFile),
+}
+
+impl Origin {
+    fn size(&self) -> ByteCount {
+        match self {
+            Self::Given(pinned, _) => pinned.size,
+            Self::Rewritten(file) => ByteCount(file.size()),
+        }
+    }
+
+    fn read_exact_at(&self, out: &mut [u8], offset: u64) -> io::Result<()> {
+        match self {
+            Self::Given(_, file) => file.read_exact_at(out, offset),
+            Self::Rewritten(file) => file.read_exact_at(out, offset),
+        }
+    }
+}
+
+/// Stops the threads that decode when the upload fails or is dropped.
+struct StopOnDrop(Cancel);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}
+
+impl Client {
+    /// Stores the files at `path` as a table, replacing `name` atomically. As each part is stored,
+    /// `progress` is given its size and that of the whole input. It ends with [`Client::confirm_save`].
+    pub async fn put(
+        &self,
+        name: &str,
+        path: &str,
+        copies: u8,
+        progress: impl Fn(ByteCount, ByteCount),
+    ) -> Result<(Manifest, Option<QuorumRisk>)> {
+        let path = path.to_owned();
+        let (input, schema) = blocking(move || {
+            let source = pin(&path)?;
+            Ok((cut(&source, FILE_SIZE, &Paths)?, source.schema))
+        })
+        .await?;
+        let (id, as_of) = (JobId(rand::random()), self.cluster().await?.as_of);
+        let terms = Upload { id, as_of, copies, size: input.size(), first_file: 0, files: 0 };
+        let renewal = Request::Upload(terms.clone());
+        self.leader.ask(&renewal).await?;
+        let lease = Lease::keep(self, renewal, Request::Abandon(id));
+
+        let stop = StopOnDrop(Cancel::default());
+        let (client, next_copyset, cancel) = (self.clone(), AtomicU64::new(0), stop.0.clone());
+        let uploading = Arc::new(Uploading { client, terms, input, schema, next_copyset, cancel });
+        match lease.guard(uploading.store_all(progress)).await {
+            Ok(manifest) => {
+                let publish = Request::Publish { id, name: name.into(), manifest: manifest.clone() };
+                self.change(publish, wrong_reply).await?;
+                Ok((manifest, self.confirm_save().await?))
+            }
+            Err(error) => {
+                lease.end().await;
+                Err(error)
+            }
+        }
+    }
+}
+
+impl Uploading {
+    async fn store_all(self: &Arc<Self>, progress: impl Fn(ByteCount, ByteCount)) -> Result<Manifest> {
+        let (splits, progress) = (&Splits::of(&self.input), &progress);
+        let storing = stream::iter(0..splits.count()).map(|index| async move {
+            let split = splits.get(&self.input, index);
+            let size = ByteCount(split.iter().map(|slice| slice.bytes.end - slice.bytes.start).sum());
+            let this = self.clone();
+            let checked = blocking(move || this.check(split)).await?;
+            let stored = if checked.rows > 0 { Some(self.store(&checked).await?) } else { None };
+            progress(size, self.terms.size);
+            Ok::<_, Error>((index, stored))
+        });
+        let mut files: Vec<_> = storing.buffer_unordered(SPLITS_AT_ONCE).try_collect().await?;
+        files.sort_by_key(|(index, _)| *index);
+        let files = files.into_iter().filter_map(|(_, file)| file).collect();
+        Ok(Manifest { schema: encode_schema(&self.schema), files })
+    }
+
+    fn check(&self, split: Split) -> Result<Checked> {
+        let whole = match &split[..] {
+            [slice] if self.input.format == Format::Parquet && self.input.folders.columns.is_empty() => {
+                Some(self.input.files.get(slice.file))
+                    .filter(|file| slice.bytes == (0..file.size.0) && !file.is_far())
+            }
+            _ => None,
+        };
+        let memory = READER_OR_WRITER_MEMORY.max(READER_MEMORY_PER_COLUMN * self.schema.fields().len());
+        let mut rows = 0;
+        let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(Paths))
+            .spilling_to(&temp_dir())
+            .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch })
+            .inspect(|batch| rows += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64));
+        let origin = match whole {
+            Some(file) => {
+                batches.try_for_each(|batch| batch.map(drop))?;
+                let name = file.name();
+                Origin::Given(file, File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?)
+            }
+            None => {
+                let file =
+                    ScratchFile::create_in(&temp_dir()).map_err(|error| Error::local(&temp_dir(), error))?;
+                let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
+                batches.try_for_each(|batch| writer.write(&batch?))?;
+                Origin::Rewritten(writer.finish()?)
+            }
+        };
+        drop(batches);
+        Ok(Checked { rows, origin: Arc::new(origin) })
+    }
+
+    /// Each try has a copyset and a file id of its own. What a failed try left is in no manifest, so
+    /// the workers remove it.
+    async fn store(&self, checked: &Checked) -> Result<StoredFile> {
+        let size = checked.origin.size();
+        let mut tries = 1;
+        loop {
+            let (id, holders) = (FileId(rand::random()), self.copyset().await?);
+            let origin = checked.origin.clone();
+            let read_at = move |out: &mut [u8], offset| origin.read_exact_at(out, offset);
+            match self.client.remote.upload(Tag { id, owner: self.terms.id, size }, read_at, &holders).await {
+                Ok(()) => {
+                    if let Origin::Given(file, _) = &*checked.origin {
+                        // This fails if what was sent may differ from what was checked.
+                        Paths.open(file)?;
+                    }
+                    return Ok(StoredFile { id, size, rows: checked.rows, holders });
+                }
+                Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if tries < MOST_TRIES => {
+                    tries += 1
+                }
+                Err(error) => return Err(error.into()),
+            }
+            sleep(RETRY_GAP).await;
+        }
+    }
+
+    async fn copyset(&self) -> Result<Vec<WorkerId>> {
+        let first_file = self.next_copyset.fetch_add(1, Ordering::Relaxed);
+        match self.client.leader.ask(&Request::Upload(Upload { first_file, files: 1, ..self.terms })).await? {
+            Reply::Copysets(mut copysets) => copysets.pop().ok_or_else(wrong_reply),
+            _ => Err(wrong_reply()),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Errors as gRPC's codes, from which drivers choose the exception to raise.
+
+use std::fmt::Display;
+
+use tidewater_client::Error;
+use tidewater_types::FailureKind;
+use tonic::{Code, Status};
+
+/// The message travels in a header, escaped to up to three times its size, and many clients drop the
+/// connection over 8 KiB of headers.
+const MOST_MESSAGE_BYTES: usize = 2000;
+
+pub fn status(error: impl Into<Error>) -> Status {
+    let error = error.into();
+    let code = match &error {
+        Error::NoMajority { .. } | Error::SaveUnconfirmed { .. } => Code::Unavailable,
+        Error::Failed(failure) => match failure.kind {
+            FailureKind::Invalid => Code::InvalidArgument,
+            FailureKind::Refused => Code::ResourceExhausted,
+            FailureKind::Data => Code::FailedPrecondition,
+            FailureKind::Faults => Code::Aborted,
+            FailureKind::Cancelled => Code::Cancelled,
+            FailureKind::Internal => Code::Internal,
+        },
+    };
+    clipped(code, error.to_string())
+}
+
+pub fn garbled(error: impl Display) -> Status {
+    clipped(Code::InvalidArgument, format!("this is not a Flight SQL request: {error}"))
+}
+
+pub fn unsupported(what: &str) -> Status {
+    clipped(Code::Unimplemented, format!("the gateway only answers queries, and does not offer {what}"))
+}
+
+pub fn internal(error: impl Display) -> Status {
+    clipped(Code::Internal, error.to_string())
+}
+
+fn clipped(code: Code, mut message: String) -> Status {
+    if message.len() > MOST_MESSAGE_BYTES {
+        message.replace_range(message.floor_char_boundary(MOST_MESSAGE_BYTES).., "…");
+    }
+    Status::new(code, message)
+}

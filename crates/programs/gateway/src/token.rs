@@ -1,0 +1,94 @@
+//! The secret that opens the gateway. It comes from a file, so that no process list shows it, and it
+//! has no `Debug`, so that no log does.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use aws_lc_rs::hmac;
+use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, HeaderValue};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
+use subtle::ConstantTimeEq;
+use tidewater_types::Failure;
+
+#[derive(Clone)]
+pub struct Token(Arc<str>);
+
+impl Token {
+    /// White space around the token is not part of it.
+    pub fn read(path: &Path) -> Result<Self, Failure> {
+        let refuse = |why: &str| {
+            let path = path.display();
+            Failure::invalid(format!(
+                "{path}: {why}. Make a token with: (umask 077; head -c 24 /dev/urandom | base64 > {path})"
+            ))
+        };
+        let text = std::fs::read_to_string(path).map_err(|error| refuse(&error.to_string()))?;
+        match text.trim() {
+            "" => Err(refuse("it is empty")),
+            token if token.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) => {
+                Ok(Self(token.into()))
+            }
+            _ => Err(refuse("a token is one line of plain ASCII")),
+        }
+    }
+
+    /// How long it takes does not depend on how much of `offered` is right.
+    pub fn matches(&self, offered: &[u8]) -> bool {
+        self.0.as_bytes().ct_eq(offered).into()
+    }
+
+    /// A proof that whoever wrote `message` has the token, which does not give the token away.
+    pub(crate) fn sign(&self, message: &str) -> String {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
+        STANDARD_NO_PAD.encode(hmac::sign(&key, message.as_bytes()))
+    }
+
+    pub(crate) fn as_bearer(&self) -> HeaderValue {
+        let mut value = HeaderValue::try_from(format!("Bearer {}", self.0)).expect("plain ASCII");
+        value.set_sensitive(true);
+        value
+    }
+
+    /// Whether a request has the token: as a bearer token, or as the password of any user.
+    pub fn admits(&self, headers: &HeaderMap) -> bool {
+        let offers = headers.get_all(AUTHORIZATION).iter();
+        offers.filter_map(|offer| secret_in(offer.to_str().ok()?)).any(|secret| self.matches(&secret))
+    }
+}
+
+fn secret_in(authorization: &str) -> Option<Vec<u8>> {
+    let (scheme, value) = authorization.split_once(' ')?;
+    match scheme.to_ascii_lowercase().as_str() {
+        "bearer" => Some(value.trim().into()),
+        "basic" => {
+            // Arrow's Go client leaves the padding off.
+            let pair = STANDARD_NO_PAD.decode(value.trim().trim_end_matches('=')).ok()?;
+            pair.splitn(2, |&byte| byte == b':').nth(1).map(Vec::from)
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_whole_token_admits() {
+        let admits = |offer: &str| {
+            Token("se:cret".into()).admits(&HeaderMap::from_iter([(AUTHORIZATION, offer.parse().unwrap())]))
+        };
+        for offer in ["Bearer se:cret", "bearer  se:cret", "Basic YW5uOnNlOmNyZXQ=", "Basic YW5uOnNlOmNyZXQ"]
+        {
+            assert!(admits(offer), "{offer}");
+        }
+        for offer in
+            ["", "se:cret", "Bearer ", "Bearer se:cre", "Bearer se:crets", "Basic c2U6Y3JldA==", "Basic !"]
+        {
+            assert!(!admits(offer), "{offer}");
+        }
+        assert!(!Token("secret".into()).admits(&HeaderMap::new()));
+    }
+}

@@ -1,0 +1,153 @@
+//! What the gateway last heard of the cluster.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use tidewater_client::{Cluster, JobSummary, TableSummary, WorkerState, WorkerStatus};
+use tidewater_types::{JobId, JobReport, WorkerId};
+
+/// An election takes about 3 s, and should not pass for an outage.
+pub const STALE_AFTER: Duration = Duration::from_secs(5);
+/// Twice as many as the cluster remembers.
+const MOST_ENDED: usize = 512;
+
+#[derive(Clone, Default)]
+pub struct View {
+    /// When a leader last answered, and what it said.
+    pub heard: Option<(Instant, Arc<Cluster>)>,
+    /// Oldest first, as is `ended`.
+    pub open: Vec<Arc<Job>>,
+    pub ended: Vec<Arc<Job>>,
+    pub tables: Arc<[TableSummary]>,
+    /// While no leader answers: why not, and which of the workers do.
+    pub trouble: Option<String>,
+    pub answering: Option<BTreeSet<WorkerId>>,
+}
+
+pub struct Job {
+    pub summary: JobSummary,
+    /// None while it is queued.
+    pub report: Option<JobReport>,
+}
+
+/// A worker's state in one word: the worst that is true of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Down,
+    Silent,
+    Draining,
+    Excluded,
+    Slow,
+    Joining,
+    Up,
+}
+
+impl Health {
+    pub const ALL: [Self; 7] =
+        [Self::Down, Self::Silent, Self::Draining, Self::Excluded, Self::Slow, Self::Joining, Self::Up];
+
+    pub fn of(worker: &WorkerStatus) -> Self {
+        match worker.state {
+            WorkerState::Down => Self::Down,
+            _ if worker.suspected => Self::Silent,
+            _ if worker.draining => Self::Draining,
+            _ if worker.exclusion.is_some() => Self::Excluded,
+            _ if worker.slowness.is_some() => Self::Slow,
+            WorkerState::Joining => Self::Joining,
+            WorkerState::Up => Self::Up,
+        }
+    }
+}
+
+impl View {
+    pub fn age(&self) -> Option<Duration> {
+        self.heard.as_ref().map(|(at, _)| at.elapsed())
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.age().is_some_and(|age| age < STALE_AFTER)
+    }
+
+    pub fn cluster(&self) -> Option<&Cluster> {
+        self.heard.as_ref().map(|(_, cluster)| &**cluster)
+    }
+
+    pub fn workers(&self) -> &[WorkerStatus] {
+        self.cluster().map_or(&[], |cluster| &cluster.workers)
+    }
+
+    pub fn job(&self, id: JobId) -> Option<&Job> {
+        self.open.iter().chain(&self.ended).map(|job| &**job).find(|job| job.summary.id == id)
+    }
+
+    /// Forgets what the cluster has, except that a morning of small queries must not push out the night's job.
+    pub fn forget_all_but(&mut self, listed: &HashSet<JobId>) {
+        self.ended.retain(|job| listed.contains(&job.summary.id) || job.is_notable());
+        let mut excess = self.ended.len().saturating_sub(MOST_ENDED);
+        self.ended.retain(|job| {
+            let goes = excess > 0 && !listed.contains(&job.summary.id);
+            excess -= usize::from(goes);
+            !goes
+        });
+    }
+}
+
+impl Job {
+    /// The report is the newer of the two, unless the cluster has forgotten all but the job's outcome.
+    pub fn new(mut summary: JobSummary, report: Option<JobReport>) -> Self {
+        if let Some(report) = &report {
+            (summary.state, summary.progress) = (report.state, report.progress);
+            summary.seconds = summary.seconds.max(report.seconds);
+        }
+        Self { summary, report }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.summary.state.has_ended()
+    }
+
+    /// By the clock of its client.
+    pub fn ended_ms(&self) -> u64 {
+        self.summary.label.submitted_ms.saturating_add((self.summary.seconds * 1000.0) as u64)
+    }
+
+    pub fn seconds_left(&self) -> Option<f64> {
+        self.report.as_ref()?.seconds_left()
+    }
+
+    fn is_notable(&self) -> bool {
+        let JobSummary { table, label, .. } = &self.summary;
+        table.is_some() || label.request_id.is_some() || label.due_ms.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::JobState;
+
+    use super::*;
+
+    #[test]
+    fn saves_outlast_small_queries_but_not_for_ever() {
+        let job = |id, table: Option<&str>| {
+            let (sql, table, label) = (String::new(), table.map(String::from), Default::default());
+            let state = JobState::Succeeded;
+            let summary = JobSummary { id: JobId(id), state, progress: 1.0, seconds: 1.0, sql, table, label };
+            Arc::new(Job::new(summary, None))
+        };
+        let mut view =
+            View { ended: vec![job(0, Some("totals")), job(1, None), job(2, None)], ..View::default() };
+        let listed = HashSet::from([JobId(2)]);
+        view.forget_all_but(&listed);
+        assert_eq!(view.ended.iter().map(|job| job.summary.id.0).collect::<Vec<_>>(), [0, 2]);
+        view.ended.extend((3..1000).map(|id| job(id, Some("totals"))));
+        view.forget_all_but(&listed);
+        assert_eq!(view.ended.len(), MOST_ENDED);
+        assert!(
+            view.job(JobId(0)).is_none() && view.job(JobId(2)).is_some() && view.job(JobId(999)).is_some()
+        );
+    }
+}

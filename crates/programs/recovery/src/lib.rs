@@ -1,0 +1,128 @@
+//! Exporting a cluster's tables from whichever of its data folders survive, with no worker running.
+//!
+//! The data folders are only ever read. Recovery has two steps, and every run does both:
+//!
+//! 1. *Collect.* Each folder's logs, and each table file whose checksums verify, are copied into the
+//!    output folder. Their names there depend only on their contents.
+//! 2. *Assemble.* The collected log with the highest commit index is replayed, and each table whose files
+//!    have all been collected is laid out as a folder of Parquet files.
+//!
+//! So the folders need not be on one machine. Runs that share an output folder add up, in any order, and
+//! so do output folders that are copied into one another.
+
+mod logs;
+mod output;
+mod report;
+mod source;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tidewater_control::protocol::Version;
+use tidewater_types::{ByteCount, Failure, FailureKind, FileId, Manifest};
+
+use crate::logs::Logs;
+use crate::output::{OutputFolder, Standing};
+pub use crate::report::{LogState, MissingFile, Report, TableReport, UnlistedFiles, WorkerReport};
+use crate::source::{Copies, DataFolder};
+
+/// Collects `data_folders` into `output`, and assembles every table that can be. As each file is
+/// collected, `progress` is given its size and that of all the files to collect.
+pub fn recover(
+    data_folders: &[PathBuf],
+    output: &Path,
+    progress: impl Fn(ByteCount, ByteCount),
+) -> Result<Report, Failure> {
+    let mut warnings = Vec::new();
+    let sources = DataFolder::read_all(data_folders, &mut warnings)?;
+    let mut folder = OutputFolder::open(output, &sources)?;
+    let failed =
+        |error: io::Error| Failure::new(FailureKind::Faults, format!("{}: {error}", output.display()));
+    warnings.extend(collect(&sources, &mut folder, progress).map_err(failed)?);
+    assemble(&mut folder, warnings).map_err(failed)
+}
+
+/// Gives a warning for each file of which these folders hold only corrupt copies.
+fn collect(
+    sources: &[DataFolder],
+    output: &mut OutputFolder,
+    progress: impl Fn(ByteCount, ByteCount),
+) -> io::Result<Vec<String>> {
+    let mut wanted = BTreeMap::<FileId, Copies>::new();
+    for source in sources {
+        for log in &source.logs {
+            output.add_log(log, source.has_lost_a_log)?;
+        }
+        for (name, path) in source.copies.iter().filter(|(name, _)| !output.has_file(name.tag.id)) {
+            let copies = wanted.entry(name.tag.id).or_insert(Copies { name: *name, paths: Vec::new() });
+            copies.paths.push(path.clone());
+        }
+    }
+    let total = wanted.values().map(|copies| copies.name.tag.size).sum();
+    let mut warnings = Vec::new();
+    for copies in wanted.values() {
+        let tag = copies.name.tag;
+        if let Err(unreadable) = output.add_file(tag, |writer| copies.write_to(writer))? {
+            warnings.push(format!("file {} was not collected: {unreadable}", tag.id));
+        }
+        progress(tag.size, total);
+    }
+    Ok(warnings)
+}
+
+fn assemble(output: &mut OutputFolder, mut warnings: Vec<String>) -> io::Result<Report> {
+    let logs = Logs::new(output.logs(&mut warnings)?);
+    let committed = logs.committed_catalog();
+    let latest = logs.latest_catalog();
+    output.clear_tables()?;
+
+    let mut tables = Vec::new();
+    for (name, version, manifest) in committed.tables() {
+        tables.push(assemble_table(output, Standing::Committed, name, version, &manifest, &mut warnings)?);
+    }
+    for (name, version, manifest) in latest.tables().filter(|(_, version, _)| version.0 > logs.commit_index())
+    {
+        tables.push(assemble_table(output, Standing::Unconfirmed, name, version, &manifest, &mut warnings)?);
+    }
+    if logs.has_uncommitted_entries() {
+        for (name, ..) in committed.tables().filter(|(name, ..)| !latest.has_table(name)) {
+            warnings
+                .push(format!("table {name} was being dropped, and no log says whether that was committed"));
+        }
+    }
+    let unlisted = output.files_by_job().into_iter().filter_map(|(job, files)| {
+        let is_accounted_for = committed.has_ended(job) || latest.has_ended(job);
+        let was_running = committed.is_open(job) || latest.is_open(job);
+        let path = output.folder_of(job);
+        (!is_accounted_for).then(|| UnlistedFiles { job: job.to_string(), was_running, files, path })
+    });
+    Ok(Report::new(output.cluster(), logs.workers(), tables, unlisted.collect(), warnings))
+}
+
+fn assemble_table(
+    output: &mut OutputFolder,
+    standing: Standing,
+    name: &str,
+    version: Version,
+    manifest: &Manifest,
+    warnings: &mut Vec<String>,
+) -> io::Result<TableReport> {
+    if manifest.files.iter().all(|file| output.has_file(file.id)) {
+        for file in &manifest.files {
+            warnings.extend(output.verify_file(file.id)?);
+        }
+    }
+    let missing = manifest.files.iter().filter(|file| !output.has_file(file.id));
+    let missing_files: Vec<_> = missing.map(MissingFile::new).collect();
+    let path = missing_files.is_empty().then(|| output.publish(standing, name, manifest)).transpose()?;
+    Ok(TableReport {
+        name: name.into(),
+        version: version.0,
+        committed: standing == Standing::Committed,
+        rows: manifest.rows(),
+        files: manifest.files.len(),
+        missing_files,
+        path,
+    })
+}

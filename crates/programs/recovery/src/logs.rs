@@ -1,0 +1,64 @@
+//! Choosing among the collected logs.
+
+use tidewater_consensus::Saved;
+use tidewater_control::ReplayedCatalog;
+use tidewater_types::Member;
+use tidewater_worker::LogContents;
+
+use crate::report::{LogState, WorkerReport};
+
+pub(crate) struct Logs(Vec<LogContents>);
+
+impl Logs {
+    pub fn new(logs: Vec<LogContents>) -> Self {
+        Self(logs)
+    }
+
+    fn saved(&self) -> impl Iterator<Item = &Saved> {
+        self.0.iter().filter_map(|log| log.saved.as_ref())
+    }
+
+    /// Committed entries are the same in every log, so this one has all that any other records as committed.
+    fn furthest_committed(&self) -> Option<&Saved> {
+        self.saved().max_by_key(|saved| saved.commit_index())
+    }
+
+    /// The log that would win an election among these.
+    fn most_up_to_date(&self) -> Option<&Saved> {
+        self.saved().max_by_key(|saved| saved.last_term_and_index())
+    }
+
+    pub fn commit_index(&self) -> u64 {
+        self.furthest_committed().map_or(0, Saved::commit_index)
+    }
+
+    pub fn has_uncommitted_entries(&self) -> bool {
+        self.most_up_to_date().is_some_and(|saved| saved.last_term_and_index().1 > self.commit_index())
+    }
+
+    pub fn committed_catalog(&self) -> ReplayedCatalog {
+        let replay = |saved: &Saved| ReplayedCatalog::new(saved, saved.commit_index());
+        self.furthest_committed().map(replay).unwrap_or_default()
+    }
+
+    /// The catalog as it would be if every entry of the most up-to-date log were committed.
+    pub fn latest_catalog(&self) -> ReplayedCatalog {
+        self.most_up_to_date().map(|saved| ReplayedCatalog::new(saved, u64::MAX)).unwrap_or_default()
+    }
+
+    /// The last members that are known of, and whether each one's log has been collected.
+    pub fn workers(&self) -> Vec<WorkerReport> {
+        let Some(roster) = self.furthest_committed().map(Saved::committed_roster) else { return Vec::new() };
+        let describe = |member: &Member| {
+            let is_own = |log: &&LogContents| log.saved.as_ref().is_some_and(|saved| saved.id() == member.id);
+            let state = |log: &LogContents| if log.is_damaged { LogState::Damaged } else { LogState::Intact };
+            WorkerReport {
+                id: member.id.to_string(),
+                address: member.address.clone(),
+                label: member.label.clone(),
+                log: self.0.iter().filter(is_own).map(state).max().unwrap_or(LogState::Absent),
+            }
+        };
+        roster.members().map(describe).collect()
+    }
+}

@@ -1,0 +1,336 @@
+//! The folder that recovery writes.
+//!
+//! ```text
+//! tidewater-recovery-CLUSTER   says that the folder is a recovery's, and of which cluster
+//! logs/                        every log collected so far
+//! files/JOB/ID-HASH.parquet    every table file collected so far, under the job or upload that made it
+//! tables/NAME/                 each table's newest committed version, as hard links into files/
+//! unconfirmed/NAME/            a newer version that may or may not have been committed
+//! ```
+//!
+//! The last two are rebuilt by every run. Each file and each table appears whole, by a rename.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{self, Path, PathBuf};
+
+use tidewater_datasource::{ResultWriter, decode_schema};
+use tidewater_rpc::ClusterId;
+use tidewater_storage::Tag;
+use tidewater_types::{Failure, FileId, JobId, Manifest};
+use tidewater_worker::{LogContents, LogImage};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::source::{DataFolder, Unreadable};
+
+const MARK_PREFIX: &str = "tidewater-recovery-";
+const LOG_PREFIX: &str = "log-";
+/// For a log that must be treated as damaged whatever its checksums say.
+const SUSPECT_LOG_PREFIX: &str = "log-suspect-";
+const DRAFT_PREFIX: &str = ".draft-";
+/// The only file of a table with no rows, from which readers learn its columns.
+const EMPTY_PART: &str = "part-empty.parquet";
+const EMPTY_PART_WRITER_BYTES: usize = 1 << 20;
+/// File systems allow 255 bytes, of which a name that is cut short needs 17 for its hash.
+const MAX_FOLDER_NAME_BYTES: usize = 200;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Committed,
+    Unconfirmed,
+}
+
+pub(crate) struct OutputFolder {
+    root: PathBuf,
+    cluster: ClusterId,
+    files: BTreeMap<FileId, Collected>,
+    /// The mark, locked so that runs which share the folder take turns.
+    _lock: File,
+}
+
+struct Collected {
+    job: JobId,
+    hash: u64,
+    /// False for a file from an earlier run, which may since have been copied badly.
+    is_verified: bool,
+}
+
+impl OutputFolder {
+    /// Takes a folder that is new, empty, or an earlier recovery's of the same cluster as `sources`.
+    pub fn open(path: &Path, sources: &[DataFolder]) -> Result<Self, Failure> {
+        let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", path.display()));
+        let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
+        let root = path::absolute(path).map_err(unusable)?;
+        let existing = root.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()).unwrap_or_default();
+        if let Some(source) = sources.iter().find(|source| existing.starts_with(&source.path)) {
+            return Err(refuse(format!("is inside the data folder {}", source.path.display())));
+        }
+        let names = names_in(&root).map_err(unusable)?;
+        let marked: Vec<_> =
+            names.iter().filter_map(|name| parse_hex(name.strip_prefix(MARK_PREFIX)?)).collect();
+        if marked.is_empty() && names.iter().any(|name| name != "lost+found") {
+            return Err(refuse("is not empty, and is not an earlier recovery's: choose another".into()));
+        }
+        let of_output = marked.into_iter().map(|cluster| (ClusterId(cluster), path));
+        let of_sources =
+            sources.iter().flat_map(|source| source.clusters.iter().map(|id| (*id, &*source.path)));
+        let cluster = only_cluster(of_output.chain(of_sources))?;
+        Self::take(root, cluster).map_err(unusable)
+    }
+
+    fn take(root: PathBuf, cluster: ClusterId) -> io::Result<Self> {
+        fs::create_dir_all(&root)?;
+        let lock = File::create(root.join(format!("{MARK_PREFIX}{cluster}")))?;
+        match lock.lock() {
+            Err(error) if error.kind() == ErrorKind::Unsupported => {}
+            locked => locked?,
+        }
+        for name in ["logs", "files", "tables", "unconfirmed"] {
+            fs::create_dir_all(root.join(name))?;
+        }
+        root.ancestors().take(2).try_for_each(sync_folder)?;
+        let mut folder = Self { root, cluster, files: BTreeMap::new(), _lock: lock };
+        for job in names_in(&folder.root.join("files"))?.iter().filter_map(|name| parse_hex(name)).map(JobId)
+        {
+            for name in names_in(&folder.folder_of(job))? {
+                if let Some((id, hash)) = parse_collected_name(&name) {
+                    folder.files.insert(id, Collected { job, hash, is_verified: false });
+                }
+            }
+        }
+        Ok(folder)
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub fn add_log(&self, log: &LogImage, is_suspect: bool) -> io::Result<()> {
+        log.copy_to(&self.root.join("logs"), if is_suspect { SUSPECT_LOG_PREFIX } else { LOG_PREFIX })
+    }
+
+    /// One that cannot be read is left out, with a warning.
+    pub fn logs(&self, warnings: &mut Vec<String>) -> io::Result<Vec<LogContents>> {
+        let folder = self.root.join("logs");
+        let mut logs = Vec::new();
+        for name in names_in(&folder)?.iter().filter(|name| name.starts_with(LOG_PREFIX)) {
+            let path = folder.join(name);
+            match LogImage::read(&path).and_then(|image| image.salvage()) {
+                Ok(mut log) => {
+                    log.is_damaged |= name.starts_with(SUSPECT_LOG_PREFIX);
+                    logs.push(log);
+                }
+                Err(error) => warnings.push(format!("{} was left out: {error}", path.display())),
+            }
+        }
+        Ok(logs)
+    }
+
+    pub fn has_file(&self, id: FileId) -> bool {
+        self.files.contains_key(&id)
+    }
+
+    pub fn files_by_job(&self) -> BTreeMap<JobId, usize> {
+        let mut counts = BTreeMap::new();
+        self.files.values().for_each(|file| *counts.entry(file.job).or_default() += 1);
+        counts
+    }
+
+    pub fn folder_of(&self, job: JobId) -> PathBuf {
+        self.root.join("files").join(job.to_string())
+    }
+
+    fn path_of(&self, id: FileId) -> PathBuf {
+        let Collected { job, hash, .. } = self.files[&id];
+        self.folder_of(job).join(format!("{id}-{hash:016x}.parquet"))
+    }
+
+    /// Adds the file that `write` produces, unless that finds its source unreadable.
+    pub fn add_file(
+        &mut self,
+        tag: Tag,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<Result<(), Unreadable>>,
+    ) -> io::Result<Result<(), Unreadable>> {
+        let draft = draft_builder(0o666).tempfile_in(&self.root)?;
+        let mut writer = Hashing::new(draft.as_file());
+        if let Err(unreadable) = write(&mut writer)? {
+            return Ok(Err(unreadable));
+        }
+        let hash = writer.hasher.digest();
+        draft.as_file().sync_all()?;
+        let folder = self.folder_of(tag.owner);
+        fs::create_dir_all(&folder)?;
+        self.files.insert(tag.id, Collected { job: tag.owner, hash, is_verified: true });
+        draft.persist(self.path_of(tag.id))?;
+        folder.ancestors().take(2).try_for_each(sync_folder).map(Ok)
+    }
+
+    /// Checks a collected file against the hash in its name. One that fails is set aside, with a warning.
+    pub fn verify_file(&mut self, id: FileId) -> io::Result<Option<String>> {
+        if self.files[&id].is_verified {
+            return Ok(None);
+        }
+        let path = self.path_of(id);
+        let mut sink = Hashing::new(io::sink());
+        io::copy(&mut File::open(&path)?, &mut sink)?;
+        if sink.hasher.digest() == self.files[&id].hash {
+            return Ok(None);
+        }
+        self.files.remove(&id);
+        fs::rename(&path, path.with_extension("corrupt"))?;
+        Ok(Some(format!("{} has changed since it was collected: collect it again", path.display())))
+    }
+
+    /// Removes the tables of earlier runs. It stops at a folder with anything that could not be made again.
+    pub fn clear_tables(&self) -> io::Result<()> {
+        let is_replaceable =
+            |name: &str| name == EMPTY_PART || parse_part_name(name).is_some_and(|id| self.has_file(id));
+        for parent in [Standing::Committed, Standing::Unconfirmed].map(|standing| self.parent_of(standing)) {
+            for table in names_in(&parent)?.iter().map(|name| parent.join(name)) {
+                if let Some(name) = names_in(&table)?.iter().find(|name| !is_replaceable(name)) {
+                    let path = table.join(name);
+                    let message =
+                        format!("{} is not among the collected files: move it away", path.display());
+                    return Err(io::Error::other(message));
+                }
+                // Renamed first, so that a crash leaves no part of a table under its name.
+                let discarded = draft_builder(0o777).tempdir_in(&self.root)?;
+                fs::rename(table, discarded.path())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lays out a table, all of whose files have been collected, and gives its folder.
+    pub fn publish(&self, standing: Standing, name: &str, manifest: &Manifest) -> io::Result<PathBuf> {
+        let mut draft = draft_builder(0o777).tempdir_in(&self.root)?;
+        for (position, file) in manifest.files.iter().enumerate() {
+            let part = draft.path().join(format!("part-{position:06}-{}.parquet", file.id));
+            link_or_copy(&self.path_of(file.id), &part)?;
+        }
+        if manifest.files.is_empty() {
+            let schema = decode_schema(&manifest.schema).map_err(io::Error::other)?;
+            let file = File::create(draft.path().join(EMPTY_PART))?;
+            let writer =
+                ResultWriter::new(file, schema, EMPTY_PART_WRITER_BYTES).map_err(io::Error::other)?;
+            writer.finish().map_err(io::Error::other)?.sync_all()?;
+        }
+        sync_folder(draft.path())?;
+        let target = self.parent_of(standing).join(folder_name(name));
+        fs::rename(draft.path(), &target)?;
+        draft.disable_cleanup(true);
+        sync_folder(&self.parent_of(standing))?;
+        Ok(target)
+    }
+
+    fn parent_of(&self, standing: Standing) -> PathBuf {
+        self.root.join(match standing {
+            Standing::Committed => "tables",
+            Standing::Unconfirmed => "unconfirmed",
+        })
+    }
+}
+
+/// Hashes what it passes on.
+struct Hashing<W> {
+    inner: W,
+    hasher: Xxh3,
+}
+
+impl<W> Hashing<W> {
+    fn new(inner: W) -> Self {
+        Self { inner, hasher: Xxh3::new() }
+    }
+}
+
+impl<W: Write> Write for Hashing<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.inner.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
+    }
+}
+
+fn only_cluster<'a>(mut found: impl Iterator<Item = (ClusterId, &'a Path)>) -> Result<ClusterId, Failure> {
+    let nothing =
+        || Failure::invalid("found no readable log and no table file: name data folders with --data");
+    let (cluster, place) = found.next().ok_or_else(nothing)?;
+    match found.find(|(other, _)| *other != cluster) {
+        None => Ok(cluster),
+        Some((other, other_place)) => Err(Failure::invalid(format!(
+            "{} has data of cluster {cluster}, and {} of cluster {other}: recover one cluster at a time",
+            place.display(),
+            other_place.display()
+        ))),
+    }
+}
+
+/// A table's name may be any text, so all but plain characters are percent-encoded.
+fn folder_name(table: &str) -> String {
+    let encode = |byte: u8| match byte {
+        b'a'..=b'z' | b'A'..=b'Z' | b'0'..=b'9' | b'_' | b'-' => char::from(byte).to_string(),
+        _ => format!("%{byte:02X}"),
+    };
+    let name: String = table.bytes().map(encode).collect();
+    if name.len() <= MAX_FOLDER_NAME_BYTES {
+        return name;
+    }
+    format!("{}~{:016x}", &name[..MAX_FOLDER_NAME_BYTES], xxh3_64(table.as_bytes()))
+}
+
+fn parse_hex(text: &str) -> Option<u64> {
+    u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16)
+}
+
+fn parse_collected_name(name: &str) -> Option<(FileId, u64)> {
+    let (id, hash) = name.strip_suffix(".parquet")?.split_once('-')?;
+    Some((FileId(parse_hex(id)?), parse_hex(hash)?))
+}
+
+fn parse_part_name(name: &str) -> Option<FileId> {
+    let (_, id) = name.strip_prefix("part-")?.strip_suffix(".parquet")?.split_once('-')?;
+    parse_hex(id).map(FileId)
+}
+
+/// The umask narrows `mode`, as for anything else that is created.
+fn draft_builder(mode: u32) -> tempfile::Builder<'static, 'static> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(DRAFT_PREFIX).permissions(Permissions::from_mode(mode));
+    builder
+}
+
+/// Some network file systems have no hard links.
+fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::hard_link(from, to).or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+/// A folder that does not exist has no entries.
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_name_cannot_leave_its_folder_or_outgrow_a_file_name() {
+        assert_eq!(folder_name("totals_2027-01"), "totals_2027-01");
+        assert_eq!(folder_name("../a b"), "%2E%2E%2Fa%20b");
+        let long = ["a", "b"].map(|last| folder_name(&("/".repeat(254) + last)));
+        assert!(long[0] != long[1] && long[0].len() <= 255);
+    }
+}

@@ -1,0 +1,167 @@
+//! What a recovery found, and what it cannot know. The field names are those of the JSON.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use tidewater_rpc::ClusterId;
+use tidewater_types::StoredFile;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub cluster: String,
+    /// Whether the intact logs cover every label but one, so that no confirmed save can be missing from
+    /// them. It assumes that no data folder is an old backup, and that the cluster gained no worker after
+    /// those in `workers`. Neither can be detected.
+    pub has_every_confirmed_save: bool,
+    pub workers: Vec<WorkerReport>,
+    pub tables: Vec<TableReport>,
+    pub unlisted: Vec<UnlistedFiles>,
+    pub warnings: Vec<String>,
+    /// What is known, or strongly suspected, not to have been recovered.
+    pub errors: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct WorkerReport {
+    pub id: String,
+    pub address: String,
+    pub label: String,
+    pub log: LogState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogState {
+    /// It was not among the data folders, or nothing of it could be read.
+    Absent,
+    Damaged,
+    Intact,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TableReport {
+    pub name: String,
+    /// The index of the log entry that published it.
+    pub version: u64,
+    /// False if a log has that entry, but none records whether it was committed.
+    pub committed: bool,
+    pub rows: u64,
+    pub files: usize,
+    pub missing_files: Vec<MissingFile>,
+    /// Its folder of Parquet files. None if any file is missing.
+    pub path: Option<PathBuf>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct MissingFile {
+    pub id: String,
+    pub rows: u64,
+    /// The workers that last had a copy.
+    pub holders: Vec<String>,
+}
+
+/// The files of a job or an upload whose end is in none of the logs. They may be a whole table, a part of
+/// one, or the leftovers of a job that failed.
+#[derive(Debug, Serialize)]
+pub struct UnlistedFiles {
+    pub job: String,
+    /// Whether the logs show that it began.
+    pub was_running: bool,
+    pub files: usize,
+    pub path: PathBuf,
+}
+
+impl MissingFile {
+    pub(crate) fn new(file: &StoredFile) -> Self {
+        let holders = file.holders.iter().map(ToString::to_string).collect();
+        Self { id: file.id.to_string(), rows: file.rows, holders }
+    }
+}
+
+impl Report {
+    pub(crate) fn new(
+        cluster: ClusterId,
+        workers: Vec<WorkerReport>,
+        tables: Vec<TableReport>,
+        unlisted: Vec<UnlistedFiles>,
+        warnings: Vec<String>,
+    ) -> Self {
+        let labels = count_labels(workers.iter());
+        let lost_labels = count_labels(workers.iter().filter(|worker| worker.log != LogState::Intact));
+        let mut report = Self {
+            cluster: cluster.to_string(),
+            // A confirmed save is in logs under two labels, or under the only one that the cluster has.
+            has_every_confirmed_save: lost_labels < labels.min(2),
+            workers,
+            tables,
+            unlisted,
+            warnings,
+            errors: Vec::new(),
+        };
+        report.explain_tables();
+        report.explain_logs();
+        report
+    }
+
+    fn explain_tables(&mut self) {
+        for table in &self.tables {
+            if !table.committed {
+                self.warnings.push(format!(
+                    "version {} of table {} is in a log, but no log says whether it was committed. Use it \
+                     only if you know that its save succeeded",
+                    table.version, table.name
+                ));
+            } else if !table.missing_files.is_empty() {
+                let holders: BTreeSet<_> =
+                    table.missing_files.iter().flat_map(|file| &file.holders).collect();
+                self.errors.push(format!(
+                    "table {} lacks {} of its {} files, which were last held by {}",
+                    table.name,
+                    table.missing_files.len(),
+                    table.files,
+                    describe(self.workers.iter().filter(|worker| holders.contains(&worker.id)))
+                ));
+            }
+        }
+    }
+
+    fn explain_logs(&mut self) {
+        if self.has_every_confirmed_save {
+            return;
+        }
+        if self.workers.is_empty() {
+            self.errors.push("no log could be read, so no table's name or list of files is known".into());
+        } else {
+            self.warnings.push(format!(
+                "tables may have been saved, replaced or dropped after these logs end. There is no intact log \
+                 of {}",
+                describe(self.workers.iter().filter(|worker| worker.log != LogState::Intact))
+            ));
+        }
+        if self.workers.iter().any(|worker| worker.log == LogState::Damaged) {
+            self.errors.push("a log is damaged, and the intact ones may not have all that it had".into());
+        }
+        if self.unlisted.iter().any(|files| !files.was_running) {
+            self.errors
+                .push("there are table files of jobs that no log mentions, so the logs are behind".into());
+        }
+    }
+}
+
+fn count_labels<'a>(workers: impl Iterator<Item = &'a WorkerReport>) -> usize {
+    workers.map(|worker| &worker.label).collect::<BTreeSet<_>>().len()
+}
+
+fn describe<'a>(workers: impl Iterator<Item = &'a WorkerReport>) -> String {
+    const MAX_NAMED: usize = 10;
+    let mut names: Vec<_> = workers.map(|worker| format!("{} at {}", worker.id, worker.address)).collect();
+    if names.is_empty() {
+        return "workers that have been removed".into();
+    }
+    if names.len() > MAX_NAMED {
+        let others = names.split_off(MAX_NAMED);
+        names.push(format!("and {} more", others.len()));
+    }
+    names.join(", ")
+}

@@ -1,0 +1,132 @@
+//! Reading a surviving data folder. Nothing here opens a file for writing.
+
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use tidewater_rpc::ClusterId;
+use tidewater_storage::{CopyName, OfflineCopy, list_copies};
+use tidewater_sys::{ALIGN, Pages};
+use tidewater_types::Failure;
+use tidewater_worker::{Layout, LogImage};
+
+const BLOCK_BYTES: usize = 4 << 20;
+
+pub(crate) struct DataFolder {
+    /// With no symbolic links in it.
+    pub path: PathBuf,
+    /// The cluster of each log and table file in it.
+    pub clusters: Vec<ClusterId>,
+    pub logs: Vec<LogImage>,
+    /// Its worker has restarted from part of a damaged log, so the present log may look intact but be old.
+    /// A log that could be read only in part counts too.
+    pub has_lost_a_log: bool,
+    pub copies: Vec<(CopyName, PathBuf)>,
+}
+
+impl DataFolder {
+    /// Reads what can be read of each folder, with a warning for every part that cannot. Damage in one never
+    /// keeps the others from being used. It fails only if no folder has anything to offer.
+    pub fn read_all(paths: &[PathBuf], warnings: &mut Vec<String>) -> Result<Vec<Self>, Failure> {
+        let folders = Vec::from_iter(paths.iter().map(|path| Self::read(path, warnings)));
+        if !folders.is_empty() && folders.iter().all(Self::is_empty) {
+            return Err(Failure::invalid(warnings.join("; ")));
+        }
+        Ok(folders)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.logs.is_empty() && self.copies.is_empty()
+    }
+
+    fn read(path: &Path, warnings: &mut Vec<String>) -> Self {
+        let mut warn = |what: &Path, error: &io::Error| {
+            warnings.push(format!("{} could not be read: {error}", what.display()))
+        };
+        let path = path.canonicalize().inspect_err(|error| warn(path, error)).unwrap_or_else(|_| path.into());
+        let layout = Layout::new(&path);
+        let quarantined = layout.quarantined_logs().inspect_err(|error| warn(&path, error));
+        let has_lost_a_log = !quarantined.as_ref().is_ok_and(Vec::is_empty);
+        let mut folder =
+            Self { path, clusters: Vec::new(), logs: Vec::new(), has_lost_a_log, copies: Vec::new() };
+        for files in [layout.files(), layout.quarantined_files()] {
+            folder
+                .copies
+                .extend(list_copies(&files).inspect_err(|error| warn(&files, error)).unwrap_or_default());
+        }
+        folder.clusters.extend(folder.copies.iter().map(|(name, _)| name.cluster));
+        for log in quarantined.unwrap_or_default().into_iter().chain([layout.log()]) {
+            match LogImage::read(&log).and_then(|image| Ok((image.salvage()?, image))) {
+                Ok((contents, image)) => {
+                    if let Some(error) = &image.read_error {
+                        warn(&log, error);
+                        folder.has_lost_a_log = true;
+                    }
+                    folder.clusters.extend(contents.saved.map(|saved| ClusterId(saved.cluster())));
+                    folder.logs.push(image);
+                }
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => warn(&log, &error),
+            }
+        }
+        if folder.is_empty() {
+            warnings.push(format!(
+                "the data folder {}: it has no log and no table files that can be read. Name what a worker had as --data",
+                folder.path.display()
+            ));
+        }
+        folder
+    }
+}
+
+/// All the copies of one table file.
+pub(crate) struct Copies {
+    pub name: CopyName,
+    pub paths: Vec<PathBuf>,
+}
+
+/// Says which copy could not be read, and why.
+pub(crate) type Unreadable = String;
+
+impl Copies {
+    /// Writes the file's bytes, taking each page from any copy in which its checksum verifies. The outer
+    /// error is the writer's, and the inner one says that some page is sound in no copy.
+    pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<Result<(), Unreadable>> {
+        let opened: Vec<_> = self.paths.iter().map(|path| OfflineCopy::open(self.name, path)).collect();
+        let mut buffer = Pages::new(BLOCK_BYTES);
+        for block in split(0..self.name.tag.size.0, BLOCK_BYTES) {
+            if let Ok(place) = self.read_any(&opened, block.clone(), &mut buffer) {
+                writer.write_all(&buffer[place])?;
+                continue;
+            }
+            for page in split(block, ALIGN) {
+                match self.read_any(&opened, page, &mut buffer) {
+                    Ok(place) => writer.write_all(&buffer[place])?,
+                    Err(unreadable) => return Ok(Err(unreadable)),
+                }
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn read_any(
+        &self,
+        opened: &[io::Result<OfflineCopy>],
+        bytes: Range<u64>,
+        buffer: &mut [u8],
+    ) -> Result<Range<usize>, Unreadable> {
+        let mut failures = Vec::new();
+        for (path, copy) in self.paths.iter().zip(opened) {
+            let copy = copy.as_ref().map_err(io::Error::to_string);
+            match copy.and_then(|copy| copy.read(bytes.clone(), buffer).map_err(|error| error.to_string())) {
+                Ok(place) => return Ok(place),
+                Err(error) => failures.push(format!("{}: {error}", path.display())),
+            }
+        }
+        Err(failures.join("; "))
+    }
+}
+
+fn split(bytes: Range<u64>, piece_bytes: usize) -> impl Iterator<Item = Range<u64>> {
+    bytes.clone().step_by(piece_bytes).map(move |start| start..bytes.end.min(start + piece_bytes as u64))
+}

@@ -1,0 +1,229 @@
+//! The data folder.
+//!
+//! ```text
+//! tidewater-data   says that the folder is Tidewater's, which may then delete and overwrite what is below
+//! cluster-ID       names the worker's cluster, in case the log is lost
+//! lock             held for as long as a worker uses the folder
+//! log/             who the worker is, and its part of the replicated log
+//! files/           its copies of table files
+//! runs/            runs and spills, which do not outlive the process
+//! crash-note       the tasks that the process is running, in case it crashes
+//! quarantine/      damaged logs, and the table files that were beside them. Only an operator removes it
+//! left             present once the worker has left its cluster, until it is started again
+//! ```
+
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use tidewater_rpc::ClusterId;
+
+use crate::NodeError;
+use crate::log_file::other_version;
+
+const OWNERSHIP_MARK: &str = "tidewater-data";
+const CLUSTER_MARK_PREFIX: &str = "cluster-";
+pub(crate) const QUARANTINED_LOG_PREFIX: &str = "log-";
+
+/// The file which says that the worker of this folder was drained or removed, and is not to be restarted
+/// unless someone asks for it.
+pub fn departure_mark(data: &Path) -> PathBuf {
+    data.join("left")
+}
+
+/// Creates the [`departure_mark`], and the data folder too if that has been lost.
+pub fn mark_departure(data: &Path) -> io::Result<()> {
+    Layout::new(data).claim()?;
+    File::create(departure_mark(data)).map(drop)
+}
+
+/// Where things are in a data folder. Its public methods change nothing.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    root: PathBuf,
+}
+
+impl Layout {
+    pub fn new(root: &Path) -> Self {
+        Self { root: root.into() }
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.log_folder().join("log")
+    }
+
+    pub fn files(&self) -> PathBuf {
+        self.root.join("files")
+    }
+
+    pub fn quarantined_files(&self) -> PathBuf {
+        self.quarantine().join("files")
+    }
+
+    pub fn quarantined_logs(&self) -> io::Result<Vec<PathBuf>> {
+        let names = names_in(&self.quarantine())?.into_iter();
+        let logs = names.filter(|name| name.to_string_lossy().starts_with(QUARANTINED_LOG_PREFIX));
+        Ok(logs.map(|name| self.quarantine().join(name)).collect())
+    }
+
+    pub(crate) fn quarantine(&self) -> PathBuf {
+        self.root.join("quarantine")
+    }
+
+    pub(crate) fn log_folder(&self) -> PathBuf {
+        self.root.join("log")
+    }
+
+    /// Present while the log is missing because the worker itself discarded it, on leaving its cluster.
+    pub(crate) fn discarded_log_mark(&self) -> PathBuf {
+        self.log_folder().join("discarded")
+    }
+
+    pub(crate) fn remove_log(&self) -> io::Result<()> {
+        match fs::remove_file(self.log()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
+    pub fn marked_clusters(&self) -> io::Result<Vec<ClusterId>> {
+        let parse = |name: OsString| {
+            u64::from_str_radix(name.to_str()?.strip_prefix(CLUSTER_MARK_PREFIX)?, 16).ok().map(ClusterId)
+        };
+        Ok(names_in(&self.root)?.into_iter().filter_map(parse).collect())
+    }
+
+    /// Records that the folder has a log of this cluster. A failure does not stop the worker, because
+    /// every table file names its cluster too, and the next start tries again.
+    pub(crate) fn mark_member(&self, cluster: ClusterId) {
+        let _ = fs::remove_file(self.discarded_log_mark());
+        if let Err(error) = File::create(self.cluster_mark(cluster)) {
+            tracing::warn!(%error, "could not mark the data folder with its cluster");
+        }
+    }
+
+    fn cluster_mark(&self, cluster: ClusterId) -> PathBuf {
+        self.root.join(format!("{CLUSTER_MARK_PREFIX}{cluster}"))
+    }
+
+    /// Marks a new or empty folder as Tidewater's, and refuses any other that is not marked already.
+    fn claim(&self) -> io::Result<()> {
+        make_durably(&self.root)?;
+        let names = names_in(&self.root)?;
+        if names.iter().any(|name| name == OWNERSHIP_MARK) {
+            return Ok(());
+        }
+        // An empty volume has such entries, and no worker ever touches them.
+        let is_harmless = |name: &OsString| name == "lost+found" || name.as_encoded_bytes().starts_with(b".");
+        let Some(name) = names.iter().find(|name| !is_harmless(name)) else {
+            return File::create(self.root.join(OWNERSHIP_MARK)).map(drop);
+        };
+        let log_names = names_in(&self.log_folder()).unwrap_or_default();
+        if log_names.iter().any(|name| name.to_string_lossy().starts_with("format-")) {
+            return Err(other_version(&self.log()));
+        }
+        Err(io::Error::other(format!(
+            "it is not a Tidewater data folder, and is not empty (it holds {name:?}): give --data a new or \
+             empty folder"
+        )))
+    }
+}
+
+pub(crate) struct DataFolder {
+    pub layout: Layout,
+    _lock: File,
+}
+
+impl DataFolder {
+    pub fn take(root: &Path) -> Result<Self, NodeError> {
+        let unusable = |source| NodeError::Folder { folder: root.into(), source };
+        let layout = Layout::new(root);
+        let lock = layout.claim().and_then(|()| File::create(root.join("lock"))).map_err(unusable)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(NodeError::FolderInUse(root.into())),
+            Err(TryLockError::Error(source)) => return Err(unusable(source)),
+        }
+        let folder = Self { layout, _lock: lock };
+        // In a new folder, this also makes the ownership mark durable.
+        make_durably(&folder.files()).map_err(unusable)?;
+        let _ = fs::remove_file(departure_mark(root));
+        Ok(folder)
+    }
+
+    pub fn files(&self) -> PathBuf {
+        self.layout.files()
+    }
+
+    pub fn runs(&self) -> PathBuf {
+        self.layout.root.join("runs")
+    }
+
+    pub fn unusable(&self, source: io::Error) -> NodeError {
+        NodeError::Folder { folder: self.layout.root.clone(), source }
+    }
+
+    /// A courtesy on the way out. The next start removes whatever this misses.
+    pub fn discard_runs(&self) {
+        let _ = fs::remove_dir_all(self.runs());
+    }
+
+    /// Also frees the folder for another cluster, unless it still holds table files of this one.
+    pub fn mark_departure(&self) -> Result<(), NodeError> {
+        let depart = || {
+            for cluster in self.layout.marked_clusters()? {
+                fs::remove_file(self.layout.cluster_mark(cluster))?;
+            }
+            mark_departure(&self.layout.root)
+        };
+        depart().map_err(|source| self.unusable(source))
+    }
+
+    /// Makes the next start that of a new worker. Its copies stay until the cluster says otherwise.
+    pub fn forget_identity(&self) -> Result<(), NodeError> {
+        // Without the mark, as on a full disk, the next start merely quarantines the copies.
+        let _ = File::create(self.layout.discarded_log_mark());
+        self.layout.remove_log().map_err(|source| self.unusable(source))
+    }
+}
+
+/// A folder that does not exist has no entries.
+fn names_in(folder: &Path) -> io::Result<Vec<OsString>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|entry| Ok(entry?.file_name())).collect(),
+    }
+}
+
+/// A file that is fsynced is still lost in a power cut if a folder above it is.
+pub(crate) fn make_durably(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    make_durably(parent)?;
+    fs::create_dir_all(&folder)?;
+    File::open(parent)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_worker_at_a_time() {
+        let parent = tempfile::tempdir().unwrap();
+        let root = parent.path().join("a/b");
+        let first = DataFolder::take(&root).unwrap();
+        assert!(matches!(DataFolder::take(&root), Err(NodeError::FolderInUse(_))));
+        drop(first);
+        DataFolder::take(&root).unwrap();
+    }
+
+    #[test]
+    fn an_empty_volume_is_accepted() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join("lost+found")).unwrap();
+        fs::create_dir(root.path().join(".snapshot")).unwrap();
+        DataFolder::take(root.path()).unwrap();
+    }
+}

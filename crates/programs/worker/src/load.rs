@@ -1,0 +1,240 @@
+//! Measuring this worker's load, and probing a resource when the leader asks.
+//!
+//! A resource's rate is the work that it did divided by the time for which it was busy, so the rates of
+//! different workers can be compared. A probe only adds load: the same meters then show what the resource can do.
+
+use std::hint::black_box;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tidewater_control::Event;
+use tidewater_executor::{Activity, Executors};
+use tidewater_rpc::Dialer;
+use tidewater_sys::{DirectFile, Pages, process};
+use tidewater_types::{Load, Measure, Probe, Usage};
+
+use crate::hands::{Events, tell};
+
+const WINDOW: Duration = Duration::from_millis(480);
+/// It does not divide 100 ms, so it does not stay in step with the period of a cgroup's quota.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(70);
+/// Time asleep hides the start of a pause, so samples are this close for a while after each pause.
+const FINE_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+const FINE_SAMPLING_TIME: Duration = Duration::from_secs(1);
+/// A wake-up that is later than this is a pause, and not the scheduler's usual delay.
+const MIN_PAUSE: Duration = Duration::from_millis(25);
+/// A resource that was busy for less than this has no rate.
+const MIN_BUSY_TIME: Duration = Duration::from_millis(10);
+/// About 15 µs of calculation.
+const STEPS_IN_SAMPLE: u64 = 4096;
+
+const PROBE_BLOCK_BYTES: usize = 256 << 10;
+const PROBE_FILE_BLOCKS: u64 = 16;
+
+/// Starts the thread that gives an [`Event::Load`] for every window, and an [`Event::Probed`] for every probe
+/// that it is sent. `probe_file` is created for each probe of the disk, and removed again.
+pub(crate) fn start_monitor(
+    slots: u32,
+    executors: Arc<Executors>,
+    dialer: Dialer,
+    probe_file: PathBuf,
+    events: Events,
+) -> io::Result<Sender<Probe>> {
+    let (sender, probes) = mpsc::channel();
+    let monitor = Monitor {
+        slots,
+        executors,
+        dialer,
+        probe_file,
+        fine_until: Instant::now(),
+        sent_bytes: 0,
+        received_bytes: 0,
+    };
+    thread::Builder::new().name("load".into()).spawn(move || monitor.run(&probes, &events))?;
+    Ok(sender)
+}
+
+struct Monitor {
+    slots: u32,
+    executors: Arc<Executors>,
+    dialer: Dialer,
+    probe_file: PathBuf,
+    fine_until: Instant,
+    /// The totals at the end of the last window.
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl Monitor {
+    fn run(mut self, probes: &Receiver<Probe>, events: &Events) {
+        while !events.is_closed() {
+            let mut probe = None;
+            let load = self.measure_window(|| {
+                probe = probes.try_recv().ok();
+                probe.is_some()
+            });
+            match probe {
+                Some(probe) => self.probe(&probe, events),
+                None => tell(events, Event::Load(load)),
+            }
+        }
+    }
+
+    fn probe(&mut self, probe: &Probe, events: &Events) {
+        let is_over = AtomicBool::new(false);
+        let slots =
+            if matches!(probe.measure, Measure::Pauses | Measure::Processor) { self.slots } else { 1 };
+        let executors = self.executors.clone();
+        let file = self.probe_file.clone();
+        let add_load = || {
+            match probe.measure {
+                // A quota pauses only a process that keeps its cores busy.
+                Measure::Pauses | Measure::Processor => load_processor(&is_over),
+                Measure::Disk => {
+                    if let Err(error) = load_disk(&file, probe.max_rate, &is_over) {
+                        tracing::debug!(%error, "a probe of the disk failed");
+                    }
+                }
+                Measure::Inbound | Measure::Outbound => executors.shuffle().load_link(probe, WINDOW),
+            }
+        };
+        thread::scope(|scope| {
+            let spawn = |_| thread::Builder::new().name("probe".into()).spawn_scoped(scope, add_load).ok();
+            let threads: Vec<_> = (0..slots).filter_map(spawn).collect();
+            let load = self.measure_window(|| threads.iter().all(|thread| thread.is_finished()));
+            is_over.store(true, Ordering::Relaxed);
+            // The result does not wait for the threads, which may be in a long queue.
+            tell(events, Event::Probed { rate: probe.measure.of(&load).throughput });
+        });
+    }
+
+    /// The window ends early if `is_cut_short` says so.
+    fn measure_window(&mut self, is_cut_short: impl FnMut() -> bool) -> Load {
+        let (window, paused) = self.sample_window(is_cut_short);
+        let sent_before = std::mem::replace(&mut self.sent_bytes, self.dialer.sent_bytes());
+        let received_before = std::mem::replace(&mut self.received_bytes, self.dialer.received_bytes());
+        let activity = self.executors.take_activity();
+        let link = self.executors.shuffle().link_meter().take_window();
+        let speed = processor_speed();
+        let received = per_second(self.received_bytes - received_before, window);
+        let congested_rate = (link.congested >= window / 2).then_some(received);
+        let awake_rate = (speed * (1.0 - paused.div_duration_f64(window))) as u64;
+        Load {
+            pauses: Usage {
+                busy_percent: percent(paused, window),
+                rate: Some(awake_rate),
+                throughput: awake_rate,
+            },
+            processor: self.processor_usage(&activity, speed, window),
+            disk: usage(activity.disk.bytes, activity.disk.busy.min(window), window),
+            inbound: Usage {
+                busy_percent: percent(link.congested, window),
+                rate: link.rate.max(congested_rate),
+                throughput: received,
+            },
+            sent_bytes_per_second: per_second(self.sent_bytes - sent_before, window),
+            awaited_peer: link.longest_wait.filter(|&(_, wait)| wait >= window / 2).map(|(peer, _)| peer),
+        }
+    }
+
+    /// Returns the length of the window, and how much of it this process was paused for.
+    fn sample_window(&mut self, mut is_cut_short: impl FnMut() -> bool) -> (Duration, Duration) {
+        let began = Instant::now();
+        let mut sampled = began;
+        let mut paused = Duration::ZERO;
+        let queued_before = process::run_queue_time();
+        while sampled < began + WINDOW {
+            let interval = if sampled < self.fine_until { FINE_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL };
+            thread::sleep(interval);
+            let now = Instant::now();
+            let lateness = (now - sampled).saturating_sub(interval);
+            if lateness >= MIN_PAUSE {
+                paused += lateness;
+                self.fine_until = now + FINE_SAMPLING_TIME;
+            }
+            // A pause is neither the link's fault nor a peer's, so only the interval is attributed.
+            self.executors.shuffle().link_meter().sample(interval, now);
+            sampled = now;
+            if is_cut_short() {
+                break;
+            }
+        }
+        // Waiting for a core is not a pause. On an overloaded machine it strikes one worker or another at random.
+        let queued = process::run_queue_time().saturating_sub(queued_before);
+        (sampled - began, paused.saturating_sub(queued))
+    }
+
+    /// The worker's own threads count as work, so a task that they keep from a core is not slow.
+    fn processor_usage(&self, activity: &Activity, speed: f64, window: Duration) -> Usage {
+        let capacity = window * self.slots;
+        let busy = activity.runnable_time.max(activity.cpu_time).min(capacity);
+        let steps = (activity.cpu_time.as_secs_f64() * speed) as u64;
+        Usage {
+            busy_percent: percent(busy, capacity),
+            rate: (busy >= window / 4).then(|| per_second(steps, busy)),
+            throughput: per_second(steps, capacity),
+        }
+    }
+}
+
+fn usage(work: u64, busy: Duration, window: Duration) -> Usage {
+    Usage {
+        busy_percent: percent(busy, window),
+        rate: (busy >= MIN_BUSY_TIME).then(|| per_second(work, busy)),
+        throughput: per_second(work, window),
+    }
+}
+
+fn percent(part: Duration, whole: Duration) -> u8 {
+    (100.0 * part.div_duration_f64(whole)).min(100.0) as u8
+}
+
+fn per_second(work: u64, time: Duration) -> u64 {
+    (work as f64 / time.as_secs_f64()) as u64
+}
+
+/// Steps a second while the thread has a core. The best of a few tries leaves interruptions out.
+fn processor_speed() -> f64 {
+    let time_sample = |_| {
+        let began = Instant::now();
+        calculate_sample();
+        began.elapsed()
+    };
+    let best = (0..3).map(time_sample).min().unwrap_or_default();
+    STEPS_IN_SAMPLE as f64 / best.max(Duration::from_micros(1)).as_secs_f64()
+}
+
+/// Each step needs the one before, so the time depends on the clock and little on other hardware threads.
+fn calculate_sample() {
+    black_box(
+        (0..STEPS_IN_SAMPLE)
+            .fold(black_box(1), |state: u64, _| state.wrapping_mul(state | 3).rotate_left(23)),
+    );
+}
+
+/// It competes for a core at the low priority of a task.
+fn load_processor(is_over: &AtomicBool) {
+    process::yield_to_control();
+    while !is_over.load(Ordering::Relaxed) {
+        calculate_sample();
+    }
+}
+
+fn load_disk(path: &Path, max_rate: u64, is_over: &AtomicBool) -> io::Result<()> {
+    let file = DirectFile::create(path)?;
+    std::fs::remove_file(path)?;
+    let mut buffer = Pages::new(PROBE_BLOCK_BYTES);
+    let block_bytes = PROBE_BLOCK_BYTES as u64;
+    let blocks = (max_rate as f64 * WINDOW.as_secs_f64()) as u64 / (2 * block_bytes);
+    for block in (0..=blocks).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+        let offset = block % PROBE_FILE_BLOCKS * block_bytes;
+        file.write(offset, &buffer[..PROBE_BLOCK_BYTES])?;
+        file.read(offset..offset + block_bytes, &mut buffer)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,342 @@
+//! The replicated log on this worker's disk: one file of checksummed records, one for each write.
+//!
+//! Consensus keeps the whole log in memory and reads this only at a start, so it needs no index and
+//! no cache. A write that replaces everything starts a new file, which is renamed into place.
+//!
+//! The file starts with a *watermark*: the length up to which it is known to be fsynced. The watermark
+//! is advanced only after an fsync, so it is never ahead of the disk. A bad record beyond it is a torn
+//! tail, which a crash can leave and which is dropped. A bad record before it, or a file that ends before
+//! it, is corruption. This module only reports corruption, and `startup` decides what to do about it.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use tidewater_consensus::{Saved, Write};
+use tidewater_rpc::ClusterId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::folder::Layout;
+
+/// An empty file, whose name says how the log is encoded. Raise the number with any change to what consensus
+/// or the catalog writes there, plans and reports included.
+const FORMAT_MARK: &str = "format-7";
+/// The watermark and its checksum.
+const WATERMARK_BYTES: u64 = 16;
+/// A record's length and checksum.
+pub(crate) const HEADER_BYTES: u64 = 16;
+/// Space that is given up when the disk fills, so that the log can record the clean-up that frees more.
+const BALLAST_BYTES: usize = 256 << 10;
+
+/// What a log file holds.
+#[derive(Debug, Default)]
+pub struct LogContents {
+    /// The sum of the records before the first bad one. None if there are no such records.
+    pub saved: Option<Saved>,
+    /// Whether records that had been fsynced are corrupt or missing.
+    pub is_damaged: bool,
+    /// Where the last good record ends.
+    pub(crate) end: u64,
+}
+
+impl LogContents {
+    /// Reads a log without changing it. A file that does not exist is an empty log, and is not damaged.
+    pub(crate) fn read(path: &Path) -> io::Result<Self> {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
+            file => file?,
+        };
+        let length = file.metadata()?.len();
+        if length >= WATERMARK_BYTES && !path.with_file_name(FORMAT_MARK).try_exists()? {
+            return Err(other_version(path));
+        }
+        Self::parse(BufReader::new(file), length, path)
+    }
+
+    /// Reads the `length` bytes of the log at `path` from `reader`.
+    pub(crate) fn parse(mut reader: impl Read, length: u64, path: &Path) -> io::Result<Self> {
+        if length < WATERMARK_BYTES {
+            return Ok(Self { is_damaged: true, ..Self::default() });
+        }
+        let mut first_bytes = [0; WATERMARK_BYTES as usize];
+        reader.read_exact(&mut first_bytes)?;
+        let mut saved = None;
+        let mut end = WATERMARK_BYTES;
+        while let Some(record) = read_record(&mut reader, length - end)? {
+            let write = postcard::from_bytes(&record).map_err(|_| other_version(path))?;
+            saved = Some(Saved::after(saved, write));
+            end += HEADER_BYTES + record.len() as u64;
+        }
+        // Without a watermark, every byte must be assumed to have been fsynced.
+        let durable_end = decode_watermark(first_bytes).unwrap_or(length);
+        Ok(Self { is_damaged: end < durable_end || saved.is_none(), saved, end })
+    }
+}
+
+pub struct LogFile {
+    layout: Layout,
+    folder: PathBuf,
+    /// None until the first write. The file is made by a rename, so it never exists without a record.
+    file: Option<File>,
+    /// Where the last durable record ends.
+    end: u64,
+}
+
+impl LogFile {
+    /// Continues the log after `contents`, and discards whatever else the file holds.
+    pub fn resume(layout: &Layout, contents: &LogContents) -> io::Result<Self> {
+        let folder = layout.log_folder();
+        fs::create_dir_all(&folder)?;
+        let mut log = Self { layout: layout.clone(), folder, file: None, end: contents.end };
+        if let Some(saved) = &contents.saved {
+            let file = File::options().write(true).open(layout.log())?;
+            let dropped_bytes = file.metadata()?.len() - contents.end;
+            if dropped_bytes > 0 {
+                tracing::warn!("dropping the last {dropped_bytes} bytes of {}", layout.log().display());
+                file.set_len(contents.end)?;
+            }
+            // The last process may have died between a write, or a rename, and its sync.
+            file.sync_all()?;
+            log.file = Some(file);
+            log.advance_watermark();
+            layout.mark_member(ClusterId(saved.cluster()));
+        } else {
+            layout.remove_log()?;
+            mark_format(&log.folder)?;
+        }
+        for ancestor in log.folder.canonicalize()?.ancestors().take(2) {
+            File::open(ancestor)?.sync_all()?;
+        }
+        log.take_on_ballast();
+        Ok(log)
+    }
+
+    /// Returns once the write is durable. After an error, only the same write may be tried again.
+    pub fn write(&mut self, write: &Write) -> io::Result<()> {
+        let size = postcard::experimental::serialized_size(write).map_err(io::Error::other)?;
+        let mut record = vec![0; HEADER_BYTES as usize + size];
+        let (header, body) = record.split_at_mut(HEADER_BYTES as usize);
+        postcard::to_slice(write, body).map_err(io::Error::other)?;
+        header[..8].copy_from_slice(&(body.len() as u64).to_le_bytes());
+        header[8..].copy_from_slice(&xxh3_64(body).to_le_bytes());
+        let is_first = self.file.is_none();
+        let result = if write.replaces_all() { self.replace(&record) } else { self.append(&record) };
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            let _ = fs::remove_file(self.folder.join("ballast"));
+        }
+        if is_first && result.is_ok() {
+            self.layout.mark_member(ClusterId(write.cluster()));
+        }
+        result
+    }
+
+    fn append(&mut self, record: &[u8]) -> io::Result<()> {
+        let file = self.file.as_ref().expect("the first write replaces all");
+        file.write_all_at(record, self.end)?;
+        file.sync_data()?;
+        self.end += record.len() as u64;
+        self.advance_watermark();
+        Ok(())
+    }
+
+    /// The next fsync, or the kernel's writeback, makes it durable. A watermark that lags is still true,
+    /// so a failure to write it is no failure of the log.
+    fn advance_watermark(&self) {
+        if let Some(file) = &self.file {
+            let _ = file.write_all_at(&encode_watermark(self.end), 0);
+        }
+    }
+
+    fn replace(&mut self, record: &[u8]) -> io::Result<()> {
+        let staged = self.folder.join("log.new");
+        let end = WATERMARK_BYTES + record.len() as u64;
+        let file = File::create(&staged)?;
+        file.write_all_at(&encode_watermark(end), 0)?;
+        file.write_all_at(record, WATERMARK_BYTES)?;
+        file.sync_data()?;
+        fs::rename(&staged, self.layout.log())?;
+        File::open(&self.folder)?.sync_all()?;
+        self.file = Some(file);
+        self.end = end;
+        self.take_on_ballast();
+        Ok(())
+    }
+
+    /// A disk that has no room for it goes without.
+    fn take_on_ballast(&self) {
+        let path = self.folder.join("ballast");
+        if !path.exists() && fs::write(&path, vec![0; BALLAST_BYTES]).is_err() {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// Says that the logs in this folder are in this version's format.
+pub(crate) fn mark_format(folder: &Path) -> io::Result<()> {
+    File::create(folder.join(FORMAT_MARK)).map(drop)
+}
+
+/// Whether the log's folder is marked with another format and not with this one. A mark that is merely
+/// missing, or cannot be listed, is taken for damage.
+pub(crate) fn is_marked_as_other_format(log: &Path) -> bool {
+    let entries = log.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
+    let names = Vec::from_iter(entries.map(|entry| entry.file_name()));
+    names.iter().any(|name| name.as_encoded_bytes().starts_with(b"format-"))
+        && !names.iter().any(|name| name == FORMAT_MARK)
+}
+
+fn encode_watermark(end: u64) -> [u8; WATERMARK_BYTES as usize] {
+    let checksum = xxh3_64(&end.to_le_bytes());
+    (u128::from(checksum) << 64 | u128::from(end)).to_le_bytes()
+}
+
+fn decode_watermark(bytes: [u8; WATERMARK_BYTES as usize]) -> Option<u64> {
+    let end = u128::from_le_bytes(bytes) as u64;
+    (encode_watermark(end) == bytes).then_some(end)
+}
+
+pub(crate) fn other_version(log: &Path) -> io::Error {
+    io::Error::other(format!(
+        "{} was written by a version of Tidewater with another format: run that version to `table get` what \
+         you need, and give this one an empty folder",
+        log.display()
+    ))
+}
+
+/// Gives nothing unless a whole and sound record lies within the `left` bytes that remain.
+fn read_record(reader: &mut impl Read, left: u64) -> io::Result<Option<Vec<u8>>> {
+    let Some(room) = left.checked_sub(HEADER_BYTES) else { return Ok(None) };
+    let (mut length, mut checksum) = ([0; 8], [0; 8]);
+    reader.read_exact(&mut length)?;
+    reader.read_exact(&mut checksum)?;
+    let length = u64::from_le_bytes(length);
+    if length > room {
+        return Ok(None);
+    }
+    let mut record = vec![0; length as usize];
+    reader.read_exact(&mut record)?;
+    Ok((xxh3_64(&record) == u64::from_le_bytes(checksum)).then_some(record))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewater_consensus::{Config, Consensus};
+    use tidewater_types::{ByteCount, Member, WorkerId};
+
+    use super::*;
+
+    /// The writes of a one-worker cluster that commits some commands and takes a snapshot or two.
+    fn writes() -> Vec<Write> {
+        let (address, label) = ("here".to_owned(), "here".to_owned());
+        let me = Member { id: WorkerId(0), address, label, memory: ByteCount::mib(64), cores: 1 };
+        let config = Config { compact_after: ByteCount::kib(1), ..Config::new(me, vec![], 1) };
+        let mut consensus = Consensus::new(config, None, Duration::ZERO);
+        let mut writes = Vec::new();
+        for now in (1..=20).map(Duration::from_secs) {
+            consensus.handle_timeout(now);
+            let _ = consensus.propose(now, "a command".into());
+            while let Some(write) = consensus.poll_write() {
+                writes.push(write);
+                consensus.handle_written(now);
+                while consensus.poll_event().is_some() {}
+                consensus.compact_if_due(now, || "a state".into());
+            }
+        }
+        assert!(writes.iter().filter(|write| write.replaces_all()).count() > 1);
+        writes
+    }
+
+    fn open(layout: &Layout) -> (LogFile, Option<Saved>) {
+        let contents = LogContents::read(&layout.log()).unwrap();
+        assert!(!contents.is_damaged);
+        (LogFile::resume(layout, &contents).unwrap(), contents.saved)
+    }
+
+    #[test]
+    fn every_write_is_read_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut expected = None;
+        for write in writes() {
+            let (mut log, saved) = open(&Layout::new(folder.path()));
+            assert_eq!(saved, expected);
+            log.write(&write).unwrap();
+            expected = Some(Saved::after(expected, write));
+        }
+    }
+
+    /// The file's bytes and the state that they hold, after each of the first four writes.
+    fn history(layout: &Layout) -> Vec<(Vec<u8>, Option<Saved>)> {
+        let (mut log, mut state) = open(layout);
+        let mut history = Vec::new();
+        for write in writes().into_iter().take(4) {
+            log.write(&write).unwrap();
+            state = Some(Saved::after(state, write));
+            history.push((fs::read(layout.log()).unwrap(), state.clone()));
+        }
+        history
+    }
+
+    fn read(layout: &Layout, bytes: &[u8]) -> LogContents {
+        fs::write(layout.log(), bytes).unwrap();
+        let contents = LogContents::read(&layout.log()).unwrap();
+        assert_eq!(fs::read(layout.log()).unwrap(), bytes);
+        contents
+    }
+
+    #[test]
+    fn a_cut_or_a_flipped_bit_anywhere_is_reported_and_leaves_an_earlier_state() {
+        let folder = tempfile::tempdir().unwrap();
+        let layout = Layout::new(folder.path());
+        let mut history = history(&layout);
+        let (whole, latest) = history.pop().unwrap();
+        let is_reported = |contents: LogContents| {
+            let is_earlier = history.iter().any(|(_, state)| *state == contents.saved);
+            contents.is_damaged && (is_earlier || contents.saved.is_none())
+        };
+        for at in 0..whole.len() {
+            assert!(is_reported(read(&layout, &whole[..at])), "cut at byte {at}");
+            let mut flipped = whole.clone();
+            flipped[at] ^= 0x10;
+            let contents = read(&layout, &flipped);
+            if at < WATERMARK_BYTES as usize {
+                assert!(!contents.is_damaged && contents.saved == latest, "no record is lost at byte {at}");
+            } else {
+                assert!(is_reported(contents), "flipped at byte {at}");
+            }
+        }
+    }
+
+    #[test]
+    fn salvage_corrects_any_one_flipped_bit() {
+        let folder = tempfile::tempdir().unwrap();
+        let layout = Layout::new(folder.path());
+        let (whole, latest) = history(&layout).pop().unwrap();
+        for at in 0..whole.len() {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 1 << (at % 8);
+            fs::write(layout.log(), flipped).unwrap();
+            let contents = crate::LogImage::read(&layout.log()).unwrap().salvage().unwrap();
+            assert!(!contents.is_damaged && contents.saved == latest, "at byte {at}");
+        }
+    }
+
+    #[test]
+    fn an_append_that_a_crash_interrupted_is_not_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let layout = Layout::new(folder.path());
+        let [.., (before, state), (after, _)] = &history(&layout)[..] else { unreachable!() };
+        let record = &after[before.len()..];
+        for written in 0..record.len() {
+            let garbage: Vec<u8> = record[written..].iter().map(|byte| !byte).collect();
+            for rest in [&[][..], &garbage] {
+                let contents = read(&layout, &[before, &record[..written], rest].concat());
+                assert!(!contents.is_damaged && contents.saved == *state, "after {written} bytes");
+            }
+        }
+        open(&layout);
+        assert_eq!(fs::read(layout.log()).unwrap(), *before);
+    }
+}

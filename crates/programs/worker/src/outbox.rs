@@ -1,0 +1,177 @@
+//! Control messages on their way to peers.
+//!
+//! Sending never waits. Each address has a queue and a task that drains it into one connection,
+//! made when it is first needed and closed when it has long been idle. Any message may be lost, so
+//! a peer that is frozen or gone costs only the last moments' messages.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_control::Message;
+use tidewater_rpc::{Connection, Credentials, Dialer, Identity, NOBODY, NetError, Seldom, Service, Trouble};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+const MOST_QUEUED: usize = 256;
+/// By this age a message has been sent again, or is of no more use.
+const STALE: Duration = Duration::from_secs(2);
+/// Long enough for heartbeats. An election's thousand connections go soon after it.
+const IDLE: Duration = Duration::from_secs(10);
+/// A lost SYN is sent again after 1, 3 and 7 s. Starting afresh finds a healed network sooner.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
+
+struct Queue {
+    letters: VecDeque<(Instant, Box<Message>)>,
+    posted: Arc<Notify>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Outbox {
+    /// An address is here for exactly as long as its task runs.
+    queues: Arc<Mutex<HashMap<Arc<str>, Queue>>>,
+    /// It names no cluster and no worker, since those with empty disks must be reached too.
+    /// Each message says whom it is for.
+    dialer: Dialer,
+}
+
+impl Outbox {
+    pub fn new(credentials: Option<Credentials>) -> Self {
+        Self { queues: Arc::default(), dialer: Dialer::secured(Identity::UNKNOWN, None, credentials) }
+    }
+
+    pub fn post(&self, address: &str, message: Message) {
+        let mut queues = self.queues.lock();
+        if !queues.contains_key(address) {
+            let (address, posted) = (Arc::<str>::from(address), Arc::new(Notify::new()));
+            queues.insert(address.clone(), Queue { letters: VecDeque::new(), posted: posted.clone() });
+            tokio::spawn(self.clone().deliver(address, posted));
+        }
+        let queue = queues.get_mut(address).expect("put there above");
+        let now = Instant::now();
+        while queue.letters.pop_front_if(|(since, _)| now - *since > STALE).is_some() {}
+        if queue.letters.len() < MOST_QUEUED {
+            queue.letters.push_back((now, Box::new(message)));
+            queue.posted.notify_one();
+        }
+    }
+
+    async fn deliver(self, address: Arc<str>, posted: Arc<Notify>) {
+        loop {
+            // Boxed, since it is larger than all the rest of this task and is soon over.
+            let connecting = Box::pin(self.dialer.connect_to(&address, Service::Control));
+            let outcome = match tokio::time::timeout(CONNECT_PATIENCE, connecting).await {
+                Ok(Ok(mut connection)) => self.drain(&mut connection, &address, &posted).await,
+                Ok(Err(error)) => Err(error),
+                Err(_) => Err(NetError { peer: NOBODY, trouble: Trouble::Silent(CONNECT_PATIENCE) }),
+            };
+            if let Err(error) = outcome {
+                static WARNING: Seldom = Seldom::new();
+                if error.trouble.is_mismatch() && WARNING.is_due() {
+                    tracing::warn!(%address, %error, "cannot talk to a peer");
+                }
+                tracing::debug!(%address, %error, "lost messages to a peer");
+                self.with_letters(&address, VecDeque::clear);
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+            let mut queues = self.queues.lock();
+            if queues[&address].letters.is_empty() {
+                queues.remove(&address);
+                return;
+            }
+        }
+    }
+
+    /// Sends until the connection is idle, or the peer has closed it.
+    async fn drain(
+        &self,
+        connection: &mut Connection,
+        address: &str,
+        posted: &Notify,
+    ) -> Result<(), NetError> {
+        loop {
+            while let Some((_, message)) = self.with_letters(address, VecDeque::pop_front) {
+                let parts = message.encode();
+                connection.send(&parts.iter().map(|part| &part[..]).collect::<Vec<_>>()).await?;
+            }
+            tokio::select! {
+                biased;
+                () = connection.hung_up() => return Ok(()),
+                () = posted.notified() => {}
+                () = sleep(IDLE) => return Ok(()),
+            }
+        }
+    }
+
+    fn with_letters<T>(
+        &self,
+        address: &str,
+        act: impl FnOnce(&mut VecDeque<(Instant, Box<Message>)>) -> T,
+    ) -> T {
+        act(&mut self.queues.lock().get_mut(address).expect("its task is running").letters)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_consensus::Config;
+    use tidewater_control::{Action, Control};
+    use tidewater_rpc::Listener;
+    use tidewater_types::{ByteCount, Member};
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// What a worker with an empty disk says first.
+    fn knock() -> Message {
+        let me = Member {
+            id: NOBODY,
+            address: "a:1".into(),
+            label: "a".into(),
+            memory: ByteCount::mib(64),
+            cores: 1,
+        };
+        let mut control = Control::new(Config::new(me, vec!["b:1".into()], 1), None, Duration::ZERO);
+        let mut actions = std::iter::from_fn(|| control.poll_action());
+        actions
+            .find_map(|action| if let Action::Send { message, .. } = action { Some(message) } else { None })
+            .unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_frozen_peer_costs_a_bounded_queue_and_is_reached_when_it_wakes() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, outbox) = (listener.address().unwrap().to_string(), Outbox::new(None));
+        for _ in 0..10 * MOST_QUEUED {
+            outbox.post(&address, knock());
+            tokio::task::yield_now().await;
+        }
+        assert!(outbox.with_letters(&address, |letters| letters.len()) <= MOST_QUEUED);
+
+        let (arrived, mut arrivals) = mpsc::unbounded_channel();
+        let dialer = Dialer::new(Identity::UNKNOWN, None);
+        tokio::spawn(listener.serve(dialer, move |arrival| arrived.send(arrival).unwrap()));
+        let repeat = async {
+            loop {
+                outbox.post(&address, knock());
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        // Each connection is dropped after one message, as by a peer that restarts.
+        let hear = async {
+            let mut heard = 0;
+            while heard < 3 {
+                if let Ok(frame) = arrivals.recv().await.unwrap().open().unwrap().receive(1 << 10).await {
+                    assert!(Message::decode(frame).is_some());
+                    heard += 1;
+                }
+            }
+        };
+        tokio::select! {
+            () = repeat => {}
+            () = hear => {}
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Deciding what a worker starts from, when its log may be damaged or missing.
+//!
+//! | The log | Others can supply the rest | The worker |
+//! |---|---|---|
+//! | Intact, or with a torn tail | | resumes |
+//! | Damaged after a good prefix | The prefix names other members | resumes from the prefix, as an old disk |
+//! | Otherwise damaged, or missing | It has `--peers` | rejoins its own cluster under a new id |
+//! | Damaged or missing | No | refuses to start, and leaves the log and the table files as they are |
+//!
+//! A worker deletes the files that the catalog does not list for it, and after the loss of a log the
+//! catalog may be wrong about that: other logs may be damaged too, and a new id is listed for nothing.
+//! So before such a worker starts, it *quarantines* its table files by hard-linking them into a folder
+//! from which nothing is ever deleted, beside a copy of the damaged log.
+
+use std::cell::OnceCell;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use tidewater_consensus::{Config, Saved, Write};
+use tidewater_rpc::ClusterId;
+use tidewater_storage::{CopyName, list_copies};
+
+use crate::folder::{Layout, QUARANTINED_LOG_PREFIX, make_durably};
+use crate::log_file::{LogContents, LogFile};
+use crate::restart_marker::RestartMarker;
+use crate::salvage::LogImage;
+
+/// The log's file, and the restart marker that is kept in step with it.
+pub(crate) struct MarkedLog {
+    file: LogFile,
+    runtime_dir: PathBuf,
+    /// Opened once the worker has an id. It is None inside if there is no place for one.
+    marker: OnceCell<Option<RestartMarker>>,
+}
+
+impl MarkedLog {
+    /// Returns once the write is durable. After an error, only the same write may be tried again.
+    pub fn write(&mut self, write: &Write) -> io::Result<()> {
+        let open = || RestartMarker::open(&self.runtime_dir, ClusterId(write.cluster()), write.worker());
+        let marker = self.marker.get_or_init(open);
+        marker.iter().for_each(|marker| marker.set_pending(write.id()));
+        self.file.write(write)?;
+        marker.iter().for_each(|marker| marker.set_durable(write.id()));
+        Ok(())
+    }
+}
+
+/// Opens the log, and restricts `config` to what is safe with the state in which it was found.
+pub(crate) fn open_log(
+    layout: &Layout,
+    runtime_dir: &Path,
+    config: &mut Config,
+) -> io::Result<(MarkedLog, Option<Saved>)> {
+    let mut contents = LogContents::read(&layout.log())?;
+    let copies = list_copies(&layout.files())?;
+    let cluster = cluster_of(layout, &contents, &copies)?;
+    let was_discarded = layout.discarded_log_mark().exists();
+    let is_lost = contents.is_damaged || (contents.saved.is_none() && cluster.is_some() && !was_discarded);
+
+    if contents.is_damaged {
+        config.trust_disk = false;
+        // A sole member would elect itself, and take the prefix for the whole history.
+        contents.saved.take_if(|saved| saved.committed_roster().len() == 1);
+    }
+    if let (None, Some(cluster)) = (&contents.saved, cluster) {
+        if config.peers.iter().all(|peer| *peer == config.me.address) {
+            return Err(cannot_rejoin(cluster, &contents));
+        }
+        tracing::warn!(
+            %cluster,
+            "the data folder has no usable log, so this worker waits until its own cluster admits it again. \
+             If that cluster is gone, use `tidewater recover`. To join another, use an empty folder"
+        );
+        config.former_cluster = Some(cluster.0);
+    }
+    if is_lost {
+        quarantine(layout, &contents, &copies)?;
+    }
+    let file = LogFile::resume(layout, &contents)?;
+    let log = MarkedLog { file, runtime_dir: runtime_dir.into(), marker: OnceCell::new() };
+    if let Some(saved) = &contents.saved {
+        let marker = log
+            .marker
+            .get_or_init(|| RestartMarker::open(runtime_dir, ClusterId(saved.cluster()), saved.id()));
+        config.is_log_current =
+            !contents.is_damaged && marker.as_ref().is_some_and(|it| it.confirm(saved.last_write()));
+        if !config.is_log_current {
+            tracing::info!(
+                "this machine has no record that it wrote this log last, so the log may be an old copy"
+            );
+        }
+    }
+    Ok((log, contents.saved))
+}
+
+/// The cluster that the log, the folder's mark and the table files name. They must not disagree.
+fn cluster_of(
+    layout: &Layout,
+    contents: &LogContents,
+    copies: &[(CopyName, PathBuf)],
+) -> io::Result<Option<ClusterId>> {
+    let of_log = contents.saved.iter().map(|saved| (ClusterId(saved.cluster()), "its log"));
+    let of_marks = layout.marked_clusters()?.into_iter().map(|cluster| (cluster, "its mark"));
+    let of_copies = copies.iter().map(|(name, _)| (name.cluster, "a table file"));
+    let mut named = of_log.chain(of_marks).chain(of_copies);
+    let Some((cluster, source)) = named.next() else { return Ok(None) };
+    match named.find(|(other, _)| *other != cluster) {
+        None => Ok(Some(cluster)),
+        Some((other, other_source)) => Err(io::Error::other(format!(
+            "it mixes two clusters: {source} is of cluster {cluster}, and {other_source} of cluster {other}. \
+             Move out what does not belong there"
+        ))),
+    }
+}
+
+fn cannot_rejoin(cluster: ClusterId, contents: &LogContents) -> io::Error {
+    let state = if contents.is_damaged { "damaged" } else { "missing" };
+    io::Error::other(format!(
+        "it belongs to cluster {cluster}, but its log is {state}. No table file was touched. If that cluster \
+         has other workers, name them with --peers. If not, export the tables with `tidewater recover`, and \
+         start a new cluster in an empty folder"
+    ))
+}
+
+/// It may be repeated after a crash. The links take no space until the worker deletes its own.
+fn quarantine(layout: &Layout, contents: &LogContents, copies: &[(CopyName, PathBuf)]) -> io::Result<()> {
+    let folder = layout.quarantine();
+    make_durably(&layout.quarantined_files())?;
+    for (name, path) in copies {
+        match fs::hard_link(path, layout.quarantined_files().join(name.to_string())) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            linked => linked?,
+        }
+    }
+    File::open(layout.quarantined_files())?.sync_all()?;
+    if contents.is_damaged {
+        LogImage::read(&layout.log())?.copy_to(&folder, QUARANTINED_LOG_PREFIX)?;
+    }
+    tracing::error!(
+        files = copies.len(),
+        "the log was damaged or missing. What was left of it, and the table files, are kept in {}: remove \
+         that folder once `tidewater table list` shows every table with all its copies",
+        folder.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,169 @@
+//! What every kind of task has at hand.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_aggregate::Grouping;
+use tidewater_plan::Program;
+use tidewater_record::Codebook;
+use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
+use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, Ranges, Splits, Task, TaskError};
+
+use crate::services::{InputStats, WorkerServices};
+
+/// A job's plan, made ready once for all of its tasks on this worker.
+pub struct Job {
+    pub plan: Arc<JobPlan>,
+    pub program: Arc<Program>,
+    pub grouping: Arc<Grouping>,
+    /// Only the first exchange has the streams that have presets, so this serves for all.
+    codebook: Codebook,
+    pub splits: Splits,
+    /// No sound block is longer, whichever worker made it.
+    pub longest_block: usize,
+}
+
+impl Job {
+    /// A worker that joined after the plan was made may have less memory than it counted on, and so may
+    /// one that holds other jobs' long plans.
+    pub fn prepare(plan: Arc<JobPlan>, mut program: Program, task_memory: ByteCount) -> Self {
+        let longest_block = 4 * program.budget.max_record() + (256 << 10);
+        let room = tidewater_plan::task_budget(task_memory, &program.query, program.reads_far);
+        program.budget = program.budget.lowered_to(room.available);
+        let program = Arc::new(program);
+        let grouping = Arc::new(program.grouping());
+        let codebook = program.codebook(&grouping);
+        Self { grouping, codebook, splits: Splits::of(&plan.input), plan, program, longest_block }
+    }
+
+    /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
+    pub fn buckets(&self, exchange: usize, level: usize, ranges: Option<Ranges>) -> Buckets {
+        let shape = &self.plan.exchanges[exchange];
+        let of = match level < shape.merges.len() {
+            true => shape.level_buckets(level),
+            false => shape.ranges * self.program.exchanges[exchange].buckets_per_range,
+        };
+        let bucket = |range: u32| (u64::from(range) * u64::from(of) / u64::from(shape.ranges)) as u32;
+        Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
+    }
+
+    /// The new buckets of a range that is split. Those that spread its values divide a hash space of their own.
+    pub fn split_buckets(&self, exchange: usize, range: Ranges, partitioning: Partitioning) -> Buckets {
+        let whole = match partitioning.spreads_values {
+            true => Buckets::all(1),
+            false => Buckets { span: range.iter(), of: self.plan.exchanges[exchange].ranges },
+        };
+        whole.subdivided(partitioning.buckets)
+    }
+
+    /// Into how many sub-buckets each bucket of a level is sorted.
+    pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
+        match level {
+            0 if exchange == 0 => self.program.map_sub_buckets,
+            _ if level == self.plan.exchanges[exchange].merges.len() => {
+                self.program.exchanges[exchange].sub_buckets
+            }
+            _ => 1,
+        }
+    }
+
+    /// For reading any run, and for writing one that stays on this worker.
+    pub fn codebook(&self) -> Codebook {
+        Codebook { uses_classes: false, ..self.codebook.clone() }
+    }
+
+    /// For writing the runs that reach one level of an exchange. Those that a reduce-side merge makes never
+    /// cross the network.
+    pub fn output_codebook(&self, exchange: usize, level: usize) -> Codebook {
+        let stays_local = level > 0 && self.plan.exchanges[exchange].merges_on_reducers;
+        if stays_local { self.codebook() } else { self.codebook.clone() }
+    }
+}
+
+pub struct Attempt<'a> {
+    pub job: &'a Job,
+    pub task: &'a Task,
+    pub services: &'a dyn WorkerServices,
+    /// The folder for temporary files.
+    pub scratch: &'a Path,
+    temporary_memory: RunMemory,
+    temporary_runs: Cell<u32>,
+    spilled: Cell<ByteCount>,
+}
+
+/// Where the spills of the run that an attempt seals go.
+pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
+
+impl<'a> Attempt<'a> {
+    pub fn new(job: &'a Job, task: &'a Task, services: &'a dyn WorkerServices, scratch: &'a Path) -> Self {
+        Self {
+            job,
+            task,
+            services,
+            scratch,
+            temporary_memory: RunMemory::new(job.program.budget.temporary_runs()),
+            temporary_runs: Cell::new(0),
+            spilled: Cell::default(),
+        }
+    }
+
+    /// Every loop whose length depends on the data calls this, at least once for each batch.
+    pub fn report_progress(&self) {
+        self.services.report_progress();
+    }
+
+    /// The buckets that the attempt reads at one level of an exchange, and into how many each is sorted.
+    pub fn input_buckets(&self, exchange: usize, level: usize) -> (Buckets, u32) {
+        let Some(Fragment::Reduce(partitioning, own)) = &self.task.fragment else {
+            let buckets = self.job.buckets(exchange, level, Some(self.task.ranges));
+            return (buckets, self.job.sub_buckets(exchange, level));
+        };
+        let Buckets { span, of } = self.job.split_buckets(exchange, self.task.ranges, *partitioning);
+        (Buckets { span: span.start + own.start..span.start + own.end, of }, 1)
+    }
+
+    /// Asks a reduce task's sources what they hold for it.
+    pub fn input_stats(&self, exchange: usize) -> Result<InputStats, TaskError> {
+        /// About as many ranges as a worker reduces one after another.
+        const RANGES_AHEAD: u32 = 32;
+        let ranges = self.task.ranges;
+        let shape = &self.job.plan.exchanges[exchange];
+        // It is not known here where the runs of a fragment or of an unequal part end.
+        if self.task.fragment.is_some() || shape.merges_on_reducers {
+            let (Buckets { span, .. }, _) = self.input_buckets(exchange, shape.merges.len());
+            return self.services.input_stats(span.clone(), span.end);
+        }
+        // The runs that a reduce reads hold all of one part of the last level.
+        let part = shape.ranges / shape.merges.last().map_or(1, |level| level.parts);
+        let ahead =
+            Ranges { end: ranges.end.next_multiple_of(part).min(ranges.end + RANGES_AHEAD), ..ranges };
+        let buckets = |ranges| self.job.buckets(exchange, shape.merges.len(), Some(ranges)).span;
+        self.services.input_stats(buckets(ranges), buckets(ahead).end)
+    }
+
+    /// Starts the run that the attempt seals.
+    pub fn start_output_run(&self, buckets: Buckets) -> Result<RunWriter<OutputSink<'a>>, TaskError> {
+        let (path, sink) = self.services.create_run(buckets)?;
+        Ok(RunWriter::new(path, self.seal(), sink))
+    }
+
+    /// Starts a run that the attempt will read back itself.
+    pub fn start_temporary_run(&self, buckets: Buckets) -> RunWriter<RunBuilder> {
+        let number = self.temporary_runs.replace(self.temporary_runs.get() + 1);
+        let path = self.scratch.join(format!("{}-{}-{number}.run", self.task.job, self.task.attempt));
+        RunWriter::local(path, self.seal(), buckets, self.temporary_memory.clone())
+    }
+
+    fn seal(&self) -> Seal {
+        Seal::of(self.task.job, self.task.attempt)
+    }
+
+    pub fn spilled(&self) -> ByteCount {
+        self.spilled.get()
+    }
+
+    pub fn count_spill(&self, bytes: u64) {
+        self.spilled.set(self.spilled.get() + ByteCount(bytes));
+    }
+}

@@ -1,0 +1,68 @@
+//! Turning the bytes that the shuffle delivers into batches of records.
+
+use std::ops::Range;
+
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Corrupt, Decoder, Emit};
+use tidewater_run::{BlockReader, Seal};
+use tidewater_types::TaskError;
+
+use crate::attempt::Attempt;
+use crate::services::ShuffleInput;
+
+/// Reads a task's part of one exchange, one span of buckets at a time.
+pub struct ExchangeReader<'a> {
+    attempt: &'a Attempt<'a>,
+    sub_buckets: u32,
+    transfers: Box<dyn ShuffleInput + 'a>,
+    blocks: BlockReader,
+}
+
+impl<'a> ExchangeReader<'a> {
+    pub fn new(
+        attempt: &'a Attempt<'a>,
+        exchange: usize,
+        level: usize,
+        spans: &[Range<u32>],
+        memory: usize,
+    ) -> Result<Self, TaskError> {
+        let transfers = attempt.services.fetch(spans, memory)?;
+        let (_, sub_buckets) = attempt.input_buckets(exchange, level);
+        Ok(Self {
+            attempt,
+            sub_buckets,
+            transfers,
+            blocks: BlockReader::new(attempt.job.longest_block, attempt.job.codebook()),
+        })
+    }
+
+    /// Emits the records of the next span.
+    pub fn read_span(&mut self, span: &Range<u32>, emit: Emit) -> Result<(), TaskError> {
+        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+        self.read_blocks(span, |block| decoder.feed(block, emit))?;
+        decoder.flush(emit)
+    }
+
+    /// Visits the blocks of the next span. Each is first checked against its run's checksum seed.
+    pub fn read_blocks(
+        &mut self,
+        span: &Range<u32>,
+        mut visit: impl FnMut(Block) -> Result<(), TaskError>,
+    ) -> Result<(), TaskError> {
+        let sub_buckets = span.start * self.sub_buckets..span.end * self.sub_buckets;
+        while let Some(transfer) = self.transfers.next_transfer()? {
+            self.attempt.report_progress();
+            let holder = transfer.holder;
+            for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
+                let lost = |corrupt: Corrupt| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
+                let seal = Seal::of(self.attempt.task.job, run);
+                while let Some(block) = self.blocks.next(&mut bytes, seal, &sub_buckets).map_err(lost)? {
+                    visit(block)?;
+                }
+                if number < transfer.pieces.len() || transfer.is_last_of_source {
+                    self.blocks.end().map_err(lost)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

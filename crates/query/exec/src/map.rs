@@ -1,0 +1,157 @@
+//! Map: from a split of the input to a run for the first exchange.
+
+use arrow::array::RecordBatch;
+use hashbrown::HashSet;
+use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lanes};
+use tidewater_datasource::{RowFilter, Scanned};
+use tidewater_plan::{Program, Route, Shares};
+use tidewater_sql::{RowEvaluator, Rows, Sieve};
+use tidewater_types::{Failure, TaskError, TaskStats};
+
+use crate::attempt::{Attempt, Job};
+use crate::outlet::Outlet;
+
+pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
+    let Job { plan, program, grouping, splits, .. } = attempt.job;
+    let split =
+        attempt.task.covers.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
+    let shares = program.map_shares();
+    let evaluator = RowEvaluator::new(&program.query)?;
+    let mut mapper = Mapper::new(attempt, shares)?;
+    if split == 0 {
+        for (set, group) in (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?))) {
+            mapper.outlet.add(Stream::Partials { set }, &group)?;
+        }
+    }
+    let (columns, inputs) = (program.query.columns(), attempt.services.input_files());
+    let scan = tidewater_datasource::scan(
+        &plan.input,
+        splits.get(&plan.input, split),
+        columns,
+        shares.input,
+        inputs,
+    );
+    let mut scan = scan.spilling_to(attempt.scratch).with_room_for_dictionaries(shares.dictionaries);
+    if let Some(sieve) = Sieve::new(&program.query) {
+        scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
+    }
+    let may_keep_any = |rows, columns: &[_]| evaluator.may_keep_any(rows, columns);
+    let reads = evaluator.filter_columns();
+    let filter = reads.contains(&false).then_some(RowFilter { reads, may_keep_any: &may_keep_any });
+    // A batch that the scan returns is filtered again, so it gets the filter only while nothing passes.
+    let mut kept_nothing = true;
+    while let Some(scanned) = scan.next_filtered(filter.filter(|_| kept_nothing)) {
+        attempt.report_progress();
+        let kept_before = mapper.stats.kept_rows;
+        match scanned? {
+            Scanned::Rows(batch) => mapper.map(&evaluator, &batch)?,
+            Scanned::Skipped(rows) => mapper.stats.input_rows += rows as u64,
+        }
+        kept_nothing = mapper.stats.kept_rows == kept_before;
+    }
+    mapper.stats.pruned_row_groups = scan.pruned_row_groups();
+    // Its memory goes before the run is sealed.
+    drop(scan);
+    mapper.outlet.finish()?;
+    Ok(mapper.stats)
+}
+
+struct Mapper<'a> {
+    attempt: &'a Attempt<'a>,
+    encoder: Encoder<'a>,
+    /// For each DISTINCT column, the hashes of its hot values.
+    hot: Vec<HashSet<u64>>,
+    /// Fewer for a query with many keys and aggregates, each of which makes lanes of its own.
+    step_rows: usize,
+    outlet: Outlet<'a>,
+    stats: TaskStats,
+}
+
+impl<'a> Mapper<'a> {
+    fn new(attempt: &'a Attempt, shares: Shares) -> Result<Self, TaskError> {
+        let job @ Job { program, .. } = attempt.job;
+        let hot = |route: &Route| match route {
+            Route::ByValue { hot } => hot.iter().copied().collect(),
+            Route::ByPair => HashSet::new(),
+        };
+        let columns = program.query.keys().len() + program.query.aggregates().len();
+        Ok(Self {
+            attempt,
+            encoder: Encoder::new(&job.grouping, program.budget.max_record()),
+            hot: program.routes.iter().map(hot).collect(),
+            step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
+            outlet: Outlet::new(attempt, 0, 0, None, shares)?,
+            stats: TaskStats::default(),
+        })
+    }
+
+    fn map(&mut self, evaluator: &RowEvaluator, input: &RecordBatch) -> Result<(), TaskError> {
+        self.stats.input_rows += input.num_rows() as u64;
+        for start in (0..input.num_rows()).step_by(self.step_rows) {
+            for rows in evaluator.slices(&input.slice(start, self.step_rows.min(input.num_rows() - start))) {
+                self.encode(&rows?)?;
+                self.attempt.report_progress();
+            }
+        }
+        Ok(())
+    }
+
+    fn encode(&mut self, rows: &Rows) -> Result<(), TaskError> {
+        self.stats.kept_rows += rows.count as u64;
+        let step = self.encoder.step_rows();
+        for start in (0..rows.count).step_by(step) {
+            let count = step.min(rows.count - start);
+            let [keys, arguments] = [&rows.keys, &rows.arguments]
+                .map(|arrays| arrays.iter().map(|array| array.slice(start, count)).collect::<Vec<_>>());
+            let encoded = self.encoder.encode(count, &keys, &arguments)?;
+            self.route(&encoded)?;
+        }
+        Ok(())
+    }
+
+    fn route(&mut self, encoded: &Encoded) -> Result<(), TaskError> {
+        let Job { program, grouping, .. } = self.attempt.job;
+        if program.carrier.is_none() {
+            for set in 0..grouping.sets() {
+                self.outlet.add(Stream::Partials { set }, &encoded.partials(set))?;
+            }
+        }
+        for (column, route) in program.routes.iter().enumerate() {
+            let rows = encoded.rows(column, program.carrier == Some(column));
+            let [by_value, by_pair, null] = self.divide(column, route, encoded, rows);
+            self.outlet.add(Stream::Rows { column }, &by_value)?;
+            for rows in [&by_pair, &null].into_iter().filter(|rows| rows.rows > 0) {
+                self.outlet.add_measures(column, rows)?;
+            }
+            for set in (0..grouping.sets()).filter(|_| by_pair.rows > 0) {
+                self.outlet.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Divides rows into those that go by their value, those that go as pairs, and those whose value is
+    /// NULL. It depends on the value and the plan alone, so a value never goes both ways.
+    fn divide(&self, column: usize, route: &Route, encoded: &Encoded, rows: Batch) -> [Batch; 3] {
+        let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.attempt.job.grouping);
+        let usual = usize::from(matches!(route, Route::ByPair));
+        if hot.is_empty() && nulls.is_none() {
+            let mut ways = std::array::from_fn(|_| Batch { rows: 0, lanes: Vec::new() });
+            ways[usual] = rows;
+            return ways;
+        }
+        let mut hashes = Vec::new();
+        if !hot.is_empty() {
+            let values = grouping.routing_lanes(grouping.id(Stream::Rows { column }), &rows);
+            hash_lanes(values, rows.rows, self.attempt.job.program.hot_seed(), &mut hashes);
+        }
+        let mut ways = [const { Vec::new() }; 3];
+        for row in 0..rows.rows {
+            let is_hot = hashes.get(row).is_some_and(|&hash| hot.contains(&Program::hot_mark(hash)));
+            let way =
+                if nulls.is_some_and(|nulls| nulls.is_null(row)) { 2 } else { usual.max(is_hot.into()) };
+            ways[way].push(row as u32);
+        }
+        ways.map(|way| rows.take(&way))
+    }
+}

@@ -1,0 +1,232 @@
+//! The way from records to a run.
+
+use std::ops::Range;
+
+use tidewater_aggregate::{Batch, Combiner, Lane, Stream, StreamId, hash_lanes};
+use tidewater_plan::Shares;
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Decoder, Partitioner};
+use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
+use tidewater_types::{Partitioning, Ranges, TaskError};
+
+use crate::attempt::{Attempt, OutputSink};
+use crate::input::ExchangeReader;
+
+/// Selects the hash that spreads the values of a split range. No reduce task sorts this many times.
+const SPREAD_DEPTH: u32 = 255;
+
+/// Hashes records, sorts them into buckets, and spills when its buffer is full.
+pub struct Spool<'a, S> {
+    attempt: &'a Attempt<'a>,
+    pub partitioner: Partitioner,
+    writer: RunWriter<S>,
+    exchange: usize,
+    depth: u32,
+    /// The run's buckets, if the partitioner's are finer.
+    whole_buckets: Option<Buckets>,
+    hashes: Vec<u64>,
+}
+
+impl<'a> Spool<'a, OutputSink<'a>> {
+    /// For the run that the attempt seals, which the tasks at `level` of `exchange` read. The records all
+    /// fall in `ranges`, if that is given.
+    pub fn output(
+        attempt: &'a Attempt,
+        exchange: usize,
+        level: usize,
+        ranges: Option<Ranges>,
+        memory: usize,
+    ) -> Result<Self, TaskError> {
+        let job = attempt.job;
+        let buckets = job.buckets(exchange, level, ranges);
+        let sub_buckets = job.sub_buckets(exchange, level);
+        let codebook = job.output_codebook(exchange, level);
+        let partitioner = Partitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
+        let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
+        let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
+        Ok(Self { attempt, partitioner, writer, exchange, depth: 0, whole_buckets, hashes: Vec::new() })
+    }
+
+    /// For the run of a fragment that repartitions a range of `exchange`.
+    pub fn repartitioned(
+        attempt: &'a Attempt,
+        exchange: usize,
+        partitioning: Partitioning,
+        memory: usize,
+    ) -> Result<Self, TaskError> {
+        let job = attempt.job;
+        let buckets = job.split_buckets(exchange, attempt.task.ranges, partitioning);
+        let partitioner = Partitioner::new(buckets.clone(), memory, job.output_codebook(exchange, 0));
+        let writer = attempt.start_output_run(buckets)?;
+        let depth = if partitioning.spreads_values { SPREAD_DEPTH } else { 0 };
+        Ok(Self { attempt, partitioner, writer, exchange, depth, whole_buckets: None, hashes: Vec::new() })
+    }
+
+    pub fn finish(mut self) -> Result<(), TaskError> {
+        self.spill_rest()
+    }
+}
+
+impl<'a> Spool<'a, RunBuilder> {
+    /// For records that the attempt partitions again. See [`tidewater_plan::Program::seed`] for `exchange` and `depth`.
+    pub fn temporary(
+        attempt: &'a Attempt,
+        exchange: usize,
+        depth: u32,
+        buckets: Buckets,
+        memory: usize,
+    ) -> Self {
+        let writer = attempt.start_temporary_run(buckets.clone());
+        Self {
+            attempt,
+            partitioner: Partitioner::new(buckets, memory, attempt.job.codebook()),
+            writer,
+            exchange,
+            depth,
+            whole_buckets: None,
+            hashes: Vec::new(),
+        }
+    }
+
+    pub fn finish(mut self) -> Result<Run, TaskError> {
+        self.spill_rest()?;
+        Ok(self.writer.finish())
+    }
+
+    /// If anything has been spilled, spills the rest too and gives the run. If not, the records are
+    /// all still in the buffer.
+    pub fn take_spilled(&mut self) -> Result<Option<Run>, TaskError> {
+        if !self.writer.has_spilled() {
+            return Ok(None);
+        }
+        self.spill_rest()?;
+        let next = self.attempt.start_temporary_run(self.partitioner.buffer.buckets().clone());
+        Ok(Some(std::mem::replace(&mut self.writer, next).finish()))
+    }
+
+    /// Adds a block that is already sorted into this spool's buckets, as it is. It is refused
+    /// only if it is larger than the whole buffer.
+    pub fn push_block(&mut self, block: &Block) -> Result<bool, TaskError> {
+        if self.partitioner.buffer.restore(block) {
+            return Ok(true);
+        }
+        self.writer.spill(&mut self.partitioner)?;
+        Ok(self.partitioner.buffer.restore(block))
+    }
+
+    /// Empties it, for other records in other buckets.
+    pub fn restart(&mut self, buckets: Buckets) {
+        self.partitioner.reset(buckets.clone());
+        self.writer = self.attempt.start_temporary_run(buckets);
+    }
+}
+
+impl<S: SpillSink> Spool<'_, S> {
+    pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+        let Some(preset) = self.partitioner.codebook().preset(stream) else {
+            return self.push_by(self.attempt.job.grouping.routing_lanes(stream, batch), stream, batch);
+        };
+        assert_eq!(self.depth, 0, "a stream with a preset has only the exchange's own hash");
+        self.attempt.report_progress();
+        preset.hash(batch, &mut self.hashes);
+        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
+    }
+
+    /// For a stream without a preset.
+    pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+        self.attempt.report_progress();
+        let seed = self.attempt.job.program.seed(self.exchange, self.depth, stream);
+        hash_lanes(routing, batch.rows, seed, &mut self.hashes);
+        if self.depth == 0 && !routing.is_empty() {
+            self.attempt.job.grouping.confine(stream, &mut self.hashes);
+        }
+        // Sub-buckets do nothing for other records than rows, but cut them into many small blocks.
+        if let Some(buckets) = &self.whole_buckets
+            && !matches!(self.attempt.job.grouping.stream(stream), Stream::Rows { .. })
+        {
+            self.hashes.iter_mut().for_each(|hash| *hash = buckets.hash_in(buckets.of_hash(*hash)));
+        }
+        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
+    }
+
+    /// Adds a block's rows without decoding them, if they are in a preset's layout, and says whether they were.
+    pub fn forward(&mut self, block: Block) -> Result<bool, TaskError> {
+        self.writer.forward(&mut self.partitioner, block)
+    }
+
+    /// For records that do not go by a hash. `buckets` has one for each.
+    pub fn push_to(
+        &mut self,
+        buckets: impl Iterator<Item = u32>,
+        stream: StreamId,
+        batch: &Batch,
+    ) -> Result<(), TaskError> {
+        self.hashes.clear();
+        self.hashes.extend(buckets.map(|bucket| self.partitioner.buffer.buckets().hash_in(bucket)));
+        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
+    }
+
+    /// Ends the run with what is left in the buffer.
+    fn spill_rest(&mut self) -> Result<(), TaskError> {
+        self.writer.spill(&mut self.partitioner)?;
+        self.attempt.count_spill(self.writer.file_bytes());
+        Ok(())
+    }
+}
+
+/// A task's output: combines what can be combined, and spools it for the next level.
+pub struct Outlet<'a> {
+    pub combiner: Combiner,
+    pub spool: Spool<'a, OutputSink<'a>>,
+}
+
+impl<'a> Outlet<'a> {
+    /// For the tasks at `level` of `exchange`. The records all fall in `ranges`, if that is given.
+    pub fn new(
+        attempt: &'a Attempt,
+        exchange: usize,
+        level: usize,
+        ranges: Option<Ranges>,
+        shares: Shares,
+    ) -> Result<Self, TaskError> {
+        let job = attempt.job;
+        Ok(Self {
+            combiner: Combiner::new(&job.grouping, shares.combiner, job.program.hot_share),
+            spool: Spool::output(attempt, exchange, level, ranges, shares.buffer)?,
+        })
+    }
+
+    pub fn add(&mut self, stream: Stream, batch: &Batch) -> Result<(), TaskError> {
+        let id = self.spool.attempt.job.grouping.id(stream);
+        match stream {
+            _ if batch.rows == 0 => Ok(()),
+            Stream::Rows { .. } => self.spool.push(id, batch),
+            _ => self.combiner.add(id, batch, &mut |id, batch| self.spool.push(id, &batch)),
+        }
+    }
+
+    /// Adds all the records of the reader's next span. Rows that cannot be combined are not decoded.
+    pub fn add_span(&mut self, reader: &mut ExchangeReader, span: &Range<u32>) -> Result<(), TaskError> {
+        let grouping = &self.spool.attempt.job.grouping;
+        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+        reader.read_blocks(span, |block| match self.spool.forward(block)? {
+            true => Ok(()),
+            false => decoder.feed(block, &mut |id, batch| self.add(grouping.stream(id), &batch)),
+        })?;
+        decoder.flush(&mut |id, batch| self.add(grouping.stream(id), &batch))
+    }
+
+    /// Adds the measures that some rows carry, if they carry any, to every grouping set.
+    pub fn add_measures(&mut self, column: usize, rows: &Batch) -> Result<(), TaskError> {
+        let grouping = &self.spool.attempt.job.grouping;
+        (0..grouping.sets()).try_for_each(|set| {
+            grouping
+                .measures_of(column, set, rows)
+                .map_or(Ok(()), |partials| self.add(Stream::Partials { set }, &partials))
+        })
+    }
+
+    pub fn finish(mut self) -> Result<(), TaskError> {
+        self.combiner.flush(&mut |id, batch| self.spool.push(id, &batch))?;
+        self.spool.finish()
+    }
+}

@@ -1,0 +1,105 @@
+//! Combining records until each key appears once, in fixed memory.
+//!
+//! If the keys fit the table, that is all. If not, what overflows is sorted by another hash into a run
+//! on this worker, and each part of that run is completed in turn, in as many passes as it takes.
+
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, Combiner, Emit, StreamId};
+use tidewater_record::Decoder;
+use tidewater_run::{Buckets, RunBuilder};
+use tidewater_types::{Failure, TaskError};
+
+use super::Reduce;
+use crate::outlet::Spool;
+
+/// Each pass divides the keys, or at first the streams, by at least eight.
+const MOST_PASSES: u32 = 16;
+/// Depth 0 is the exchange's own hash.
+const FIRST_DEPTH: u32 = 1;
+const BLOCK_BYTES: usize = 16 << 10;
+/// What a stream's table takes, however few groups it has.
+const LEAST_TABLE_BYTES: usize = 16 << 10;
+
+pub struct Completer<'a> {
+    table: Combiner,
+    overflow: Overflow<'a>,
+}
+
+struct Overflow<'a> {
+    reduce: Reduce<'a>,
+    pass: u32,
+    spool: Option<Spool<'a, RunBuilder>>,
+    /// The streams that have overflowed in this pass. The others' keys are complete in the table.
+    streams: Vec<bool>,
+    /// What the records that overflowed would take in the table.
+    table_bytes: u64,
+}
+
+impl Overflow<'_> {
+    fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+        if !std::mem::replace(&mut self.streams[stream.index()], true) {
+            self.table_bytes += LEAST_TABLE_BYTES as u64;
+        }
+        self.table_bytes += (batch.group_bytes() * batch.rows) as u64;
+        let Reduce { attempt, exchange, shares, .. } = self.reduce;
+        let buckets = Buckets::all((shares.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
+        let start = || Spool::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, shares.overflow);
+        let spool = self.spool.get_or_insert_with(start);
+        // Every part of the keys has some of every stream. So where the streams alone would crowd the
+        // table, as those of a large CUBE do, the first pass parts them and not the keys.
+        match self.pass == 0 && self.streams.len() * LEAST_TABLE_BYTES > shares.table.max(1 << 20) / 2 {
+            true => spool.push_by(&[], stream, batch),
+            false => spool.push(stream, batch),
+        }
+    }
+}
+
+impl<'a> Completer<'a> {
+    pub fn new(reduce: Reduce<'a>) -> Self {
+        let job = reduce.attempt.job;
+        let streams = vec![false; job.grouping.streams()];
+        Self {
+            table: Combiner::new(&job.grouping, reduce.shares.table, job.program.hot_share),
+            overflow: Overflow { reduce, pass: 0, spool: None, streams, table_bytes: 0 },
+        }
+    }
+
+    pub fn add(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+        self.table.add(stream, batch, &mut |stream, batch| self.overflow.push(stream, &batch))
+    }
+
+    /// Gives each key that was added exactly once, and is then ready for other keys.
+    pub fn finish(&mut self, complete: Emit) -> Result<(), TaskError> {
+        let Self { table, overflow } = self;
+        table.flush(&mut |stream, batch| match overflow.streams[stream.index()] {
+            true => overflow.push(stream, &batch),
+            false => complete(stream, batch),
+        })?;
+        let Some(spool) = overflow.spool.take() else { return Ok(()) };
+        overflow.streams.fill(false);
+        let (run, table_bytes) = (spool.finish()?, std::mem::take(&mut overflow.table_bytes));
+        let Reduce { attempt, shares, .. } = overflow.reduce;
+
+        overflow.pass += 1;
+        if overflow.pass == MOST_PASSES {
+            let message = "one group is too large for the memory cap: give the workers more memory";
+            return Err(Failure::data(message).into());
+        }
+        // Keys that are still too many after some passes are giants, and two must fit to be combined.
+        let least = if overflow.pass >= 3 { 4 * attempt.job.program.budget.max_record() } else { 0 };
+        // The tables were shaped for other records, and would keep these from the memory that they need.
+        *table = Combiner::new(&attempt.job.grouping, shares.table.max(least), attempt.job.program.hot_share);
+        // What fits is only an estimate. Each pass trusts it less, or one that errs would err for ever.
+        let share = 0.6 / f64::from(1 << (overflow.pass - 1));
+        let fitting = run.bytes() as f64 * share * shares.table as f64 / table_bytes as f64;
+        for span in run.spans(fitting as u64)? {
+            attempt.report_progress();
+            let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+            let mut add = |stream, batch: Batch| self.add(stream, &batch);
+            run.read(&span, &attempt.job.codebook(), |block| decoder.feed(block, &mut add))?;
+            decoder.flush(&mut add)?;
+            self.finish(complete)?;
+        }
+        self.overflow.pass -= 1;
+        Ok(())
+    }
+}

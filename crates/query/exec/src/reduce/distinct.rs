@@ -1,0 +1,218 @@
+//! The reduce that counts each distinct value once for each group.
+//!
+//! A span's rows are sorted again, into *partitions* of a few thousand that fit the processor's cache.
+//! A partition has all the rows of its values, so [`DistinctCounter`] can count them and forget them.
+//!
+//! After a reduce-side merge the rows are in partitions already, as sub-buckets, and are only gathered.
+//!
+//! A partition that turns out too large holds a hot value that the sample missed. Its rows become pairs,
+//! which take longer but need no more memory.
+
+use std::ops::Range;
+
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, DistinctCounter, Grouping, Stream, StreamId};
+use tidewater_record::{Block, BucketBuffer, Decoder};
+use tidewater_run::{Buckets, Run, RunBuilder};
+use tidewater_types::{Failure, TaskError};
+
+use super::Reduce;
+use super::complete::Completer;
+use crate::input::ExchangeReader;
+use crate::outlet::{Outlet, Spool};
+use crate::services::InputStats;
+
+const PARTITION_ROWS: u64 = 4 << 10;
+const PARTITION_BYTES: u64 = BATCH_BYTES as u64 / 2;
+const MAX_PARTITION_ROWS: usize = 16 << 10;
+const MAX_PARTITION_BYTES: usize = 6 * BATCH_BYTES;
+/// On average. Partitions differ in size, and hardly any may pass the largest.
+const MAX_PRESORTED_ROWS: u64 = MAX_PARTITION_ROWS as u64 / 4 * 3;
+const MAX_PRESORTED_BYTES: u64 = 3 * PARTITION_BYTES;
+/// A partition's share of the buffer. With less, spills would be mostly headers.
+const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
+
+pub fn run(reduce: Reduce) -> Result<(), TaskError> {
+    let Reduce { attempt, exchange, shares, .. } = reduce;
+    let grouping = &attempt.job.grouping;
+    let spans = reduce.spans(if shares.rows > 0 { max_span_bytes(shares.rows) } else { shares.table / 8 });
+    let mut reader = reduce.read(&spans)?;
+    let mut rows = Spool::temporary(attempt, exchange, 0, Buckets::all(1), shares.rows);
+    let mut counter = Counter {
+        reduce,
+        grouping,
+        values: DistinctCounter::new(grouping),
+        pairs: Completer::new(reduce),
+        decoder: Decoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
+        outlet: Outlet::new(attempt, exchange + 1, 0, None, shares)?,
+    };
+    for span in &spans {
+        let presorted = presorted_partitions(span, reduce);
+        let partitions = presorted.clone().unwrap_or_else(|| partitions_for(span, reduce));
+        rows.restart(partitions.clone());
+        counter.read_span(&mut reader, span, &mut rows, presorted.is_some())?;
+        match rows.take_spilled()? {
+            None => counter.count_partitions(&rows.partitioner.buffer, partitions.span)?,
+            Some(run) => counter.count_spilled(&run, &mut rows.partitioner.buffer)?,
+        }
+        counter.count_pairs()?;
+    }
+    drop(rows);
+    counter.outlet.finish()
+}
+
+fn max_span_bytes(buffer_bytes: usize) -> usize {
+    buffer_bytes / 10 * 9
+}
+
+fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
+    (input.estimated_rows as f64 * bytes as f64 / input.bytes_in(&input.buckets).max(1) as f64) as u64
+}
+
+/// Cuts each of a span's buckets into partitions, by further bits of the same hash.
+fn partitions_for(span: &Range<u32>, Reduce { attempt, exchange, input, shares }: Reduce) -> Buckets {
+    let (buckets, _) = attempt.input_buckets(exchange, attempt.job.plan.exchanges[exchange].merges.len());
+    let bytes = input.bytes_in(span);
+    let wanted = (estimated_rows(bytes, input) / PARTITION_ROWS).max(bytes / PARTITION_BYTES);
+    let count = wanted.min((shares.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
+    let per_bucket = count.div_ceil(span.len() as u32).clamp(1, u32::MAX / buckets.of);
+    Buckets { span: span.clone(), ..buckets }.subdivided(per_bucket)
+}
+
+/// A span's sub-buckets, unless it has more rows than the planner expected and they are too large to count.
+fn presorted_partitions(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
+    let Reduce { attempt, exchange, input, shares } = reduce;
+    let level = attempt.job.plan.exchanges[exchange].merges.len();
+    let (buckets, sub_buckets) = attempt.input_buckets(exchange, level);
+    let partitions = Buckets { span: span.clone(), ..buckets }.subdivided(sub_buckets);
+    let count = partitions.span.len() as u64;
+    let bytes = input.bytes_in(span);
+    let are_small =
+        estimated_rows(bytes, input) / count <= MAX_PRESORTED_ROWS && bytes / count <= MAX_PRESORTED_BYTES;
+    // A block is moved whole, and one block may hold nearly all of its bucket.
+    let fits = bytes <= max_span_bytes(shares.rows) as u64;
+    (sub_buckets > 1 && shares.rows > 0 && are_small && fits).then_some(partitions)
+}
+
+struct Counter<'a> {
+    reduce: Reduce<'a>,
+    grouping: &'a Grouping,
+    values: DistinctCounter<'a>,
+    pairs: Completer<'a>,
+    decoder: Decoder,
+    outlet: Outlet<'a>,
+}
+
+impl Counter<'_> {
+    /// Sorts a span's rows into partitions, and takes its pairs and partials. Blocks that `are_presorted` already are
+    /// moved whole.
+    fn read_span(
+        &mut self,
+        reader: &mut ExchangeReader,
+        span: &Range<u32>,
+        rows: &mut Spool<RunBuilder>,
+        are_presorted: bool,
+    ) -> Result<(), TaskError> {
+        let grouping = self.grouping;
+        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+        let mut add = |rows: &mut Spool<RunBuilder>, id, records: Batch| match grouping.stream(id) {
+            Stream::Rows { .. } if are_presorted => {
+                Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
+                    .into())
+            }
+            Stream::Rows { .. } => rows.push(id, &records),
+            Stream::Pairs { .. } => self.pairs.add(id, &records),
+            partials @ Stream::Partials { .. } => self.outlet.add(partials, &records),
+        };
+        reader.read_blocks(span, |block| {
+            let is_moved = match grouping.stream(block.stream) {
+                Stream::Rows { .. } if are_presorted => rows.push_block(&block)?,
+                _ => rows.forward(block)?,
+            };
+            if is_moved { Ok(()) } else { decoder.feed(block, &mut |id, records| add(rows, id, records)) }
+        })?;
+        decoder.flush(&mut |id, records| add(rows, id, records))
+    }
+
+    fn count_partitions(&mut self, buffer: &BucketBuffer, partitions: Range<u32>) -> Result<(), TaskError> {
+        // Partitions are nearly empty where most records were pairs, and each costs a visit to every set's table.
+        let size = |block: Block| block.size_at_least((PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
+        let sizes: Vec<u64> =
+            partitions.clone().map(|partition| buffer.blocks(partition).map(size).sum()).collect();
+        for joined in tidewater_run::spans(partitions.start, &sizes, PARTITION_BYTES) {
+            self.reduce.attempt.report_progress();
+            let mut blocks: Vec<_> = joined.flat_map(|partition| buffer.blocks(partition)).collect();
+            blocks.sort_by_key(|block| block.stream.0);
+            let mut blocks = blocks.into_iter().peekable();
+            while let Some(id) = blocks.peek().map(|block| block.stream) {
+                let mut is_whole = true;
+                while let Some(mut block) = blocks.next_if(|block| block.stream == id) {
+                    self.decoder.gather(&mut block)?;
+                    while !block.is_empty() {
+                        is_whole = false;
+                        self.count_gathered(id, false)?;
+                        self.decoder.gather(&mut block)?;
+                    }
+                }
+                self.count_gathered(id, is_whole)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn count_gathered(&mut self, id: StreamId, is_whole: bool) -> Result<(), TaskError> {
+        let Some(rows) = self.decoder.take() else { return Ok(()) };
+        if !is_whole {
+            return self.make_pairs(id, &rows);
+        }
+        let (column, Outlet { combiner, spool }) = (self.column_of(id), &mut self.outlet);
+        self.values.count(column, &rows, combiner, &mut |id, partials| spool.push(id, &partials))
+    }
+
+    /// Brings the partitions back from the disk, as many at a time as fit the buffer.
+    fn count_spilled(&mut self, run: &Run, buffer: &mut BucketBuffer) -> Result<(), TaskError> {
+        let codebook = self.reduce.attempt.job.codebook();
+        for partitions in run.spans(buffer.capacity() as u64)? {
+            let mut fits = true;
+            buffer.clear();
+            run.read(&partitions, &codebook, |block| {
+                fits = fits && buffer.restore(&block);
+                Ok(())
+            })?;
+            if fits {
+                self.count_partitions(buffer, partitions)?;
+                continue;
+            }
+            let mut decoder = Decoder::new(PARTITION_ROWS as usize, BATCH_BYTES);
+            let mut make_pairs = |id, rows: Batch| self.make_pairs(id, &rows);
+            run.read(&partitions, &codebook, |block| decoder.feed(block, &mut make_pairs))?;
+            decoder.flush(&mut make_pairs)?;
+        }
+        Ok(())
+    }
+
+    fn make_pairs(&mut self, id: StreamId, rows: &Batch) -> Result<(), TaskError> {
+        let (grouping, column) = (self.grouping, self.column_of(id));
+        self.reduce.attempt.report_progress();
+        self.outlet.add_measures(column, rows)?;
+        (0..grouping.sets()).try_for_each(|set| {
+            self.pairs.add(grouping.id(Stream::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
+        })
+    }
+
+    /// Counts the span's pairs: those that the map made, and those made here.
+    fn count_pairs(&mut self) -> Result<(), TaskError> {
+        self.pairs.finish(&mut |id, pairs| {
+            let Stream::Pairs { column, set } = self.grouping.stream(id) else {
+                unreachable!("only pairs were added")
+            };
+            self.outlet.add(Stream::Partials { set }, &self.grouping.count_pairs(column, set, &pairs))
+        })
+    }
+
+    fn column_of(&self, id: StreamId) -> usize {
+        let Stream::Rows { column } = self.grouping.stream(id) else {
+            unreachable!("only rows are sorted into partitions")
+        };
+        column
+    }
+}

@@ -1,0 +1,57 @@
+//! The reduce that adds up each group's partials, and makes the result's rows of them.
+
+use tidewater_aggregate::Stream;
+use tidewater_sql::{Finished, GroupEvaluator};
+use tidewater_types::{TaskError, TaskStats};
+
+use super::Reduce;
+use super::complete::Completer;
+use super::order::Contenders;
+use super::result::ResultFiles;
+
+/// A group in a table is about this many times the size of a packed partial.
+const UNPACKED_GROWTH: usize = 4;
+/// Spans are kept this small where the buckets allow, so that the table stays near the processor.
+const AMPLE_SPAN_BYTES: usize = 8 << 20;
+
+pub fn run(reduce: Reduce, stats: &mut TaskStats) -> Result<(), TaskError> {
+    if reduce.attempt.job.program.query.is_ordered() {
+        let mut contenders = Contenders::new(reduce)?;
+        finish_groups(reduce, stats, |finished| contenders.add(&finished))?;
+        contenders.finish()
+    } else {
+        let mut files = ResultFiles::new(reduce);
+        finish_groups(reduce, stats, |finished| files.write(&finished.rows))?;
+        files.finish()
+    }
+}
+
+fn finish_groups(
+    reduce: Reduce,
+    stats: &mut TaskStats,
+    mut emit: impl FnMut(Finished) -> Result<(), TaskError>,
+) -> Result<(), TaskError> {
+    let job = reduce.attempt.job;
+    let spans = reduce.spans((reduce.shares.table / UNPACKED_GROWTH).min(AMPLE_SPAN_BYTES));
+    let mut reader = reduce.read(&spans)?;
+    let (evaluator, mut groups) = (GroupEvaluator::new(&job.program.query)?, Completer::new(reduce));
+    for span in &spans {
+        reader.read_span(span, &mut |id, partials| groups.add(id, &partials))?;
+        groups.finish(&mut |id, groups| {
+            let Stream::Partials { set } = job.grouping.stream(id) else {
+                unreachable!("only partials come this far")
+            };
+            stats.grouped_rows += job.grouping.rows_in(set, &groups);
+            job.grouping.offer_hottest(set, &groups, &mut stats.hottest);
+            let (keys, aggregates) = job.grouping.finish(set, &groups)?;
+            evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| {
+                reduce.attempt.report_progress();
+                match finished? {
+                    finished if finished.rows.num_rows() == 0 => Ok(()),
+                    finished => emit(finished),
+                }
+            })
+        })?;
+    }
+    Ok(())
+}

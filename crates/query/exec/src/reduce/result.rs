@@ -1,0 +1,58 @@
+//! Writing a task's part of the result as Parquet files, each saved with its copies.
+
+use arrow::array::RecordBatch;
+use tidewater_datasource::ResultWriter;
+use tidewater_types::TaskError;
+
+use super::Reduce;
+use crate::services::ResultFile;
+
+/// A file ends after about this many row groups, or sooner if its footer would not fit in memory.
+const ROW_GROUPS_PER_FILE: usize = 64;
+
+pub struct ResultFiles<'a> {
+    reduce: Reduce<'a>,
+    open: Option<OpenFile>,
+}
+
+struct OpenFile {
+    writer: ResultWriter<Box<dyn ResultFile>>,
+    rows: u64,
+    bytes: usize,
+}
+
+impl<'a> ResultFiles<'a> {
+    pub fn new(reduce: Reduce<'a>) -> Self {
+        Self { reduce, open: None }
+    }
+
+    pub fn write(&mut self, rows: &RecordBatch) -> Result<(), TaskError> {
+        let Reduce { attempt, shares, .. } = self.reduce;
+        // A row group leaves its encoder all at once. Room for most of one lets the task go on meanwhile.
+        let leaving = shares.result / 8 * 3;
+        let encoding = shares.result - leaving + shares.wide_result;
+        let file = match &mut self.open {
+            _ if rows.num_rows() == 0 => return Ok(()),
+            Some(file) => file,
+            None => {
+                let file = attempt.services.create_result_file(leaving)?;
+                let writer = ResultWriter::new(file, rows.schema(), encoding)?;
+                self.open.insert(OpenFile { writer, rows: 0, bytes: 0 })
+            }
+        };
+        file.writer.write(rows)?;
+        file.rows += rows.num_rows() as u64;
+        file.bytes += rows.columns().iter().map(|column| column.get_buffer_memory_size()).sum::<usize>();
+        let is_full = file.writer.is_full() || file.bytes / ROW_GROUPS_PER_FILE >= encoding;
+        if is_full { self.save() } else { Ok(()) }
+    }
+
+    fn save(&mut self) -> Result<(), TaskError> {
+        let Some(OpenFile { writer, rows, .. }) = self.open.take() else { return Ok(()) };
+        writer.finish()?.save(rows)
+    }
+
+    pub fn finish(mut self) -> Result<(), TaskError> {
+        self.save()
+    }
+}

@@ -1,0 +1,69 @@
+//! What a task needs from its worker.
+//!
+//! A task only computes. Its worker does all the networking, and keeps what the task produces.
+
+use std::io::Write;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tidewater_datasource::Open;
+use tidewater_run::{Buckets, SpillSink};
+use tidewater_types::{AttemptId, TaskError, WorkerId};
+
+/// The services for one attempt.
+pub trait WorkerServices {
+    /// Opens the files of the job's input.
+    fn input_files(&self) -> Arc<dyn Open>;
+
+    /// Asks the task's sources what they hold of `buckets`, and checks their coverage. The worker's next
+    /// tasks are likely to want the buckets up to `ahead`.
+    fn input_stats(&self, buckets: Range<u32>, ahead: u32) -> Result<InputStats, TaskError>;
+
+    /// Starts fetching the task's buckets into `memory` bytes, as `spans` that must be read in that order.
+    /// A task that has not asked for [`WorkerServices::input_stats`] gives all its buckets as one span.
+    fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError>;
+
+    /// Starts the run that the attempt seals. Returns the path of its file, and the sink for its spills.
+    fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError>;
+
+    /// Starts a file of the result, with `memory` bytes of buffers for writing it and its replicas.
+    fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError>;
+
+    /// Says that the task has finished a batch of work. One that stops saying so is killed.
+    fn report_progress(&self);
+}
+
+/// What a task's sources hold of its buckets.
+#[derive(Clone, Debug)]
+pub struct InputStats {
+    pub buckets: Range<u32>,
+    /// About what each bucket's rows take when they are packed and not compressed.
+    pub packed_sizes: Vec<u64>,
+    pub estimated_rows: u64,
+}
+
+impl InputStats {
+    pub(crate) fn bytes_in(&self, span: &Range<u32>) -> u64 {
+        self.packed_sizes[(span.start - self.buckets.start) as usize..][..span.len()].iter().sum()
+    }
+}
+
+pub trait ShuffleInput {
+    /// The next transfer of the current span. After the span's last, it returns `None` once and moves on.
+    fn next_transfer(&mut self) -> Result<Option<Transfer<'_>>, TaskError>;
+}
+
+/// Consecutive bytes of the runs that one worker holds.
+pub struct Transfer<'a> {
+    pub holder: WorkerId,
+    pub pieces: Vec<(AttemptId, &'a [u8])>,
+    /// If not, the last piece may end inside a block, which the next transfer continues.
+    pub is_last_of_source: bool,
+}
+
+/// A file of the result. It is discarded if it is dropped before it is saved.
+pub trait ResultFile: Write + Send {
+    /// Returns once the file and its replicas are fsynced.
+    fn save(self: Box<Self>, rows: u64) -> Result<(), TaskError>;
+}

@@ -1,0 +1,84 @@
+//! The executor's end of the socket and of the shared memory.
+
+use std::ops::Range;
+use std::os::unix::net::UnixStream;
+
+use parking_lot::{Mutex, MutexGuard};
+use serde::de::DeserializeOwned;
+use tidewater_sys::child;
+use tidewater_sys::{SharedMemory, SharedSlice};
+use tidewater_types::TaskError;
+
+use crate::protocol::{Call, Delivery, Layout};
+
+/// Threads take turns to make calls. If the worker goes away during one, the process ends.
+pub struct Channel {
+    socket: Mutex<UnixStream>,
+    shared: SharedMemory,
+    layout: Layout,
+}
+
+impl Channel {
+    pub fn new(socket: UnixStream, shared: SharedMemory, layout: Layout) -> Self {
+        Self { socket: Mutex::new(socket), shared, layout }
+    }
+
+    pub fn staging_bytes(&self) -> usize {
+        self.layout.staging.len()
+    }
+
+    /// Takes the socket between two attempts. A thread that is left over from the first can then make no
+    /// call while the worker is not listening.
+    pub fn lock(&self) -> MutexGuard<'_, UnixStream> {
+        self.socket.lock()
+    }
+
+    /// Makes a call that has no answer.
+    pub fn notify(&self, call: &Call) {
+        or_exit(child::send(&mut *self.socket.lock(), call));
+    }
+
+    pub fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, TaskError> {
+        round_trip(&mut self.socket.lock(), call)
+    }
+
+    /// Passes `bytes` to the worker, in as many calls as the staging area needs.
+    pub fn write(&self, bytes: &[u8], mut call: impl FnMut(usize) -> Call) -> Result<(), TaskError> {
+        let mut socket = self.socket.lock();
+        bytes.chunks(self.staging_bytes()).try_for_each(|chunk| {
+            // SAFETY: we hold the lock and no call is under way, so the staging area is this thread's.
+            let mut staging = unsafe { self.shared.slice(self.layout.staging.clone()) };
+            staging[..chunk.len()].copy_from_slice(chunk);
+            drop(staging);
+            round_trip(&mut socket, &call(chunk.len()))
+        })
+    }
+
+    /// Makes a call that is answered with a part of the staging area, and copies that to `buffer`.
+    pub fn read(&self, call: &Call, buffer: &mut [u8]) -> Result<(), TaskError> {
+        let mut socket = self.socket.lock();
+        let filled: Range<usize> = round_trip(&mut socket, call)?;
+        // SAFETY: as in `write`.
+        buffer.copy_from_slice(&unsafe { self.shared.slice(self.layout.staging.clone()) }[filled]);
+        Ok(())
+    }
+
+    /// # Safety
+    ///
+    /// The slice must be dropped before the next [`Call::NextTransfer`] or [`Call::Finished`].
+    pub unsafe fn delivered_bytes(&self, delivery: &Delivery) -> SharedSlice {
+        // SAFETY: the worker leaves a delivery's buffer alone until then.
+        unsafe { self.shared.slice(delivery.buffer.clone()) }
+    }
+}
+
+fn round_trip<T: DeserializeOwned>(socket: &mut UnixStream, call: &Call) -> Result<T, TaskError> {
+    or_exit(child::send(socket, call).and_then(|()| child::receive(socket, usize::MAX)))
+}
+
+fn or_exit<T>(outcome: std::io::Result<T>) -> T {
+    outcome.unwrap_or_else(|error| {
+        eprintln!("lost the connection to the worker: {error}");
+        std::process::exit(1)
+    })
+}

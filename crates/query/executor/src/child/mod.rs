@@ -1,0 +1,96 @@
+//! The executor's main loop.
+//!
+//! Its standard input is the socket to the worker, and its standard output is the shared memory's file.
+//! The worker reads its standard error to learn why it died.
+
+mod allocator;
+mod channel;
+mod services;
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use tidewater_exec::PreparedJob;
+use tidewater_sys::{SharedMemory, child, keep_spare_pages, process, spare_page_bytes};
+use tidewater_types::{ByteCount, JobPlan, MemoryPlan, TaskError};
+
+pub use self::allocator::Allocator;
+use self::channel::Channel;
+use self::services::{RemoteServices, TableFiles};
+use crate::protocol::{Call, Launch, Layout, Setup};
+
+/// Runs attempts until the worker hangs up. Call it before any thread is started.
+pub fn main() -> ExitCode {
+    match serve() {
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+            eprintln!("{error}. Only a worker can start an executor.");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+fn serve() -> io::Result<()> {
+    let mut socket = child::attach(c"tidewater-task")?;
+    Allocator::abort_on_failure();
+    let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
+    tidewater_sys::DiskUse::publish_in(shared.clone());
+    let Setup { memory, allowed, scratch } = child::receive(&mut socket, usize::MAX)?;
+    process::configure_allocator(1, memory.retained_heap().as_usize());
+
+    let channel = Arc::new(Channel::new(socket, shared, Layout::new(&memory)));
+    let services = RemoteServices::new(channel.clone(), allowed.guard(Arc::new(TableFiles(channel.clone()))));
+    let mut job = None;
+    let mut last_stage = None;
+    let mut socket = channel.lock();
+    loop {
+        let Launch { task, is_new_plan, budget, limit } = child::receive(&mut *socket, usize::MAX)?;
+        if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
+            // Spare pages count against the limit like any others, so they need no memory of their own.
+            keep_spare_pages(limit.as_usize());
+            process::release_program_text();
+        }
+        if is_new_plan {
+            // The old one goes first, so that two are never held at once.
+            drop(job.take());
+            job =
+                Some(CachedJob { plan: Arc::new(child::receive(&mut *socket, usize::MAX)?), prepared: None });
+        }
+        drop(socket);
+        if is_new_plan {
+            // Until the plan has been read, it is not known how much of this its program text will take.
+            process::limit_private_memory(limit.0)?;
+        }
+        let job = job.as_mut().expect("the first attempt comes with its plan");
+        let outcome = job.prepare(&memory, budget).and_then(|job| {
+            process::limit_private_memory(job.allocation_limit(limit).0)
+                .expect("a soft limit can be changed");
+            job.run(&task, &services, &scratch)
+        });
+        // The next task may need in one piece what this one left in the heap.
+        if memory.is_tight() {
+            process::release_free_memory();
+        }
+        socket = channel.lock();
+        child::send(&mut *socket, &Call::Finished { outcome, spare_bytes: spare_page_bytes() as u64 })?;
+    }
+}
+
+/// The latest job's plan, prepared once for all of its tasks that have the same budget.
+struct CachedJob {
+    plan: Arc<JobPlan>,
+    prepared: Option<(ByteCount, PreparedJob)>,
+}
+
+impl CachedJob {
+    fn prepare(&mut self, memory: &MemoryPlan, budget: ByteCount) -> Result<&PreparedJob, TaskError> {
+        let prepared = match self.prepared.take().filter(|(prepared_for, _)| *prepared_for == budget) {
+            Some((_, prepared)) => prepared,
+            None => PreparedJob::new(self.plan.clone(), *memory, budget)?,
+        };
+        Ok(&self.prepared.insert((budget, prepared)).1)
+    }
+}

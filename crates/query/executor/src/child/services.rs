@@ -1,0 +1,199 @@
+//! The worker's services, as a task in the executor sees them.
+//!
+//! Some calls make the worker allocate buffers for the task. The executor first maps as many bytes itself,
+//! and never touches them. That uses no memory, but it counts against the executor's limit, so a task and
+//! its buffers in the worker stay within that limit together.
+
+use std::cell::Cell;
+use std::io::{self, BufWriter, Write};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_datasource::{Open, Paths, ReadAt};
+use tidewater_exec::{InputStats, ResultFile, ShuffleInput, Transfer, WorkerServices};
+use tidewater_run::{Buckets, SpillSink, SpillSummary};
+use tidewater_storage::{LocalReplica, ReplicaReader};
+use tidewater_sys::{DirectFile, Pages, SharedSlice, align_down};
+use tidewater_types::{InputFile, Location, TaskError};
+
+use super::channel::Channel;
+use crate::protocol::{Call, Delivery};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// Joins the Parquet writer's small writes into fewer calls.
+const RESULT_BUFFER_BYTES: usize = 64 << 10;
+
+pub struct RemoteServices {
+    channel: Arc<Channel>,
+    input_files: Arc<dyn Open>,
+    last_progress: Cell<Instant>,
+}
+
+impl RemoteServices {
+    pub fn new(channel: Arc<Channel>, input_files: Arc<dyn Open>) -> Self {
+        Self { channel, input_files, last_progress: Cell::new(Instant::now()) }
+    }
+}
+
+impl WorkerServices for RemoteServices {
+    fn input_files(&self) -> Arc<dyn Open> {
+        self.input_files.clone()
+    }
+
+    fn input_stats(&self, buckets: Range<u32>, ahead: u32) -> Result<InputStats, TaskError> {
+        let (packed_sizes, estimated_rows) =
+            self.channel.call(&Call::InputStats { buckets: buckets.clone(), ahead })?;
+        Ok(InputStats { buckets, packed_sizes, estimated_rows })
+    }
+
+    fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError> {
+        let reservation = Pages::sparse(memory);
+        self.channel.call::<()>(&Call::StartFetch { spans: spans.to_vec(), memory })?;
+        Ok(Box::new(Fetch { channel: &self.channel, delivered: None, _reservation: reservation }))
+    }
+
+    fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError> {
+        Ok((
+            self.channel.call(&Call::CreateRun(buckets))?,
+            Box::new(OutputRun { channel: &self.channel, appended: 0 }),
+        ))
+    }
+
+    fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError> {
+        let reservation = Pages::sparse(memory);
+        self.channel.call::<()>(&Call::CreateResultFile { memory })?;
+        let writer = BufWriter::with_capacity(RESULT_BUFFER_BYTES, ResultBytes(self.channel.clone()));
+        Ok(Box::new(RemoteResultFile { writer, _reservation: reservation }))
+    }
+
+    fn report_progress(&self) {
+        let now = Instant::now();
+        if now >= self.last_progress.get() + PROGRESS_INTERVAL {
+            self.last_progress.set(now);
+            self.channel.notify(&Call::Progress);
+        }
+    }
+}
+
+struct Fetch<'a> {
+    channel: &'a Channel,
+    delivered: Option<SharedSlice>,
+    _reservation: Pages,
+}
+
+impl ShuffleInput for Fetch<'_> {
+    fn next_transfer(&mut self) -> Result<Option<Transfer<'_>>, TaskError> {
+        self.delivered = None;
+        let Some(delivery) = self.channel.call::<Option<Delivery>>(&Call::NextTransfer)? else {
+            return Ok(None);
+        };
+        // SAFETY: the slice is dropped above before the next call, or with `self` before the task finishes.
+        let mut bytes = &self.delivered.insert(unsafe { self.channel.delivered_bytes(&delivery) })[..];
+        let pieces = delivery.pieces.iter().map(|piece| {
+            (piece.run, bytes.split_off(..piece.bytes as usize).expect("the worker has checked the sizes"))
+        });
+        let Delivery { holder, is_last_of_source, .. } = delivery;
+        Ok(Some(Transfer { holder, pieces: pieces.collect(), is_last_of_source }))
+    }
+}
+
+struct OutputRun<'a> {
+    channel: &'a Channel,
+    /// Bytes of the current spill.
+    appended: usize,
+}
+
+impl SpillSink for OutputRun<'_> {
+    fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
+        self.appended = 0;
+        self.channel.call(&Call::ReserveSpillMemory(bytes))
+    }
+
+    fn append(&mut self, blocks: &[u8], mut bucket_ends: &[u32]) -> Result<(), TaskError> {
+        self.channel.write(blocks, |bytes| {
+            self.appended += bytes;
+            let passed;
+            (passed, bucket_ends) =
+                bucket_ends.split_at(bucket_ends.partition_point(|&end| end as usize <= self.appended));
+            Call::AppendSpill { bytes, bucket_ends: passed.to_vec() }
+        })
+    }
+
+    fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
+        self.channel.call(&Call::FinishSpill(spill))
+    }
+}
+
+struct ResultBytes(Arc<Channel>);
+
+impl Write for ResultBytes {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes, Call::WriteResultFile).map(|()| bytes.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct RemoteResultFile {
+    writer: BufWriter<ResultBytes>,
+    _reservation: Pages,
+}
+
+impl Write for RemoteResultFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.writer.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
+    }
+}
+
+impl ResultFile for RemoteResultFile {
+    fn save(mut self: Box<Self>, rows: u64) -> Result<(), TaskError> {
+        self.flush().map_err(|error| TaskError::Local(format!("cannot write the result: {error}")))?;
+        self.writer.get_ref().0.call(&Call::SaveResultFile { rows })
+    }
+}
+
+/// Opens the files of cluster tables, and objects in S3.
+pub struct TableFiles(pub Arc<Channel>);
+
+impl Open for TableFiles {
+    fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
+        let Location::Stored { id, .. } = &file.location else { return Paths.open(file) };
+        let replica: Option<LocalReplica> = self.0.call(&Call::FindReplica(*id))?;
+        let local = replica.and_then(|replica| replica.open().ok());
+        Ok(Arc::new(TableFile { channel: self.0.clone(), file: file.clone(), local }))
+    }
+}
+
+/// A replica on this machine is read directly. If there is none, or it fails, the worker reads the bytes
+/// instead: it reports the damage, and asks the other holders.
+struct TableFile {
+    channel: Arc<Channel>,
+    file: InputFile,
+    local: Option<ReplicaReader>,
+}
+
+impl ReadAt for TableFile {
+    fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
+        if let Some(Ok(filled)) = self.local.as_ref().map(|local| local.read(bytes.clone(), buffer)) {
+            return Ok(filled);
+        }
+        let filled = DirectFile::place_of(&bytes);
+        let mut unfilled = &mut buffer[filled.clone()];
+        let mut start = bytes.start;
+        while start < bytes.end {
+            let end = bytes.end.min(align_down(start) + self.channel.staging_bytes() as u64);
+            let chunk = unfilled.split_off_mut(..(end - start) as usize).expect("within the wanted bytes");
+            self.channel.read(&Call::ReadTableFile { file: self.file.clone(), bytes: start..end }, chunk)?;
+            start = end;
+        }
+        Ok(filled)
+    }
+}

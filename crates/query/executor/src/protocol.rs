@@ -1,0 +1,98 @@
+//! The messages between a worker and one of its executors, and the layout of the memory that they share.
+//!
+//! The worker sends a [`Setup`] once, and a [`Launch`] for each attempt. The executor then sends
+//! [`Call`]s, one at a time, and ends with [`Call::Finished`]. Both ends are the same program.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use tidewater_datasource::Allowed;
+use tidewater_run::{Buckets, SpillSummary};
+use tidewater_shuffle::Piece;
+use tidewater_sys::{ALIGN, DISK_METER_BYTES};
+use tidewater_types::{ByteCount, FileId, InputFile, MemoryPlan, Task, TaskError, TaskStats, WorkerId};
+
+#[derive(Serialize, Deserialize)]
+pub struct Setup {
+    /// The worker's memory plan when it holds no job's plan.
+    pub memory: MemoryPlan,
+    pub allowed: Allowed,
+    /// A folder for temporary files, which the worker removes when the executor ends.
+    pub scratch: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Launch {
+    pub task: Task,
+    /// If so, the job's plan follows as a message of its own. If not, it is the last attempt's.
+    pub is_new_plan: bool,
+    /// What the task divides among its buffers.
+    pub budget: ByteCount,
+    /// What the executor may allocate in all.
+    pub limit: ByteCount,
+}
+
+/// Each is answered with a `Result<T, TaskError>`, where `T` is given here, unless it says otherwise.
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// Has no answer. Any other call is a sign of progress too.
+    Progress,
+    /// `(Vec<u64>, u64)`: each bucket's packed size, and the number of rows.
+    InputStats { buckets: Range<u32>, ahead: u32 },
+    /// `()`. The worker uses the first `memory` bytes of [`Layout::transfers`]. Without an earlier
+    /// [`Call::InputStats`], there must be exactly one span.
+    StartFetch { spans: Vec<Range<u32>>, memory: usize },
+    /// `Option<Delivery>`. It gives the last delivery's bytes back to the worker.
+    NextTransfer,
+    /// `PathBuf`: the run's file.
+    CreateRun(Buckets),
+    /// `bool`.
+    ReserveSpillMemory(usize),
+    /// `()`. This many bytes are in [`Layout::staging`].
+    AppendSpill { bytes: usize, bucket_ends: Vec<u32> },
+    /// `()`.
+    FinishSpill(SpillSummary),
+    /// `Option<LocalReplica>`.
+    FindReplica(FileId),
+    /// `Range<usize>`: where in [`Layout::staging`] the bytes are.
+    ReadTableFile { file: InputFile, bytes: Range<u64> },
+    /// `()`.
+    CreateResultFile { memory: usize },
+    /// `()`. This many bytes are in [`Layout::staging`].
+    WriteResultFile(usize),
+    /// `()`.
+    SaveResultFile { rows: u64 },
+    /// Has no answer. `spare_bytes` are the pages that the executor keeps for its next task.
+    Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64 },
+}
+
+/// A transfer that is now the executor's to read.
+#[derive(Serialize, Deserialize)]
+pub struct Delivery {
+    pub holder: WorkerId,
+    pub pieces: Vec<Piece>,
+    /// In the shared memory.
+    pub buffer: Range<usize>,
+    pub is_last_of_source: bool,
+}
+
+/// The two parts of the shared memory that follow the executor's disk meter.
+pub struct Layout {
+    /// For the data of one call. It belongs to the worker from when a call is sent until it is answered,
+    /// and to the executor otherwise.
+    pub staging: Range<usize>,
+    /// For shuffle transfers. It belongs to the worker, except for the latest [`Delivery`].
+    pub transfers: Range<usize>,
+}
+
+impl Layout {
+    pub fn new(memory: &MemoryPlan) -> Self {
+        let staging_end = DISK_METER_BYTES + memory.staging().as_usize().next_multiple_of(ALIGN);
+        // Only the part that a task asks for is ever touched.
+        Self {
+            staging: DISK_METER_BYTES..staging_end,
+            transfers: staging_end..staging_end + memory.task.as_usize(),
+        }
+    }
+}

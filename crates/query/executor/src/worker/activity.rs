@@ -1,0 +1,75 @@
+//! Adding up how a worker and its executors use the processor and the disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_sys::{DiskUse, SharedMemory, process};
+
+/// Either the totals of one process, or what several have added to theirs over some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Activity {
+    pub cpu_time: Duration,
+    /// The time for which tasks ran or waited for a core.
+    pub runnable_time: Duration,
+    /// Each process's busy time counts, even where they overlap.
+    pub disk: DiskUse,
+}
+
+#[derive(Default)]
+pub struct ActivityMonitor {
+    worker: Mutex<Activity>,
+    /// By process id, with the totals at the last measurement.
+    executors: Mutex<BTreeMap<u32, (SharedMemory, Activity)>>,
+}
+
+/// An executor is measured until this is dropped. What it did since the last measurement is then left out.
+pub struct Registration {
+    monitor: Arc<ActivityMonitor>,
+    pid: u32,
+}
+
+impl ActivityMonitor {
+    pub fn register(self: &Arc<Self>, pid: u32, shared: SharedMemory) -> Registration {
+        self.executors.lock().insert(pid, (shared, Activity::default()));
+        Registration { monitor: self.clone(), pid }
+    }
+
+    /// The activity since the last call.
+    pub fn take(&self) -> Activity {
+        let mut sum = Activity::default();
+        let worker = Activity {
+            cpu_time: process::cpu_time(std::process::id()).unwrap_or_default(),
+            runnable_time: Duration::ZERO,
+            disk: DiskUse::of_this_process(),
+        };
+        sum.add_growth(&mut self.worker.lock(), worker);
+        for (&pid, (shared, earlier)) in self.executors.lock().iter_mut() {
+            let executor = Activity {
+                cpu_time: process::cpu_time(pid).unwrap_or_default(),
+                runnable_time: process::runnable_time(pid).unwrap_or_default(),
+                disk: DiskUse::published_in(shared),
+            };
+            sum.add_growth(earlier, executor);
+        }
+        sum
+    }
+}
+
+impl Activity {
+    /// An executor may have written anything to its counters, so no sum may overflow.
+    fn add_growth(&mut self, earlier: &mut Self, now: Self) {
+        self.cpu_time += now.cpu_time.saturating_sub(earlier.cpu_time);
+        self.runnable_time += now.runnable_time.saturating_sub(earlier.runnable_time);
+        self.disk.busy += now.disk.busy.saturating_sub(earlier.disk.busy);
+        self.disk.bytes = self.disk.bytes.saturating_add(now.disk.bytes.saturating_sub(earlier.disk.bytes));
+        *earlier = now;
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.monitor.executors.lock().remove(&self.pid);
+    }
+}

@@ -1,0 +1,320 @@
+//! The worker's side: starting executors, running attempts in them, and keeping the runs that they seal.
+
+mod activity;
+mod grants;
+mod memory;
+mod process;
+mod session;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_datasource::Allowed;
+use tidewater_rpc::{Connection, Dialer};
+use tidewater_run::RunMemory;
+use tidewater_shuffle::{AttemptHandle, HeldRun, RunStore, Shuffle};
+use tidewater_storage::Store;
+use tidewater_sys::{Cancel, Withheld};
+use tidewater_types::{AttemptId, ByteCount, Failure, JobId, JobPlan, MemoryPlan, Sealed, Task, TaskError};
+use tokio::runtime::Handle;
+
+pub use self::activity::Activity;
+use self::activity::ActivityMonitor;
+use self::grants::Grant;
+pub use self::grants::SlotMemory;
+use self::memory::MemoryMonitor;
+pub use self::memory::MemoryUsage;
+use self::process::{Death, Executor};
+use self::session::{Output, Session};
+use crate::protocol::Setup;
+
+/// Expressions are decoded and evaluated by recursion, on an executor's main thread.
+const MAX_STACK_BYTES: u64 = 4 << 20;
+/// Starting an executor takes milliseconds, so an idle one is not worth its memory for longer.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often an idle slot checks whether its memory has been claimed.
+const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a task that wants the whole worker's memory waits for the other slots' tasks, and holds up new ones.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
+/// The runs' memory is borrowed in this many steps, between which the task can be cancelled.
+const LOAN_STEPS: usize = 32;
+
+pub struct ExecutorsConfig {
+    /// Where runs go. Whatever is there is removed, since runs do not outlive their worker's process.
+    pub folder: PathBuf,
+    pub memory: MemoryPlan,
+    pub store: Arc<Store>,
+    /// What plans may read besides the store.
+    pub allowed: Allowed,
+    pub dialer: Dialer,
+    /// The runtime that carries data.
+    pub runtime: Handle,
+}
+
+/// What all of a worker's slots share.
+pub struct Executors {
+    folder: PathBuf,
+    memory: MemoryPlan,
+    slot_memory: SlotMemory,
+    run_memory: RunMemory,
+    store: Arc<Store>,
+    allowed: Allowed,
+    shuffle: Shuffle,
+    runtime: Handle,
+    monitor: Arc<MemoryMonitor>,
+    activity: Arc<ActivityMonitor>,
+    /// Held while a run is added or a job is dropped. A job's attempts are cancelled before it is dropped,
+    /// so none of them can add a run afterwards.
+    sealing: Mutex<()>,
+}
+
+impl Executors {
+    pub fn new(config: ExecutorsConfig) -> io::Result<Arc<Self>> {
+        let ExecutorsConfig { folder, memory, store, allowed, dialer, runtime } = config;
+        // Executors inherit this. If they set it themselves, the runtime would not recognise a stack overflow.
+        tidewater_sys::process::limit_main_stack(MAX_STACK_BYTES)?;
+        if folder.exists() {
+            std::fs::remove_dir_all(&folder)?;
+        }
+        std::fs::create_dir_all(&folder)?;
+        Ok(Arc::new(Self {
+            memory,
+            slot_memory: SlotMemory::new(memory.slots),
+            run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
+            store,
+            allowed: allowed.except(&folder),
+            shuffle: Shuffle::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
+            runtime,
+            folder,
+            monitor: Arc::default(),
+            activity: Arc::default(),
+            sealing: Mutex::default(),
+        }))
+    }
+
+    /// Answers a connection for [`tidewater_rpc::Service::Shuffle`] until it ends.
+    pub async fn serve(&self, connection: Connection) {
+        self.shuffle.runs.serve(connection).await;
+    }
+
+    /// It blocks.
+    pub fn drop_run(&self, job: JobId, attempt: AttemptId) {
+        self.shuffle.runs.remove(job, |held| held == attempt);
+    }
+
+    /// Cancel the job's attempts first. It blocks.
+    pub fn drop_job(&self, job: JobId) {
+        drop(self.sealing.lock());
+        self.shuffle.drop_job(job);
+    }
+
+    pub fn shuffle(&self) -> &Shuffle {
+        &self.shuffle
+    }
+
+    pub fn slot_memory(&self) -> &SlotMemory {
+        &self.slot_memory
+    }
+
+    /// What the worker and its executors have done since the last call.
+    pub fn take_activity(&self) -> Activity {
+        self.activity.take()
+    }
+
+    /// The memory of the worker and its executors together.
+    pub fn memory_usage(&self) -> MemoryUsage {
+        self.monitor.measure()
+    }
+}
+
+/// Runs one attempt at a time. Its executor is started on demand, and dies with the thread that started it.
+pub struct Slot {
+    worker: Arc<Executors>,
+    number: u32,
+    executor: Option<Executor>,
+    /// Held whenever there is an executor, and dropped after it.
+    grant: Option<Grant>,
+    idle_since: Instant,
+}
+
+impl Slot {
+    pub fn new(worker: Arc<Executors>, number: u32) -> Self {
+        Self { worker, number, executor: None, grant: None, idle_since: Instant::now() }
+    }
+
+    /// Call it while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
+    /// given up its memory.
+    pub fn poll_idle(&mut self) -> Option<Duration> {
+        if self.idle_since.elapsed() >= IDLE_TIMEOUT || self.worker.slot_memory.is_claimed() {
+            self.release_memory();
+        }
+        self.grant.as_ref().map(|_| CLAIM_CHECK_INTERVAL)
+    }
+
+    fn release_memory(&mut self) {
+        self.executor = None;
+        self.grant = None;
+    }
+
+    /// Runs one attempt. Its run is served from then on, until it is dropped. `plans` is the size of all
+    /// the plans that this worker holds.
+    pub fn run(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        plans: ByteCount,
+        task: &Task,
+        handle: &AttemptHandle,
+    ) -> Result<Sealed, TaskError> {
+        let output = self.compute(plan, self.worker.memory.beside_plans(plans), task, handle);
+        self.idle_since = Instant::now();
+        self.seal(plan, task, output?, &handle.cancel)
+    }
+
+    /// A task that runs out of memory is tried again with smaller buffers, and then with the whole worker's memory.
+    fn compute(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        memory: MemoryPlan,
+        task: &Task,
+        handle: &AttemptHandle,
+    ) -> Result<Output, TaskError> {
+        let Task { job, attempt, .. } = task;
+        self.acquire_own_share(&handle.cancel)?;
+        let mut limit = memory.task;
+        let mut outcome = self.launch(plan, task, memory.task, limit, handle);
+        if let Err(Death::OutOfMemory) = outcome {
+            // The planner's estimates were too low, or an earlier task left something in the executor.
+            tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
+        }
+        if matches!(outcome, Err(Death::OutOfMemory)) && memory.has_much_more_than_a_task() {
+            let _loans;
+            (limit, _loans) = self.claim_whole_worker(memory, &handle.cancel)?;
+            tracing::warn!(%job, %attempt, %limit, "a task ran out of memory again, and gets all that the worker has");
+            outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
+            self.release_memory();
+        }
+        outcome.map_err(|death| explain(death, limit))?
+    }
+
+    fn acquire_own_share(&mut self, cancel: &Cancel) -> Result<(), TaskError> {
+        if self.grant.is_none() || self.worker.slot_memory.is_claimed() {
+            self.release_memory();
+            self.grant = Some(self.worker.shuffle.block_on(self.worker.slot_memory.own_share(), cancel)?);
+        }
+        Ok(())
+    }
+
+    /// Takes the other slots' memory if their tasks end soon enough, and as much of the runs' as can be evicted.
+    /// Returns the total, and the loans from the runs.
+    fn claim_whole_worker(
+        &mut self,
+        memory: MemoryPlan,
+        cancel: &Cancel,
+    ) -> Result<(ByteCount, Vec<Withheld>), TaskError> {
+        // Two slots that each kept their share would wait for each other.
+        self.release_memory();
+        let Executors { slot_memory, run_memory, shuffle, .. } = &*self.worker;
+        let claim = async {
+            match tokio::time::timeout(CLAIM_TIMEOUT, slot_memory.claim(memory.slots)).await {
+                Ok(all) => all,
+                Err(_) => slot_memory.own_share().await,
+            }
+        };
+        let slots = self.grant.insert(shuffle.block_on(claim, cancel)?).num_permits();
+        let step = memory.runs.as_usize() / LOAN_STEPS;
+        let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.lend(step)).flatten();
+        let loans: Vec<_> = (0..LOAN_STEPS).map_while(borrow).collect();
+        Ok((ByteCount(memory.task.0 * slots as u64 + (step * loans.len()) as u64), loans))
+    }
+
+    fn launch(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        task: &Task,
+        budget: ByteCount,
+        limit: ByteCount,
+        handle: &AttemptHandle,
+    ) -> Result<Result<Output, TaskError>, Death> {
+        let cancel = &handle.cancel;
+        if cancel.is_cancelled() {
+            return Err(Death::Cancelled);
+        }
+        let worker = &*self.worker;
+        let mut executor = match self.executor.take().and_then(Executor::if_alive) {
+            Some(executor) => executor,
+            None => {
+                let scratch = worker.folder.join(format!("slot-{}", self.number));
+                let setup = Setup { memory: worker.memory, allowed: worker.allowed.clone(), scratch };
+                Executor::start(&setup, worker.monitor.clone(), &worker.activity)
+                    .map_err(Death::NotStarted)?
+            }
+        };
+        let mut session = Session::new(worker, task, handle, executor.shared_memory().clone());
+        match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
+            Ok(finished) => {
+                let output = session.finish(finished);
+                // After a failure, one of the task's threads may still be making calls.
+                self.executor = (output.is_ok() && !executor.is_bloated()).then_some(executor);
+                Ok(output)
+            }
+            Err(death) => {
+                // The executor goes first, so that it cannot create the run's file after the session removes it.
+                drop(executor);
+                Err(death)
+            }
+        }
+    }
+
+    fn seal(
+        &self,
+        plan: &JobPlan,
+        task: &Task,
+        output: Output,
+        cancel: &Cancel,
+    ) -> Result<Sealed, TaskError> {
+        let Output { covers, run, files, mut stats } = output;
+        // Evictions belong to no task, so each is reported by the job's next attempt to end.
+        stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
+        if let Some(run) = run {
+            stats.run_bytes = ByteCount(run.bytes());
+            let covers = task.output_coverage(plan.stage(task.stage), &covers);
+            let _sealing = self.worker.sealing.lock();
+            if cancel.is_cancelled() {
+                return Err(TaskError::Cancelled);
+            }
+            self.worker.shuffle.runs.insert(
+                task.job,
+                task.attempt,
+                HeldRun { run, stage: task.stage, covers },
+            );
+        }
+        Ok(Sealed::new(task, covers, files, stats))
+    }
+}
+
+/// Says whose fault a death may be: the task's, or this machine's.
+fn explain(death: Death, limit: ByteCount) -> TaskError {
+    match death {
+        Death::Cancelled => TaskError::Cancelled,
+        Death::NotStarted(error) => {
+            TaskError::Local(format!("could not start a process for the task: {error}"))
+        }
+        Death::Killed => {
+            TaskError::Local("the task's process was killed by the system or an operator".into())
+        }
+        Death::OutOfMemory => TaskError::Crashed(Failure::data(format!(
+            "it needs more than the {limit} of memory that a task may use: give the workers more memory, \
+             or simplify the query"
+        ))),
+        Death::Crashed(cause) => TaskError::Crashed(Failure::internal(format!("it crashed: {cause}"))),
+        Death::Stuck(cpu_time) => TaskError::Fatal(Failure::data(format!(
+            "a task computed for {} s without finishing one batch of rows, and was stopped: an expression \
+             in the query is too slow on these values",
+            cpu_time.as_secs()
+        ))),
+    }
+}

@@ -1,0 +1,241 @@
+//! One executor's process: starting it, talking to it, watching it, and telling why it died.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::Child;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use tidewater_sys::child::{self, LastOutput, StandardError};
+use tidewater_sys::{Cancel, SharedMemory, process};
+use tidewater_types::{ByteCount, JobPlan, MemoryPlan, StageId, Task, TaskError, TaskStats};
+
+use super::activity::{ActivityMonitor, Registration};
+use super::memory::MemoryMonitor;
+use crate::protocol::{Call, Launch, Layout, Setup};
+
+/// How often a wait for the executor is interrupted to check on it.
+const WATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// The processor time that a task may use between two signs of progress. Time spent waiting, paused or
+/// preempted does not count, so a slow disk or a busy machine never trips this.
+const MAX_CPU_WITHOUT_PROGRESS: Duration = Duration::from_secs(30);
+/// Sorting a full buffer is one step, so a task gets another second for each so many bytes of its memory.
+const SORTED_BYTES_PER_SECOND: u64 = 16 << 20;
+/// How long an executor that has closed its socket is given to finish dying.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The threads that read input need little stack, and all of it counts against the executor's limit.
+const THREAD_STACK_BYTES: usize = 256 << 10;
+const SIGKILL: i32 = 9;
+
+/// Why an executor did not finish its attempt.
+#[derive(Debug)]
+pub enum Death {
+    NotStarted(io::Error),
+    Cancelled,
+    /// It used this much processor time without progress.
+    Stuck(Duration),
+    OutOfMemory,
+    Crashed(String),
+    /// By someone other than its worker.
+    Killed,
+}
+
+/// Dropping it kills the process, and waits until its memory is free.
+pub struct Executor {
+    child: Child,
+    socket: UnixStream,
+    stderr: StandardError,
+    shared: SharedMemory,
+    memory: MemoryPlan,
+    scratch: PathBuf,
+    monitor: Arc<MemoryMonitor>,
+    _registration: Registration,
+    /// The plan that the executor holds, and the stage of its latest attempt.
+    latest: Option<(Weak<JobPlan>, StageId)>,
+    /// What it kept for reuse after that attempt.
+    spare_bytes: u64,
+}
+
+impl Executor {
+    pub fn start(
+        setup: &Setup,
+        monitor: Arc<MemoryMonitor>,
+        activity: &Arc<ActivityMonitor>,
+    ) -> io::Result<Self> {
+        std::fs::create_dir_all(&setup.scratch)?;
+        let shared = SharedMemory::create(Layout::new(&setup.memory).transfers.end)?;
+        let (mut command, socket, stderr) = child::command(crate::ARGUMENT)?;
+        socket.set_read_timeout(Some(WATCH_INTERVAL))?;
+        socket.set_write_timeout(Some(WATCH_INTERVAL))?;
+        let child = command
+            .env("RUST_MIN_STACK", THREAD_STACK_BYTES.to_string())
+            .stdout(shared.file().try_clone()?)
+            .spawn()?;
+        drop(command);
+        monitor.add(child.id());
+        let scratch = setup.scratch.clone();
+        let executor = Self {
+            _registration: activity.register(child.id(), shared.clone()),
+            child,
+            socket,
+            stderr,
+            shared,
+            memory: setup.memory,
+            scratch,
+            monitor,
+            latest: None,
+            spare_bytes: 0,
+        };
+        child::send(&mut &executor.socket, setup)?;
+        Ok(executor)
+    }
+
+    pub fn if_alive(mut self) -> Option<Self> {
+        matches!(self.child.try_wait(), Ok(None)).then_some(self)
+    }
+
+    /// Whether it still has so much allocated after a task that the next one should get a new executor.
+    ///
+    /// The heap can shrink only from its top, so one small allocation can keep all of it mapped. Those pages count
+    /// against the limit, and are of no use for a task's large buffers, which are mappings of their own.
+    pub fn is_bloated(&self) -> bool {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
+        let field = status.lines().find_map(|line| line.strip_prefix("VmData:"));
+        let kib = field.and_then(|field| field.trim().trim_end_matches(" kB").parse().ok()).unwrap_or(0);
+        ByteCount::kib(kib).0.saturating_sub(self.spare_bytes) > self.memory.max_leftover().0
+    }
+
+    pub fn shared_memory(&self) -> &SharedMemory {
+        &self.shared
+    }
+
+    /// Runs an attempt, and has `answer` encode the answer to each of its calls.
+    pub fn run(
+        &mut self,
+        plan: &Arc<JobPlan>,
+        task: &Task,
+        budget: ByteCount,
+        limit: ByteCount,
+        cancel: &Cancel,
+        mut answer: impl FnMut(Call) -> Vec<u8>,
+    ) -> Result<Result<TaskStats, TaskError>, Death> {
+        let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
+        let is_new_plan = previous.as_ref().is_none_or(|(held, _)| held.as_ptr() != Arc::as_ptr(plan));
+        if previous.is_some_and(|(_, stage)| is_new_plan || stage != task.stage) {
+            // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
+            unsafe { self.shared.release_from(Layout::new(&self.memory).transfers.start) };
+        }
+        let max_call_bytes = self.memory.largest_call();
+        let mut socket = WatchedSocket {
+            socket: &self.socket,
+            cancel,
+            pid: self.child.id(),
+            max_cpu: MAX_CPU_WITHOUT_PROGRESS + Duration::from_secs(budget.0 / SORTED_BYTES_PER_SECOND),
+            cpu_at_silence: None,
+            verdict: None,
+        };
+        let mut converse = || -> io::Result<_> {
+            child::send(&mut socket, &Launch { task: task.clone(), is_new_plan, budget, limit })?;
+            if is_new_plan {
+                child::send(&mut socket, plan)?;
+            }
+            loop {
+                match child::receive(&mut socket, max_call_bytes)? {
+                    Call::Progress => {}
+                    Call::Finished { outcome, spare_bytes } => {
+                        self.spare_bytes = spare_bytes;
+                        return Ok(outcome);
+                    }
+                    call => socket.write_all(&answer(call))?,
+                }
+            }
+        };
+        let outcome = converse();
+        let verdict = socket.verdict;
+        self.monitor.record_peak_of(self.child.id());
+        outcome.map_err(|error| verdict.unwrap_or_else(|| self.cause_of_death(&error)))
+    }
+
+    fn cause_of_death(&mut self, error: &io::Error) -> Death {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        let mut status = None;
+        while error.kind() != ErrorKind::InvalidData && status.is_none() && Instant::now() < deadline {
+            status = self.child.try_wait().ok().flatten();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        match (self.stderr.read(), status) {
+            (LastOutput::OutOfMemory, _) => Death::OutOfMemory,
+            (LastOutput::Message(printed), _) => Death::Crashed(printed),
+            (_, Some(status)) if status.signal() == Some(SIGKILL) => Death::Killed,
+            (_, Some(status)) => Death::Crashed(status.to_string()),
+            (_, None) => Death::Crashed(error.to_string()),
+        }
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        // Before it is reaped, after which its id may be reused.
+        self.monitor.remove(self.child.id());
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        let _ = std::fs::remove_dir_all(&self.scratch);
+    }
+}
+
+/// A socket whose calls fail when the attempt is cancelled, or when the executor computes for too long.
+struct WatchedSocket<'a> {
+    socket: &'a UnixStream,
+    cancel: &'a Cancel,
+    pid: u32,
+    max_cpu: Duration,
+    /// The executor's processor time when it was first found silent, since it last said anything.
+    cpu_at_silence: Option<Duration>,
+    verdict: Option<Death>,
+}
+
+impl WatchedSocket<'_> {
+    fn watch(&mut self, mut io: impl FnMut(&UnixStream) -> io::Result<usize>) -> io::Result<usize> {
+        while self.verdict.is_none() {
+            if self.cancel.is_cancelled() {
+                self.verdict = Some(Death::Cancelled);
+                break;
+            }
+            match io(self.socket) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.check_cpu_time(),
+                outcome => {
+                    self.cpu_at_silence = None;
+                    return outcome;
+                }
+            }
+        }
+        Err(ErrorKind::ConnectionAborted.into())
+    }
+
+    fn check_cpu_time(&mut self) {
+        // If the process has ended, the socket is about to say so.
+        let Ok(cpu) = process::cpu_time(self.pid) else { return };
+        let silent_cpu = cpu.saturating_sub(*self.cpu_at_silence.get_or_insert(cpu));
+        if silent_cpu > self.max_cpu {
+            self.verdict = Some(Death::Stuck(silent_cpu));
+        }
+    }
+}
+
+impl Read for WatchedSocket<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.watch(|mut socket| socket.read(buffer))
+    }
+}
+
+impl Write for WatchedSocket<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.watch(|mut socket| socket.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

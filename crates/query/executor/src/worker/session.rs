@@ -1,0 +1,206 @@
+//! Answering one attempt's calls, and collecting what it produces.
+//!
+//! An executor may be broken, so a call that is out of order or out of range fails the attempt, and never
+//! the worker.
+
+use std::io::Write;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use tidewater_datasource::Open;
+use tidewater_run::{Buckets, Run, RunBuilder, Seal, SpillSink};
+use tidewater_shuffle::{AttemptHandle, Fetcher, MapOutputStats};
+use tidewater_storage::FileWriter;
+use tidewater_sys::{DirectFile, SharedMemory, SharedSlice};
+use tidewater_types::{Coverage, Failure, InputFile, Location, StoredFile, Task, TaskError, TaskStats};
+
+use super::Executors;
+use crate::protocol::{Call, Delivery, Layout};
+
+/// What an attempt produced: a run, or in the last stage the result's files.
+pub struct Output {
+    /// For a task that reads runs, this is what those runs say that they cover.
+    pub covers: Coverage,
+    pub run: Option<Run>,
+    pub files: Vec<StoredFile>,
+    pub stats: TaskStats,
+}
+
+pub struct Session<'a> {
+    worker: &'a Executors,
+    task: &'a Task,
+    attempt: &'a AttemptHandle,
+    shared: SharedMemory,
+    layout: Layout,
+    input: Option<MapOutputStats>,
+    fetcher: Option<Fetcher>,
+    /// Counts the transfers.
+    traffic: TaskStats,
+    run: Option<RunBuilder>,
+    open_file: Option<FileWriter>,
+    saved_files: Vec<StoredFile>,
+}
+
+fn invalid_call() -> TaskError {
+    Failure::internal("a task made an invalid call to its worker").into()
+}
+
+fn require(is_valid: bool) -> Result<(), TaskError> {
+    if is_valid { Ok(()) } else { Err(invalid_call()) }
+}
+
+fn encode<T: Serialize>(answer: Result<T, TaskError>) -> Vec<u8> {
+    let mut frame = Vec::new();
+    tidewater_sys::child::send(&mut frame, &answer).expect("plain data");
+    frame
+}
+
+impl<'a> Session<'a> {
+    pub fn new(
+        worker: &'a Executors,
+        task: &'a Task,
+        attempt: &'a AttemptHandle,
+        shared: SharedMemory,
+    ) -> Self {
+        Self {
+            worker,
+            task,
+            attempt,
+            shared,
+            layout: Layout::new(&worker.memory),
+            input: None,
+            fetcher: None,
+            traffic: TaskStats::default(),
+            run: None,
+            open_file: None,
+            saved_files: Vec::new(),
+        }
+    }
+
+    /// Returns the frame to send back.
+    pub fn answer(&mut self, call: Call) -> Vec<u8> {
+        match call {
+            Call::InputStats { buckets, ahead } => encode(self.input_stats(buckets, ahead)),
+            Call::StartFetch { spans, memory } => encode(self.start_fetch(spans, memory)),
+            Call::NextTransfer => encode(self.next_transfer()),
+            Call::CreateRun(buckets) => encode(self.create_run(buckets)),
+            Call::ReserveSpillMemory(bytes) => encode(self.run().and_then(|run| run.reserve_memory(bytes))),
+            Call::AppendSpill { bytes, bucket_ends } => {
+                encode(self.staged(bytes).and_then(|blocks| self.run()?.append(&blocks, &bucket_ends)))
+            }
+            Call::FinishSpill(spill) => encode(self.run().and_then(|run| run.finish_spill(spill))),
+            Call::FindReplica(file) => encode(Ok(self.worker.store.local_replica(file))),
+            Call::ReadTableFile { file, bytes } => encode(self.read_table_file(file, bytes)),
+            Call::CreateResultFile { memory } => encode(self.create_result_file(memory)),
+            Call::WriteResultFile(bytes) => encode(self.write_result_file(bytes)),
+            Call::SaveResultFile { rows } => encode(self.save_result_file(rows)),
+            Call::Progress | Call::Finished { .. } => encode::<()>(Err(invalid_call())),
+        }
+    }
+
+    pub fn finish(self, outcome: Result<TaskStats, TaskError>) -> Result<Output, TaskError> {
+        let TaskStats { received_bytes, transfers, .. } = self.traffic;
+        Ok(Output {
+            stats: TaskStats { received_bytes, transfers, ..outcome? },
+            covers: self.fetcher.as_ref().map_or(Ok(&self.task.covers), Fetcher::covers)?.clone(),
+            run: self.run.map(RunBuilder::finish),
+            files: self.saved_files,
+        })
+    }
+
+    /// The first `bytes` of the staging area.
+    fn staged(&self, bytes: usize) -> Result<SharedSlice, TaskError> {
+        require(bytes <= self.layout.staging.len())?;
+        let start = self.layout.staging.start;
+        // SAFETY: the staging area is the worker's until it answers the call, and no caller keeps the slice
+        // longer unless the executor is about to be killed.
+        Ok(unsafe { self.shared.slice(start..start + bytes) })
+    }
+
+    fn input_stats(&mut self, buckets: Range<u32>, ahead: u32) -> Result<(Vec<u64>, u64), TaskError> {
+        require(self.task.stage.0 > 0 && buckets.len() <= self.worker.memory.largest_call())?;
+        let input = self.worker.shuffle.map_output_stats(self.task, buckets, ahead, self.attempt)?;
+        let input = self.input.insert(input);
+        Ok((input.packed_sizes.clone(), input.estimated_rows))
+    }
+
+    fn start_fetch(&mut self, spans: Vec<Range<u32>>, memory: usize) -> Result<(), TaskError> {
+        require(self.task.stage.0 > 0 && self.fetcher.is_none())?;
+        require((1..=self.layout.transfers.len()).contains(&memory))?;
+        let start = self.layout.transfers.start;
+        // SAFETY: an attempt has one fetcher, and the last attempt's has been dropped. The executor reads only
+        // the buffer of the latest delivery, which the fetcher leaves alone until the next.
+        let buffers = unsafe { self.shared.slice(start..start + memory) };
+        let shuffle = &self.worker.shuffle;
+        self.fetcher = Some(match (&self.input, &spans[..]) {
+            (Some(input), _) => {
+                let is_described = |span: &Range<u32>| {
+                    input.buckets.start <= span.start
+                        && span.start <= span.end
+                        && span.end <= input.buckets.end
+                };
+                require(spans.iter().all(is_described))?;
+                shuffle.fetch_spans(self.task, input, spans, buffers, self.attempt)
+            }
+            (None, [buckets]) => shuffle.fetch_all(self.task, buckets.clone(), buffers, self.attempt),
+            (None, _) => return Err(invalid_call()),
+        });
+        Ok(())
+    }
+
+    fn next_transfer(&mut self) -> Result<Option<Delivery>, TaskError> {
+        // A fetcher that has failed is not put back, so it is never asked again.
+        let mut fetcher = self.fetcher.take().ok_or_else(invalid_call)?;
+        let delivery = fetcher.next(&mut self.traffic)?.map(|transfer| Delivery {
+            holder: transfer.holder,
+            pieces: transfer.pieces.clone(),
+            buffer: transfer.data.range(),
+            is_last_of_source: transfer.is_last_of_source,
+        });
+        self.fetcher = Some(fetcher);
+        Ok(delivery)
+    }
+
+    fn create_run(&mut self, buckets: Buckets) -> Result<PathBuf, TaskError> {
+        require(self.run.is_none())?;
+        let Task { job, attempt, stage, .. } = *self.task;
+        let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
+        let memory = self.worker.run_memory.clone();
+        self.run =
+            Some(RunBuilder::new(path.clone(), Seal::of(job, attempt), buckets, memory).of_stage(job, stage));
+        Ok(path)
+    }
+
+    fn run(&mut self) -> Result<&mut RunBuilder, TaskError> {
+        self.run.as_mut().ok_or_else(invalid_call)
+    }
+
+    /// The read is on another thread, so that a silent holder does not delay a cancellation.
+    fn read_table_file(&self, file: InputFile, bytes: Range<u64>) -> Result<Range<usize>, TaskError> {
+        let is_in_file = bytes.start <= bytes.end && bytes.end <= file.size.0;
+        require(is_in_file && matches!(file.location, Location::Stored { .. }))?;
+        let mut buffer = self.staged(DirectFile::room_for(&bytes))?;
+        let store = self.worker.store.clone();
+        let reading = self.worker.runtime.spawn_blocking(move || store.open(&file)?.read(bytes, &mut buffer));
+        self.worker.shuffle.block_on(reading, &self.attempt.cancel)?.unwrap_or(Err(TaskError::Cancelled))
+    }
+
+    fn create_result_file(&mut self, memory: usize) -> Result<(), TaskError> {
+        require(self.open_file.is_none())?;
+        self.open_file =
+            Some(self.worker.store.create(self.task.job, &self.task.copies, memory, &self.attempt.cancel)?);
+        Ok(())
+    }
+
+    fn write_result_file(&mut self, bytes: usize) -> Result<(), TaskError> {
+        let staged = self.staged(bytes)?;
+        let file = self.open_file.as_mut().ok_or_else(invalid_call)?;
+        file.write_all(&staged).map_err(|error| TaskError::Local(format!("cannot write the result: {error}")))
+    }
+
+    fn save_result_file(&mut self, rows: u64) -> Result<(), TaskError> {
+        self.saved_files.push(self.open_file.take().ok_or_else(invalid_call)?.save(rows)?);
+        Ok(())
+    }
+}

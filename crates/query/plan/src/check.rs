@@ -1,0 +1,85 @@
+//! Whether a program is one that the planner could have made for its plan.
+//!
+//! It comes from a client, so each worker asks this before it runs a task of it. A program that passes may
+//! still give its own job a useless answer. It cannot end the worker.
+
+use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, require};
+
+use crate::overhead::Overhead;
+use crate::{ExchangeProgram, Program, Purpose, Route, Work};
+
+/// A task keeps a few words for each bucket that it fills.
+const TASK_BYTES_PER_BUCKET: u64 = 128;
+
+impl Work {
+    /// `task_memory` is what this worker has for a task.
+    pub fn of(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
+        let misread =
+            |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
+        let work = decode_untrusted(&plan.program, ByteCount(task_memory.0 / 2)).map_err(misread)?;
+        match &work {
+            Self::Query(program) => program.check(plan, task_memory)?,
+            Self::Scans(night) => {
+                let is_direct =
+                    matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
+                let has_files =
+                    night.rows_per_file > 0 && night.files() == u64::from(plan.exchanges[0].ranges);
+                require(is_direct && has_files, "its tasks are not its files")?;
+            }
+        }
+        Ok(work)
+    }
+}
+
+impl Program {
+    fn check(&self, plan: &JobPlan, task_memory: ByteCount) -> Result<(), Failure> {
+        self.query.check()?;
+        Overhead::of(&self.query).check_task(task_memory)?;
+        let dictionaries = (self.key_dictionaries.len(), self.argument_dictionaries.len());
+        let columns = (self.query.keys().len(), self.query.arguments().len());
+        require(dictionaries == columns, "its dictionaries are not of its columns")?;
+        let carries = |column: usize| matches!(self.routes.get(column), Some(Route::ByValue { .. }));
+        let has_routes =
+            self.routes.len() == self.grouping().distinct_columns() && self.carrier.is_none_or(carries);
+        require(has_routes, "its routes are not of its DISTINCT columns")?;
+        let is_in_range = self.budget.available >= TaskBudget::MIN && (0.0..=1.0).contains(&self.hot_share);
+        require(is_in_range, "a setting is out of range")?;
+
+        let purposes = [
+            (!self.routes.is_empty()).then_some(Purpose::Distinct),
+            Some(Purpose::Group),
+            self.query.is_ordered().then_some(Purpose::Order),
+        ];
+        let are_as_needed =
+            self.exchanges.iter().map(|exchange| exchange.purpose).eq(purposes.into_iter().flatten());
+        require(
+            are_as_needed && self.exchanges.len() == plan.exchanges.len(),
+            "its exchanges do not fit its query",
+        )?;
+        for (exchange, shape) in self.exchanges.iter().zip(&plan.exchanges) {
+            let ExchangeProgram { purpose, buckets_per_range: per_range, sub_buckets } = *exchange;
+            let may_subdivide = purpose == Purpose::Distinct && shape.merges_on_reducers;
+            require(sub_buckets == 1 || may_subdivide, "only a reduce-side merge sorts into sub-buckets")?;
+            let is_divided =
+                shape.ranges as usize == self.dividers.len() + 1 && per_range == 1 && shape.merges.is_empty();
+            require(purpose != Purpose::Order || is_divided, "the tasks that sort do not fit its dividers")?;
+            require(purpose != Purpose::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
+            let buckets = shape
+                .ranges
+                .checked_mul(per_range)
+                .and_then(|count| count.checked_mul(sub_buckets))
+                .unwrap_or(0);
+            let parts = shape.merges.last().map_or(1, |level| level.parts);
+            let merged = shape.merges.len().checked_sub(1).map_or(1, |level| shape.level_buckets(level));
+            let fits = u64::from(merged.max(buckets / parts)) <= task_memory.0 / TASK_BYTES_PER_BUCKET;
+            require(buckets > 0 && fits, "an exchange has no buckets, or too many for a worker")?;
+        }
+        let first = &plan.exchanges[0];
+        let reduce_buckets = first.ranges * self.exchanges[0].buckets_per_range;
+        let map_buckets = u64::from(first.merges.first().map_or(reduce_buckets, |_| first.level_buckets(0)));
+        let max_sub_buckets =
+            (task_memory.0 / TASK_BYTES_PER_BUCKET).min(u32::MAX.into()) / map_buckets.max(1);
+        let fits = (1..=max_sub_buckets.max(1)).contains(&self.map_sub_buckets.into());
+        require(fits, "the map has no sub-buckets, or too many for a worker")
+    }
+}

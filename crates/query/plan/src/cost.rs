@@ -1,0 +1,155 @@
+//! The cost model, which chooses between plans and gives `EXPLAIN` its estimate.
+//!
+//! It is a roofline model. Each piece of work is a [`Load`] on the cores, the links and the disks. Work that
+//! runs at the same time is added up, and takes about as long as its busiest resource needs. The limits of links
+//! and disks are stated by the operator, and nothing is measured at run time, so a query's plan does not depend
+//! on what else the cluster is doing. journal/cost-model.md says how the constants were fitted, and gives the errors.
+
+use std::ops::Add;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{ByteCount, Speeds};
+
+/// The time of one core to decode one value of the input, and to decompress one of its bytes.
+const DECODE_VALUE_S: f64 = 4e-9;
+const DECODE_BYTE_S: f64 = 1.2e-9;
+/// To hash a record and encode it into its bucket, and to decode it again.
+const ENCODE_RECORD_S: f64 = 20e-9;
+const DECODE_RECORD_S: f64 = 15e-9;
+/// What either costs for each of the record's bytes.
+const RECORD_BYTE_S: f64 = 1e-9;
+/// To add a record to its group.
+const AGGREGATE_S: f64 = 20e-9;
+/// To encode, write and replicate one byte of the result.
+const RESULT_BYTE_S: f64 = 15e-9;
+const DISK_BYTE_S: f64 = 0.4e-9;
+const DISK_OPERATION_S: f64 = 25e-6;
+/// A long read or write reaches the disk as operations of about this size.
+const BYTES_PER_DISK_OPERATION: f64 = (256 << 10) as f64;
+
+/// What the network costs the cores at both of its ends.
+struct NetworkCost {
+    byte_s: f64,
+    request_s: f64,
+}
+
+/// Fitted to virtual machines whose network runs on their own cores. A real network card costs less.
+const BETWEEN_HOSTS: NetworkCost = NetworkCost { byte_s: 9e-9, request_s: 2e-3 };
+const LOOPBACK: NetworkCost = NetworkCost { byte_s: 1e-9, request_s: 0.3e-3 };
+
+/// The planner's expectation for a whole job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Estimate {
+    pub seconds: f64,
+    /// Shuffle data that crosses the network.
+    pub network_bytes: u64,
+    /// Everything that is written to the workers' disks, other than the result.
+    pub spilled_bytes: u64,
+}
+
+/// The demand of some work on each resource, summed over the cluster.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    pub cpu_s: f64,
+    pub network_bytes: f64,
+    pub read_bytes: f64,
+    pub written_bytes: f64,
+    pub disk_operations: f64,
+}
+
+impl Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            cpu_s: self.cpu_s + other.cpu_s,
+            network_bytes: self.network_bytes + other.network_bytes,
+            read_bytes: self.read_bytes + other.read_bytes,
+            written_bytes: self.written_bytes + other.written_bytes,
+            disk_operations: self.disk_operations + other.disk_operations,
+        }
+    }
+}
+
+impl Load {
+    fn cpu(cpu_s: f64) -> Self {
+        Self { cpu_s, ..Self::default() }
+    }
+
+    /// Reading and decoding the input. Input that is in S3 or on a shared mount is costed as a local read.
+    pub fn scan(values: f64, bytes: f64) -> Self {
+        Self::cpu(values * DECODE_VALUE_S + bytes * DECODE_BYTE_S) + Self::disk_read(bytes, 0.0)
+    }
+
+    pub fn encode(records: f64, bytes: f64) -> Self {
+        Self::cpu(records * ENCODE_RECORD_S + bytes * RECORD_BYTE_S)
+    }
+
+    pub fn decode(records: f64, bytes: f64) -> Self {
+        Self::cpu(records * DECODE_RECORD_S + bytes * RECORD_BYTE_S)
+    }
+
+    pub fn aggregate(records: f64) -> Self {
+        Self::cpu(records * AGGREGATE_S)
+    }
+
+    pub fn write_result(bytes: f64) -> Self {
+        Self::cpu(bytes * RESULT_BYTE_S)
+    }
+
+    pub fn disk_write(bytes: f64) -> Self {
+        Self { written_bytes: bytes, ..Self::disk_transfer(bytes, 0.0) }
+    }
+
+    /// Reading bytes that lie in this many separate places.
+    pub fn disk_read(bytes: f64, places: f64) -> Self {
+        Self { read_bytes: bytes, ..Self::disk_transfer(bytes, places) }
+    }
+
+    fn disk_transfer(bytes: f64, places: f64) -> Self {
+        let disk_operations = places.max(bytes / BYTES_PER_DISK_OPERATION);
+        Self { disk_operations, ..Self::cpu(bytes * DISK_BYTE_S + disk_operations * DISK_OPERATION_S) }
+    }
+}
+
+/// The workers that a job is planned for.
+#[derive(Clone, Copy, Debug)]
+pub struct Cluster {
+    pub workers: u32,
+    pub slots: u32,
+    /// The smallest worker's cap.
+    pub memory: ByteCount,
+    /// What each worker has for keeping runs off its disk.
+    pub run_memory: ByteCount,
+    pub speeds: Speeds,
+    pub shares_one_host: bool,
+}
+
+impl Cluster {
+    /// Fetching bytes that are spread evenly over the workers, so that a few of them are the reader's own.
+    pub fn fetch(self, bytes: f64, requests: f64) -> Load {
+        let NetworkCost { byte_s, request_s } = if self.shares_one_host { LOOPBACK } else { BETWEEN_HOSTS };
+        let network_bytes = bytes * (1.0 - 1.0 / f64::from(self.workers));
+        Load { network_bytes, ..Load::cpu(network_bytes * byte_s + requests * request_s) }
+    }
+
+    /// The share of so many bytes of runs that does not fit in memory.
+    pub fn spilled_share(self, bytes: f64) -> f64 {
+        (1.0 - self.run_memory.0 as f64 * f64::from(self.workers) / bytes.max(1.0)).max(0.0)
+    }
+
+    /// The time that a load takes when it is cut into this many tasks.
+    ///
+    /// Two resources that are equally busy sometimes wait for each other. So their times are combined by a
+    /// norm, which is the largest time when one resource dominates, and a seventh more when two are level.
+    pub fn seconds(self, load: Load, tasks: f64) -> f64 {
+        const NORM: i32 = 5;
+        let workers = f64::from(self.workers);
+        let cores = load.cpu_s / tasks.clamp(1.0, self.slots.into());
+        let links = load.network_bytes / tasks.clamp(1.0, workers) / self.speeds.link().0 as f64;
+        let disks = (load.read_bytes.max(load.written_bytes) / self.speeds.disk().0 as f64)
+            .max(load.disk_operations / self.speeds.iops() as f64)
+            / workers;
+        [cores, links, disks].iter().map(|time| time.powi(NORM)).sum::<f64>().powf(1.0 / f64::from(NORM))
+    }
+}

@@ -1,0 +1,140 @@
+//! The memory that a task needs for the query itself, whatever the data.
+//!
+//! It grows with the number of aggregates, keys, result columns and expressions, and with the largest regular
+//! expression. It is taken from the task's memory before that is divided into [`Shares`](crate::Shares). A query
+//! whose overhead would leave too little is refused before it runs.
+
+use tidewater_aggregate::StateSize;
+use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
+use tidewater_sql::Query;
+use tidewater_types::{ByteCount, Failure, TaskBudget};
+
+/// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 12.
+const LANE_BYTES: usize = 600;
+/// And in each grouping set's table and packer.
+const LANE_BYTES_PER_SET: usize = 75;
+/// One group's opaque states must fit a record, which gets a sixteenth of what the overhead leaves of a task.
+const OPAQUE_STATE_COPIES: usize = 16;
+/// The most lanes that a key has, apart from those of a template, which count towards its dictionary.
+const LANES_PER_KEY: usize = 2;
+/// Each grouping set is a stream with a table and a packer, and is another for each DISTINCT column.
+const STREAM_BYTES: usize = 400;
+/// A task's working memory has room for this much overhead, which is more than any ordinary query has.
+const FREE_BYTES: usize = 1 << 20;
+/// A block may name 65,536.
+const MAX_LANES: usize = 60_000;
+
+/// What one more lane of a key takes in a query with this many streams.
+pub(crate) fn key_lane_bytes(streams: usize) -> usize {
+    LANE_BYTES + streams * LANE_BYTES_PER_SET
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Overhead {
+    lanes: usize,
+    aggregates: usize,
+    result: usize,
+    expressions: usize,
+    pattern: usize,
+    program_text: usize,
+}
+
+impl Overhead {
+    pub fn of(query: &Query) -> Self {
+        let sets = query.sets().len();
+        let StateSize { lanes: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());
+        let keys = LANES_PER_KEY * query.keys().len();
+        let keys_of_sets = LANES_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
+        let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();
+        let streams = sets * STREAM_BYTES + keys_of_sets * LANE_BYTES_PER_SET;
+        let partials = (states + keys) * LANE_BYTES + states * sets * LANE_BYTES_PER_SET + streams;
+        // A DISTINCT column also has a stream of rows, with all of the keys.
+        let pairs = distinct * (streams + keys * LANE_BYTES_PER_SET);
+        let footprint = query.footprint();
+        Self {
+            lanes: states + keys,
+            aggregates: partials + pairs + opaque_bytes * OPAQUE_STATE_COPIES,
+            result: query.result_schema().fields().len() * WRITER_BYTES_PER_COLUMN,
+            expressions: footprint.expressions,
+            pattern: footprint.pattern,
+            program_text: footprint.program_text,
+        }
+    }
+
+    /// Without the program text, which is not allocated.
+    pub fn bytes(self) -> u64 {
+        let total = (self.aggregates + self.result + self.expressions).saturating_add(self.pattern);
+        total.saturating_sub(FREE_BYTES) as u64
+    }
+
+    /// Whether it leaves enough of a worker's memory for a `task`.
+    pub fn fits(self, task: ByteCount) -> bool {
+        self.bytes() <= TaskBudget::max_overhead(task, ByteCount(self.program_text as u64)).0
+    }
+
+    /// Refuses the query on workers with this `cap`. `task_with` gives a task's memory for any cap.
+    pub fn check(self, cap: ByteCount, task_with: impl Fn(ByteCount) -> ByteCount) -> Result<(), Failure> {
+        if self.lanes > MAX_LANES {
+            return Err(Failure::invalid(
+                "the query has too many aggregates: divide them among several queries",
+            ));
+        }
+        if self.fits(task_with(cap)) {
+            return Ok(());
+        }
+        let (problem, remedy) = self.largest_part();
+        Err(refusal(problem, remedy, cap, |larger| self.fits(task_with(larger))))
+    }
+
+    /// For a worker, which checks a plan that it has been sent.
+    pub fn check_task(self, task: ByteCount) -> Result<(), Failure> {
+        if self.lanes <= MAX_LANES && self.fits(task) {
+            return Ok(());
+        }
+        let (problem, remedy) = self.largest_part();
+        Err(Failure::invalid(format!("the query has {problem} for the memory cap of this worker: {remedy}")))
+    }
+
+    /// What takes the most, and how a user can make it take less.
+    fn largest_part(self) -> (&'static str, &'static str) {
+        let parts = [
+            (self.result, "too many result columns", "divide them among several queries"),
+            (self.program_text, "too many different functions", "divide them among several queries"),
+            (self.expressions, "too many expressions", "use fewer or smaller expressions and constants"),
+            (
+                self.pattern,
+                "too large a regular expression",
+                "repeat less, or use ASCII classes such as [0-9a-z]",
+            ),
+            (
+                self.aggregates,
+                "too many aggregates",
+                "use fewer grouping sets or aggregates, or sum DECIMALs, which take far less than DOUBLEs",
+            ),
+        ];
+        let (_, problem, remedy) = parts.into_iter().max_by_key(|(bytes, ..)| *bytes).expect("some parts");
+        (problem, remedy)
+    }
+}
+
+/// Refuses a query on workers with this `cap`, and names the least round cap that `is_enough`.
+pub(crate) fn refusal(
+    problem: &str,
+    remedy: &str,
+    cap: ByteCount,
+    is_enough: impl Fn(ByteCount) -> bool,
+) -> Failure {
+    // A task's memory does not rise steadily with the cap, since a larger worker may run more tasks.
+    let advice = match larger_caps(cap).find(|&larger| is_enough(larger)) {
+        Some(enough) => format!("start the workers with --memory {}MiB, or {remedy}", enough.0 >> 20),
+        None => remedy.into(),
+    };
+    Failure::invalid(format!("the query has {problem} for the memory cap of {cap}: {advice}"))
+}
+
+/// Round sizes above `cap`, in steps of at most an eighth, up to a terabyte.
+fn larger_caps(cap: ByteCount) -> impl Iterator<Item = ByteCount> {
+    const MAX_CAP: u64 = 1 << 40;
+    let next = |&cap: &u64| Some((cap + 1).next_multiple_of(1 << cap.max(8 << 20).ilog2() >> 3));
+    std::iter::successors(Some(cap.0), next).skip(1).take_while(|&cap| cap <= MAX_CAP).map(ByteCount)
+}

@@ -1,0 +1,155 @@
+//! The part of a job's plan that only the engine reads.
+//!
+//! Everything that decides *where* a record goes is fixed here, so that every attempt agrees on it.
+
+use serde::{Deserialize, Serialize};
+use tidewater_aggregate::{Dictionary, Grouping, StreamId};
+use tidewater_datagen::Night;
+use tidewater_record::PresetFields;
+use tidewater_sql::Query;
+use tidewater_types::{ByteCount, TaskBudget};
+
+/// The sample is always hashed with this seed, so that the same input gives the same estimates and the same plan.
+/// Values that are chosen to collide under it can only spoil an estimate, or be taken for hot.
+const SAMPLE_SEED: u64 = 0x243f_6a88_85a3_08d3;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    Query(Box<Program>),
+    /// Making sample scans.
+    Scans(Night),
+}
+
+impl Work {
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data")
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub query: Query,
+    pub(crate) key_dictionaries: Vec<Dictionary>,
+    pub(crate) argument_dictionaries: Vec<Dictionary>,
+    /// For each DISTINCT column.
+    pub routes: Vec<Route>,
+    /// The DISTINCT column whose rows carry the measures through the first exchange. With none, they
+    /// are combined at the map.
+    pub carrier: Option<usize>,
+    /// Whether the map is expected to combine enough to deserve a large table. If not, a small one
+    /// catches hot keys, and the run buffer gets the rest.
+    pub(crate) map_combines: bool,
+    /// What the input's Parquet dictionaries were seen to take.
+    pub(crate) input_dictionaries: ByteCount,
+    /// Whether the input is in S3, whose client takes some of each task's memory.
+    pub reads_far: bool,
+    pub exchanges: Vec<ExchangeProgram>,
+    /// The least sort key of each range of an ordered result, but the first.
+    pub dividers: Vec<Vec<u8>>,
+    /// Whether rows are given width classes and ranks, which save bytes and cost time.
+    pub compresses: bool,
+    /// The layout of each DISTINCT column's rows, if one suits nearly all of the sample.
+    pub(crate) presets: Vec<Option<PresetFields>>,
+    /// The map sorts each of its buckets into this many.
+    pub map_sub_buckets: u32,
+    pub budget: TaskBudget,
+    /// A key or value with this share of the rows is too much to send to one worker.
+    pub hot_share: f64,
+    /// Drawn at random for each job, so that no input can be made to fall in one range, or in one
+    /// partition of every spill pass. All the seeds that route records derive from it.
+    pub(crate) job_seed: u64,
+}
+
+/// What the reduce tasks of one exchange do, and how their input is sorted for them.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExchangeProgram {
+    pub purpose: Purpose,
+    /// A reduce task can fetch each bucket of its range separately.
+    pub buckets_per_range: u32,
+    /// The last merge level sorts each bucket into this many, if that spares the reduce task from doing so.
+    pub sub_buckets: u32,
+}
+
+/// How the rows of one DISTINCT column meet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Route {
+    /// Each row goes once, by its value. Those whose value has one of these hashes go as pairs.
+    ByValue { hot: Vec<u64> },
+    /// Each row makes a pair for every grouping set, and equal pairs are combined at the map.
+    ByPair,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Count each value once for each group.
+    Distinct,
+    /// Add up each group's partials.
+    Group,
+    /// Sort the result.
+    Order,
+}
+
+impl Purpose {
+    /// The name of its exchange and its stage, for people.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Distinct => "distinct",
+            Self::Group => "group",
+            Self::Order => "order",
+        }
+    }
+}
+
+impl Program {
+    /// The seed of the hashes in [`Route::ByValue`].
+    pub fn hot_seed(&self) -> u64 {
+        SAMPLE_SEED
+    }
+
+    /// The part of such a hash that is kept. A value that shares it with a hot one only goes the slow way.
+    pub fn hot_mark(hash: u64) -> u64 {
+        hash >> 16 << 16
+    }
+
+    pub(crate) fn new(query: Query, task_memory: ByteCount, workers: u32, compresses: bool) -> Self {
+        Self {
+            key_dictionaries: vec![Dictionary::default(); query.keys().len()],
+            argument_dictionaries: vec![Dictionary::default(); query.arguments().len()],
+            query,
+            routes: Vec::new(),
+            carrier: None,
+            map_combines: true,
+            input_dictionaries: ByteCount(0),
+            reads_far: false,
+            exchanges: Vec::new(),
+            dividers: Vec::new(),
+            compresses,
+            presets: Vec::new(),
+            map_sub_buckets: 1,
+            budget: TaskBudget::of(task_memory),
+            hot_share: 1.0 / (16.0 * f64::from(workers)),
+            job_seed: SAMPLE_SEED,
+        }
+    }
+
+    pub fn grouping(&self) -> Grouping {
+        let keys = self.query.keys().into_iter().zip(self.key_dictionaries.iter().cloned());
+        let arguments = self.query.arguments().into_iter().zip(self.argument_dictionaries.iter().cloned());
+        Grouping::new(keys, self.query.sets(), arguments, self.query.aggregates())
+    }
+
+    pub fn routes_by_value(&self) -> bool {
+        self.routes.iter().any(|route| matches!(route, Route::ByValue { .. }))
+    }
+
+    /// Whether all of the first exchange's records are rows, but for those of hot and NULL values.
+    pub fn sends_only_rows(&self) -> bool {
+        self.carrier.is_some() && self.routes.iter().all(|route| matches!(route, Route::ByValue { .. }))
+    }
+
+    /// The seed that routes a stream in an exchange. A task that sorts its range again does so at a
+    /// greater `depth`, since all its records share the top of the first hash.
+    pub fn seed(&self, exchange: usize, depth: u32, stream: StreamId) -> u64 {
+        self.job_seed ^ ((1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(stream.0))
+    }
+}

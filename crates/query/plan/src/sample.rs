@@ -1,0 +1,325 @@
+//! What a sample of the input says about the whole.
+
+use std::collections::HashSet;
+
+use arrow::array::RecordBatch;
+use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
+use tidewater_datasource::{Open, Source, longest_value};
+use tidewater_sql::{Query, RowEvaluator, Rows};
+use tidewater_types::{ByteCount, Failure, Hottest};
+
+use crate::Program;
+use crate::cardinality::{Cardinality, Spectrum};
+use crate::compression::{RowEncoding, packed_bytes};
+use crate::dividers::SortKeys;
+use crate::overhead::key_lane_bytes;
+
+const MOST_ROWS: usize = 128 << 10;
+/// Over all streams, so that a query with many grouping sets is still planned at once.
+const MOST_RECORDS: usize = 1 << 20;
+/// Over all keys and arguments, so that a query with many of them is planned within the planner's memory limit.
+const MAX_VALUES: usize = 4 << 20;
+/// Fewer sightings than this may be chance.
+const HOT_SIGHTINGS: usize = 8;
+/// What all of a plan's dictionaries may take on a worker. A column that gets none only costs time.
+const MAX_DICTIONARY_BYTES: usize = 2 << 20;
+/// The common words of all keys together. Doubling those of a skewed key saves a bit or two of each row, but the
+/// leader must send them to every worker before its first task, so a large cluster gets fewer.
+const MAX_COMMON_WORDS: usize = 24 << 10;
+const MAX_COMMON_WORDS_SENT: usize = 8 << 20;
+const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
+/// More would not stay in the processor's cache.
+const MAX_COMMON_WORDS_PER_KEY: usize = 8 << 10;
+const MANY_KEYS: usize = 1024;
+/// What is taken to pass a filter that none of the sample passed.
+const GUESSED_SHARE: f64 = 0.1;
+/// A sample cannot tell unique values from those that repeat far apart, as in input that is in time order. A
+/// query counts distinct values because they do repeat, so each is then assumed to be in this many rows.
+const ASSUMED_ROWS_PER_VALUE: f64 = 4.0;
+/// A sample of more than this share of the rows would have seen the repeats.
+const MAX_SHARE_THAT_MISSES_REPEATS: f64 = 0.1;
+
+pub struct Sample {
+    pub sampled_rows: usize,
+    pub input_rows: f64,
+    /// The size of the input, and of the columns that the query reads.
+    pub input_bytes: ByteCount,
+    pub column_bytes: f64,
+    /// A row group is never divided, so splits that are smaller than this would often be empty.
+    pub min_split_size: ByteCount,
+    /// Of the input's rows, those that pass the filter.
+    pub rows: f64,
+    /// Whether the filter let none of the sample through, as one day of many does. It may still let much
+    /// of the input through, so the rows that it refused stand in for those.
+    pub is_guess: bool,
+    /// For each grouping set.
+    pub groups: Vec<Spread>,
+    pub columns: Vec<DistinctColumn>,
+    pub sort_keys: SortKeys,
+    /// With their rows in the whole input.
+    pub hottest: Hottest,
+    /// The most that the strings of one input row, or of one group's keys and aggregates, could take.
+    pub longest_row_bytes: usize,
+}
+
+pub struct DistinctColumn {
+    /// As rows without measures.
+    pub values: Spread,
+    pub bare: RowEncoding,
+    pub with_measures: RowEncoding,
+    /// For each grouping set.
+    pub pairs: Vec<Spread>,
+    /// The hashes of the values that are too common to route by, and their share of the rows.
+    pub hot: Vec<u64>,
+    pub hot_share: f64,
+}
+
+/// How varied the keys of one stream are, and how large its records.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spread {
+    records: f64,
+    cardinality: Cardinality,
+    /// One record, packed, as an input row gives it.
+    pub packed_bytes: f64,
+    /// One record, as a group in a table.
+    pub table_bytes: f64,
+}
+
+impl Spread {
+    /// How many different keys this many records have.
+    pub fn distinct_in(&self, records: f64) -> f64 {
+        self.cardinality.keys_in(records)
+    }
+
+    /// How many records are left of this many, after a combiner with `memory`.
+    pub fn combined(&self, records: f64, memory: f64) -> f64 {
+        let room = memory / self.table_bytes.max(1.0);
+        if self.distinct_in(records) <= room {
+            return self.distinct_in(records);
+        }
+        let mut per_fill = room.max(1.0);
+        while per_fill < records && self.distinct_in(per_fill) < room {
+            per_fill *= 1.25;
+        }
+        records * self.distinct_in(per_fill) / per_fill
+    }
+}
+
+/// The sorted hashes of a stream's keys, and their spread.
+fn survey(
+    grouping: &Grouping,
+    seed: u64,
+    stream: Stream,
+    batches: impl Iterator<Item = Batch>,
+) -> (Vec<u64>, Spread) {
+    // A sighting is a hash with the number of its batch in the low bits, so that one sort orders both.
+    const BATCH_MASK: u64 = 0xffff;
+    let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
+    let mut seen = HashSet::new();
+    for (number, batch) in (0..).zip(batches) {
+        let keys = grouping.routing_lanes(grouping.id(stream), &batch);
+        hash_lanes(keys, batch.rows, seed, &mut hashes);
+        // Many keys in the same order again are a copy of a file, which would make them all look common.
+        if !seen.insert(hashes.clone()) && hashes.iter().collect::<HashSet<_>>().len() > MANY_KEYS {
+            continue;
+        }
+        all.extend(hashes.iter().map(|&hash| Program::hot_mark(hash) | number & BATCH_MASK));
+        packed += packed_bytes(&batch);
+        table += batch.group_bytes() * batch.rows;
+    }
+    all.sort_unstable();
+    let mut spectrum = Spectrum::default();
+    for sightings in all.chunk_by(|a, b| a ^ b <= BATCH_MASK) {
+        spectrum.add_key(sightings.len(), sightings[sightings.len() - 1] - sightings[0] <= 1);
+    }
+    let records = all.len() as f64;
+    let spread = Spread {
+        records,
+        cardinality: spectrum.cardinality(),
+        packed_bytes: packed as f64 / records.max(1.0),
+        table_bytes: table as f64 / records.max(1.0),
+    };
+    (all.into_iter().map(Program::hot_mark).collect(), spread)
+}
+
+/// The key, in words, of the first of these partials whose hash has this mark.
+fn key_with_mark(
+    grouping: &Grouping,
+    seed: u64,
+    set: usize,
+    mut batches: impl Iterator<Item = Batch>,
+    mark: u64,
+) -> String {
+    let (stream, mut hashes) = (grouping.id(Stream::Partials { set }), Vec::new());
+    let found = batches.find_map(|batch| {
+        hash_lanes(grouping.routing_lanes(stream, &batch), batch.rows, seed, &mut hashes);
+        let row = hashes.iter().position(|&hash| Program::hot_mark(hash) == mark)?;
+        Some(grouping.key_in_words(set, &batch, row))
+    });
+    found.unwrap_or_default()
+}
+
+impl Sample {
+    /// Also gives the program its dictionaries.
+    pub fn take(
+        program: &mut Program,
+        source: &Source,
+        open: &dyn Open,
+        workers: u32,
+    ) -> Result<Self, Failure> {
+        let computed = program.query.keys().len() + program.query.arguments().len();
+        let wanted = (MOST_RECORDS / program.grouping().streams()).min(MAX_VALUES / computed.max(1));
+        let wanted = wanted.clamp(1024, MOST_ROWS);
+        let sample = tidewater_datasource::sample(source, &program.query.columns(), wanted, open)?;
+        program.input_dictionaries = sample.dictionary_bytes;
+        let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
+        // A value that the query cannot take is for the job to report.
+        let evaluate = |evaluator: RowEvaluator| -> Vec<Rows> {
+            let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
+            evaluated.filter(|rows| rows.count > 0).collect()
+        };
+        let mut evaluated = evaluate(RowEvaluator::new(&program.query)?);
+        let kept: usize = evaluated.iter().map(|rows| rows.count).sum();
+        let is_guess = kept == 0 && sample.estimated_rows > sampled_rows as u64;
+        if is_guess {
+            evaluated = evaluate(RowEvaluator::unfiltered(&program.query)?);
+        }
+        learn_dictionaries(program, &evaluated, workers);
+
+        let grouping = program.grouping();
+        let seed = program.hot_seed();
+        let mut encoder = Encoder::new(&grouping, usize::MAX);
+        let encode = |rows: &Rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
+        let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
+        let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
+        let groups = |set| {
+            let partials = || encoded.iter().map(|rows| rows.partials(set));
+            let (hashes, spread) = survey(&grouping, seed, Stream::Partials { set }, partials());
+            // In a sample that is the whole input, nothing is chance.
+            let least = if scale > 1.0 { HOT_SIGHTINGS } else { 1 };
+            for sightings in hashes.chunk_by(u64::eq).filter(|it| it.len() >= least && grouping.has_key(set))
+            {
+                let rows = (sightings.len() as f64 * scale) as u64;
+                hottest.offer(rows, || key_with_mark(&grouping, seed, set, partials(), sightings[0]));
+            }
+            spread
+        };
+        let groups = (0..grouping.sets()).map(groups).collect();
+        let column = |column| DistinctColumn::survey(&grouping, column, &encoded, program);
+        Ok(Self {
+            sampled_rows,
+            input_rows: sample.estimated_rows as f64,
+            input_bytes: source.files.iter().map(|file| file.size).sum(),
+            column_bytes: sample.column_bytes.0 as f64,
+            // A little less than a row group, so that no split gets two where one would do.
+            min_split_size: ByteCount(sample.row_group_bytes.0 / 4 * 3),
+            is_guess,
+            longest_row_bytes: longest_row_bytes(&program.query, &sample.batches, &evaluated),
+            rows: sample.estimated_rows as f64
+                * if kept == 0 { GUESSED_SHARE } else { kept as f64 / sampled_rows as f64 },
+            groups,
+            sort_keys: SortKeys::of(&program.query, &grouping, &encoded),
+            hottest: if is_guess { Hottest::default() } else { hottest },
+            columns: (0..grouping.distinct_columns()).map(column).collect(),
+        })
+    }
+
+    /// What the sample would say if it had been drawn from an input of this size.
+    pub fn scaled_to(self, input_bytes: ByteCount) -> Self {
+        let factor = input_bytes.0 as f64 / self.input_bytes.0.max(1) as f64;
+        Self {
+            input_bytes,
+            input_rows: self.input_rows * factor,
+            rows: self.rows * factor,
+            column_bytes: self.column_bytes * factor,
+            ..self
+        }
+    }
+
+    pub fn result_bytes(&self) -> f64 {
+        self.groups.iter().map(|groups| groups.distinct_in(self.rows) * groups.packed_bytes).sum()
+    }
+}
+
+/// The longest strings of different columns may be in different rows, but a group can bring them together.
+fn longest_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -> usize {
+    let fields = query.arguments();
+    let holders = query.aggregates().iter().filter(|aggregate| aggregate.holds_values(&fields));
+    let held = Vec::from_iter(holders.flat_map(|aggregate| &aggregate.arguments));
+    let of_group = |rows: &Rows| {
+        let arguments = held.iter().map(|&&at| &rows.arguments[at]);
+        rows.keys.iter().chain(arguments).map(|array| longest_value(array)).sum::<usize>()
+    };
+    let of_input =
+        |batch: &RecordBatch| batch.columns().iter().map(|array| longest_value(array)).sum::<usize>();
+    evaluated.iter().map(of_group).chain(input.iter().map(of_input)).max().unwrap_or(0)
+}
+
+fn learn_dictionaries(program: &mut Program, sample: &[Rows], workers: u32) {
+    let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
+    for (at, field) in program.query.keys().iter().enumerate() {
+        let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
+        program.key_dictionaries[at] = Dictionary::learn(field, &arrays);
+        if program.compresses && program.query.aggregates().iter().any(|aggregate| aggregate.distinct) {
+            program.key_dictionaries[at].learn_words(field, &arrays, MAX_COMMON_WORDS_PER_KEY);
+        }
+    }
+    let sharing = program.key_dictionaries.iter().filter(|dictionary| dictionary.has_words()).count();
+    let max_words = (all_keys / sharing.max(1)).max(MIN_COMMON_WORDS_PER_KEY);
+    program.key_dictionaries.iter_mut().for_each(|dictionary| dictionary.limit_words(max_words));
+    let fields = program.query.arguments();
+    let coded = program.query.aggregates().iter().flat_map(|aggregate| aggregate.coded_arguments(&fields));
+    for at in coded.collect::<HashSet<_>>() {
+        let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
+        program.argument_dictionaries[at] = Dictionary::learn(&fields[at], &arrays);
+    }
+    let lane_bytes = key_lane_bytes(program.grouping().streams());
+    let mut free = MAX_DICTIONARY_BYTES;
+    for dictionary in program.key_dictionaries.iter_mut().chain(&mut program.argument_dictionaries) {
+        match free.checked_sub(dictionary.memory() + dictionary.extra_lanes() * lane_bytes) {
+            Some(rest) => free = rest,
+            None => *dictionary = Dictionary::default(),
+        }
+    }
+}
+
+impl DistinctColumn {
+    fn survey(grouping: &Grouping, column: usize, sample: &[Encoded], program: &Program) -> Self {
+        let seed = program.hot_seed();
+        let rows = || sample.iter().map(move |rows| rows.rows(column, false));
+        let (hashes, values) = survey(grouping, seed, Stream::Rows { column }, rows());
+        let pairs = |set| {
+            survey(
+                grouping,
+                seed,
+                Stream::Pairs { column, set },
+                rows().map(|rows| grouping.pairs_of(column, set, &rows)),
+            )
+            .1
+        };
+        let least = HOT_SIGHTINGS.max((program.hot_share * values.records) as usize);
+        let hot = || hashes.chunk_by(u64::eq).filter(|sightings| sightings.len() >= least);
+        Self {
+            values,
+            bare: RowEncoding::learn(program, grouping, column, sample, false),
+            with_measures: RowEncoding::learn(program, grouping, column, sample, true),
+            pairs: (0..grouping.sets()).map(pairs).collect(),
+            hot: hot().map(|sightings| sightings[0]).collect(),
+            hot_share: hot().map(<[u64]>::len).sum::<usize>() as f64 / values.records.max(1.0),
+        }
+    }
+
+    /// Whether the sample cannot show how often a value repeats in this many rows.
+    pub fn hides_repeats(&self, rows: f64) -> bool {
+        self.values.cardinality.has_no_repeats() && self.values.records < rows * MAX_SHARE_THAT_MISSES_REPEATS
+    }
+
+    /// How many different pairs of a group and a value one grouping set has in this many rows.
+    pub fn distinct_pairs(&self, set: usize, rows: f64) -> f64 {
+        if self.hides_repeats(rows) {
+            rows / ASSUMED_ROWS_PER_VALUE
+        } else {
+            self.pairs[set].distinct_in(rows)
+        }
+    }
+}

@@ -1,0 +1,526 @@
+//! The shape of each exchange: its topology, ranges and fan-in, chosen by a model of what each costs.
+//!
+//! | Topology          | Network hops | Requests for each pair of workers | Best when                          |
+//! |-------------------|--------------|-----------------------------------|------------------------------------|
+//! | direct            | one          | one for each range and bucket     | a reducer's buckets fit its memory |
+//! | reduce-side merge | one          | one to six                        | workers are many, or small         |
+//! | grid or tree      | two or more  | none, for most pairs              | there is little data for each pair |
+//!
+//! A reduce-side merge costs one more pass over the local disk, which a direct exchange needs as well when
+//! its buckets are too large. Another hop sends every byte again, but what can be combined shrinks on the way.
+
+use std::fmt;
+
+use tidewater_types::{ByteCount, Exchange, Level, RunBudget};
+
+use crate::cost::{Cluster, Estimate, Load};
+use crate::strategy::Flow;
+use crate::{ExchangeProgram, Overrides, Purpose};
+
+pub const MOST_LEVELS: u32 = 16;
+/// The planner itself considers no more than this.
+const PLANNED_LEVELS: u32 = 3;
+/// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.
+const MEMORY_PER_PEER: u64 = 48 << 10;
+
+/// Work is cut much finer than a piece for each slot, so that fast workers can take more, and so that
+/// what a dead one did is redone by many.
+const SPLITS_PER_SLOT: u64 = 24;
+const RANGES_PER_SLOT: f64 = 20.0;
+/// Each range of the result is a file to fsync and to name in the log, so a large cluster has few a slot.
+const RESULT_RANGES_PER_SLOT: f64 = 3.0;
+const FEW_RESULT_RANGES: f64 = 128.0;
+/// Less than this is not worth a task.
+const SMALLEST_TASK_BYTES: u64 = 8 << 20;
+/// Unless it is so well compressed that it holds this many rows.
+const ROWS_WORTH_A_TASK: f64 = 1e6;
+/// A request costs about as much as fetching and reducing this many bytes.
+const BYTES_WORTH_A_REQUEST: f64 = (150 << 10) as f64;
+/// A merge task of a grid reads about this much.
+const MERGE_BYTES: f64 = (80 << 20) as f64;
+/// A disk that reads less than this at a time is slower than one more pass over the data.
+const MIN_READ_BYTES: f64 = (16 << 10) as f64;
+/// Where a worker merges its spills, reads are large anyway. But a block of less than this is slow to make and to open.
+const MIN_BLOCK_BYTES: f64 = (1 << 10) as f64;
+/// Buckets differ in size, and estimates are off, so one is meant to fill this share of its room.
+const FILL: f64 = 0.85;
+/// One more pass can sort a bucket that is this many times too large.
+const FILLS_PER_PASS: f64 = 16.0;
+
+/// A reduce-side merge fetches from each source in waves. More waves start the network sooner, as long as
+/// each transfer is at least this large before compression.
+const MIN_WAVE_TRANSFER_BYTES: f64 = (700 << 10) as f64;
+const MAX_WAVES: f64 = 6.0;
+/// Its tasks fill their buffers about this many times. Short tasks are redone quickly, and in parallel.
+const BUFFERS_PER_MERGE: f64 = 1.7;
+const MIN_SOURCES_PER_MERGE: u32 = 4;
+/// Rows of this many bytes have their distinct values counted together, in the processor's cache.
+const SUB_BUCKET_BYTES: f64 = (192 << 10) as f64;
+const SUB_BUCKET_ROWS: f64 = 8192.0;
+/// A sub-bucket's share of a merge's buffer. With less, blocks would be mostly headers.
+const MIN_SUB_BUCKET_BLOCK_BYTES: f64 = (3 << 10) as f64;
+
+/// For the leader to name one source to one task. It does this alone.
+const LISTING_S: f64 = 100e-9;
+/// To start a stage's tasks and to hear of the last.
+const STAGE_S: f64 = 0.1;
+/// Slots fall idle one by one at the end of a stage, which so ends this many tasks later than an even split would.
+const TAIL_TASKS: f64 = 0.7;
+/// In a reduce-side merge an owner keeps its part, which only roughly fits its speed, so its stages take
+/// this much longer.
+const FIXED_SHARE_SLOWDOWN: f64 = 1.15;
+
+/// Stages that run at the same time: a map or a reduce, and the merges that read its runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Phase {
+    pub load: Load,
+    /// Of the map or the reduce.
+    pub tasks: u32,
+}
+
+impl Phase {
+    fn seconds(self, cluster: Cluster) -> f64 {
+        let tasks = f64::from(self.tasks);
+        let waves = tasks / f64::from(cluster.slots);
+        let tail = if waves > 1.0 { TAIL_TASKS / waves } else { 0.0 };
+        STAGE_S + cluster.seconds(self.load, tasks) * (1.0 + tail)
+    }
+}
+
+impl Cluster {
+    pub fn split_size(self, input: ByteCount, rows: f64, task_memory: ByteCount) -> ByteCount {
+        const MOST_SPLITS_PER_SLOT: u64 = 400;
+        let per_slot = input.0 / u64::from(self.slots);
+        // Short tasks let small jobs in between them.
+        let largest = task_memory.0.max(128 << 20).max(per_slot / MOST_SPLITS_PER_SLOT);
+        let smallest = SMALLEST_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * ROWS_WORTH_A_TASK) as u64);
+        ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(Overrides::SMALLEST_SPLIT.0), largest))
+    }
+
+    /// The least fan-in with which this many levels reach every worker.
+    fn least_fan_in(self, levels: u32) -> u32 {
+        (2..)
+            .find(|fan_in: &u32| fan_in.saturating_pow(levels) >= self.workers)
+            .expect("one that is large enough")
+    }
+
+    /// A fan-in a little over the least, that leaves few workers over for a ragged last row.
+    fn fan_in_for(self, levels: u32) -> u32 {
+        let least = self.least_fan_in(levels);
+        (least..=least + least / 4).min_by_key(|fan_in| self.workers % fan_in).expect("at least one")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topology {
+    Direct,
+    ReduceSideMerge,
+    /// A grid or a tree, with at least two levels.
+    Levels(u32),
+}
+
+impl Topology {
+    fn levels(self) -> u32 {
+        match self {
+            Self::Direct | Self::ReduceSideMerge => 1,
+            Self::Levels(levels) => levels,
+        }
+    }
+}
+
+impl fmt::Display for Topology {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Direct => write!(f, "direct"),
+            Self::ReduceSideMerge => write!(f, "reduce-side merge"),
+            Self::Levels(levels) => write!(f, "{levels} levels"),
+        }
+    }
+}
+
+pub struct Shaped<'a> {
+    pub flow: &'a Flow,
+    pub topology: Topology,
+    pub exchange: Exchange,
+    pub program: ExchangeProgram,
+    /// Whether a bucket is meant to fit its reducer's memory.
+    pub is_one_pass: bool,
+    /// How much of a bucket a source reads from its disk at a time, if the runs do not all fit in memory.
+    pub disk_read_size: Option<ByteCount>,
+    /// What each level reads, the reduce last.
+    pub level_bytes: Vec<f64>,
+    /// What it writes to the disks.
+    pub stored_bytes: f64,
+    /// The phase that writes its runs and merges them, and the phase that reduces them.
+    producer: Phase,
+    reducer: Phase,
+    /// Time that the loads of those phases do not account for.
+    overhead_s: f64,
+    /// The topologies that were compared, each with its modelled time.
+    pub considered: Vec<(Topology, f64)>,
+    /// Whether the user's options ruled some out.
+    pub is_overruled: bool,
+}
+
+impl Shaped<'_> {
+    fn seconds(&self, cluster: Cluster) -> f64 {
+        self.producer.seconds(cluster) + self.reducer.seconds(cluster) + self.overhead_s
+    }
+}
+
+/// Chooses the topology of each exchange in turn.
+pub fn exchanges(flows: &[Flow], cluster: Cluster, map: Phase, overrides: Overrides) -> Vec<Shaped<'_>> {
+    let mut producer = map;
+    let choose = |flow| {
+        let shaped = Planner { flow, cluster, producer }.choose(overrides);
+        producer = shaped.reducer;
+        shaped
+    };
+    flows.iter().map(choose).collect()
+}
+
+/// Each exchange's producer includes the reducer of the exchange before, so only the last reducer is added.
+pub fn estimate(exchanges: &[Shaped], cluster: Cluster, result_bytes: f64) -> Estimate {
+    let last = exchanges.last().expect("a plan has an exchange").reducer;
+    let last = Phase { load: last.load + Load::write_result(result_bytes), ..last };
+    let phases = || exchanges.iter().map(|shaped| shaped.producer).chain([last]);
+    let overhead_s: f64 = exchanges.iter().map(|shaped| shaped.overhead_s).sum();
+    let total = phases().fold(Load::default(), |sum, phase| sum + phase.load);
+    Estimate {
+        seconds: overhead_s + phases().map(|phase| phase.seconds(cluster)).sum::<f64>(),
+        network_bytes: total.network_bytes as u64,
+        spilled_bytes: total.written_bytes as u64,
+    }
+}
+
+/// Plans one exchange, whose input is one run from each task of `producer`.
+#[derive(Clone, Copy)]
+struct Planner<'a> {
+    flow: &'a Flow,
+    cluster: Cluster,
+    producer: Phase,
+}
+
+/// The runs that one level of an exchange reads.
+#[derive(Clone, Copy)]
+struct Runs {
+    count: f64,
+    records: f64,
+    bytes: f64,
+    /// After compression, as they are on the disk and on the network.
+    stored_bytes: f64,
+    /// The buffer of the tasks that wrote them, and so the size of their spills.
+    buffer: f64,
+}
+
+impl Runs {
+    fn spills(self) -> f64 {
+        (self.bytes / self.buffer).max(self.count)
+    }
+}
+
+impl<'a> Planner<'a> {
+    fn choose(self, overrides: Overrides) -> Shaped<'a> {
+        let build = |topology| match topology {
+            Topology::ReduceSideMerge => self.reduce_side_merge(),
+            Topology::Direct => self.levels(topology, self.cluster.workers),
+            _ => {
+                self.levels(topology, overrides.fan_in.unwrap_or(self.cluster.fan_in_for(topology.levels())))
+            }
+        };
+        let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
+        let seconds = |shaped: &Shaped| shaped.seconds(self.cluster);
+        let considered = candidates.iter().map(|shaped| (shaped.topology, seconds(shaped))).collect();
+        let best = candidates.into_iter().min_by(|a, b| seconds(a).total_cmp(&seconds(b)));
+        let is_overruled =
+            overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
+        Shaped { considered, is_overruled, ..best.expect("there is always a candidate") }
+    }
+
+    fn candidates(self, overrides: Overrides) -> Vec<Topology> {
+        let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
+        // Every worker must have enough of its own to be worth a task.
+        let is_large = cluster.workers > 1
+            && self.input().bytes >= (SMALLEST_TASK_BYTES * u64::from(cluster.workers)) as f64;
+        let with_levels = |levels| match (levels, overrides.merge_on_reducers) {
+            (1, Some(true)) => vec![Topology::ReduceSideMerge],
+            (1, None) if is_large => {
+                vec![Topology::Direct, Topology::ReduceSideMerge]
+            }
+            (1, _) => vec![Topology::Direct],
+            _ => vec![Topology::Levels(levels)],
+        };
+        match (overrides.levels, overrides.fan_in) {
+            _ if flow.purpose == Purpose::Order => vec![Topology::Direct],
+            (Some(levels), _) => with_levels(levels),
+            (None, Some(fan_in)) => {
+                let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
+                with_levels(levels.unwrap_or(MOST_LEVELS))
+            }
+            (None, None) if overrides.merge_on_reducers == Some(true) => with_levels(1),
+            (None, None) => {
+                let peers = |levels| u64::from(cluster.least_fan_in(levels).min(pieces));
+                let max_levels = PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1);
+                let fits = |&levels: &u32| {
+                    levels == max_levels || peers(levels) <= cluster.memory.0 / MEMORY_PER_PEER
+                };
+                (1..=max_levels).filter(fits).flat_map(with_levels).collect()
+            }
+        }
+    }
+
+    fn input(self) -> Runs {
+        let flow = self.flow;
+        let count = f64::from(self.producer.tasks);
+        let combiner = flow.producer.combiner as f64;
+        let bytes = flow.bytes(count, combiner);
+        let stored_bytes = bytes * flow.compression_ratio(count);
+        let records = flow.records(count, combiner);
+        Runs { count, records, bytes, stored_bytes, buffer: flow.producer.buffer as f64 }
+    }
+
+    /// The producer's load, with that of combining its records and writing them as `input`.
+    fn produce(self, input: Runs) -> Load {
+        self.producer.load + Load::aggregate(self.flow.combinable_records()) + self.write(input)
+    }
+
+    fn write(self, runs: Runs) -> Load {
+        let spilled = runs.stored_bytes * self.cluster.spilled_share(runs.stored_bytes);
+        Load::encode(runs.records, runs.stored_bytes) + Load::disk_write(spilled)
+    }
+
+    /// The size of a read of one bucket of `runs`, if each run has this many buckets.
+    fn read_size(self, runs: Runs, buckets: f64) -> f64 {
+        let spills_each = runs.spills() / f64::from(self.cluster.workers);
+        let budget = RunBudget::new(self.cluster.run_memory.as_usize());
+        budget.read_size(spills_each, runs.stored_bytes / runs.spills(), buckets)
+    }
+
+    /// The same, unless the runs all stay in memory.
+    fn disk_read_size(self, runs: Runs, buckets: f64) -> Option<ByteCount> {
+        (self.cluster.spilled_share(runs.stored_bytes) > 0.0)
+            .then(|| ByteCount(self.read_size(runs, buckets) as u64))
+    }
+
+    /// Reading and decoding runs, each of which has this many buckets.
+    fn read(self, runs: Runs, buckets: f64) -> Load {
+        let spilled = runs.stored_bytes * self.cluster.spilled_share(runs.stored_bytes);
+        Load::decode(runs.records, runs.stored_bytes)
+            + Load::disk_read(spilled, spilled / self.read_size(runs, buckets).max(1.0))
+    }
+
+    /// The work of reduce tasks on the records that they have read. Buckets that do not fit are spilled again.
+    fn reduce(self, runs: Runs, is_one_pass: bool) -> Load {
+        let bytes = runs.stored_bytes;
+        let second_pass = Load::disk_write(bytes) + Load::disk_read(bytes, 0.0);
+        Load::aggregate(runs.records) + if is_one_pass { Load::default() } else { second_pass }
+    }
+
+    /// A direct exchange, a grid or a tree.
+    fn levels(self, topology: Topology, fan_in: u32) -> Shaped<'a> {
+        let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
+        let levels = topology.levels();
+        let workers = f64::from(cluster.workers);
+        let slots = f64::from(cluster.slots);
+        let mut runs = self.input();
+        let least_bytes = match levels {
+            1 => runs.bytes,
+            _ => flow.bytes(workers / f64::from(fan_in), f64::INFINITY).min(runs.bytes),
+        };
+        let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
+        let wanted_ranges = self.ranges_for(least_bytes, sources);
+
+        let mut merges = Vec::new();
+        let mut level_bytes = Vec::new();
+        let mut stored_bytes = runs.stored_bytes;
+        let mut load = self.produce(runs);
+        let mut parts = 1;
+        let mut row_length = 1.0;
+        for _ in 1..levels {
+            let ways = fan_in.min(wanted_ranges.min(cluster.workers).div_ceil(parts));
+            parts *= ways;
+            row_length = (row_length * f64::from(fan_in)).min(workers);
+            let rows = workers / row_length;
+            let waves = (runs.bytes / (rows * f64::from(parts) * MERGE_BYTES))
+                .clamp(1.0, SPLITS_PER_SLOT as f64 * slots / workers)
+                .round();
+            merges.push(Level {
+                parts,
+                fan_in,
+                batch_pieces: (f64::from(pieces) / (rows * waves)).ceil() as u32,
+            });
+            let tasks = rows * waves * f64::from(parts);
+            level_bytes.push(runs.bytes);
+            load = load
+                + self.read(runs, ways.into())
+                + cluster.fetch(runs.stored_bytes, tasks * f64::from(fan_in));
+            runs = self.merged(runs, rows * waves, parts);
+            load = load + self.write(runs);
+            stored_bytes += runs.stored_bytes;
+        }
+
+        let ranges = wanted_ranges.next_multiple_of(parts);
+        let ways = f64::from(ranges / parts);
+        let (buckets_per_range, is_one_pass) = self.buckets_for(runs, ranges, parts);
+        let buckets = f64::from(buckets_per_range);
+        level_bytes.push(runs.bytes);
+        let listed_sources = f64::from(ranges) * sources;
+        let reduce = self.read(runs, ways * buckets)
+            + cluster.fetch(runs.stored_bytes, listed_sources * buckets)
+            + self.reduce(runs, is_one_pass);
+        let overhead_s = listed_sources * LISTING_S + STAGE_S * merges.len() as f64;
+        let exchange = Exchange {
+            name: flow.purpose.name().into(),
+            ranges,
+            merges,
+            merges_on_reducers: false,
+            is_splittable: flow.purpose != Purpose::Order,
+        };
+        let program = ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets: 1 };
+        let considered = Vec::new();
+        Shaped {
+            flow,
+            topology,
+            exchange,
+            program,
+            is_one_pass,
+            disk_read_size: self.disk_read_size(runs, ways * buckets),
+            level_bytes,
+            stored_bytes,
+            producer: Phase { load, tasks: pieces },
+            reducer: Phase { load: reduce, tasks: ranges },
+            overhead_s,
+            considered,
+            is_overruled: false,
+        }
+    }
+
+    /// Each worker owns one part. The sources are divided into sets, and each merge task fetches one wave
+    /// of one set's runs. Source sets make the tasks small without adding requests.
+    fn reduce_side_merge(self) -> Shaped<'a> {
+        let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
+        let parts = cluster.workers;
+        let workers = f64::from(cluster.workers);
+        let slots = f64::from(cluster.slots);
+        let input = self.input();
+        let waves = (input.bytes / workers / workers / MIN_WAVE_TRANSFER_BYTES).clamp(1.0, MAX_WAVES).floor();
+        let wanted_batches = input.bytes / workers / (flow.merger.buffer as f64 * BUFFERS_PER_MERGE);
+        let batches = wanted_batches.max(slots / workers).max(waves);
+        let source_sets = ((batches / waves).round() as u32).clamp(1, (parts / MIN_SOURCES_PER_MERGE).max(1));
+        // With too few workers for more source sets, more waves keep the tasks small.
+        let batches = f64::from(source_sets) * waves.max((batches / f64::from(source_sets)).round());
+        let fan_in = parts.div_ceil(source_sets);
+        let level = Level { parts, fan_in, batch_pieces: (f64::from(pieces) / batches).ceil() as u32 };
+
+        let merged = self.merged(input, batches, parts);
+        let wanted_ranges = self.ranges_for(merged.bytes, 1.0);
+        // With enough ranges, the leader can size each part by its owner's speed.
+        let finer = parts * Exchange::BUCKETS_PER_UNEQUAL_PART;
+        let ranges = wanted_ranges.next_multiple_of(if wanted_ranges >= finer { finer } else { parts });
+        let (buckets_per_range, is_one_pass) = self.buckets_for(merged, ranges, parts);
+        let sub_buckets =
+            if is_one_pass { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
+
+        // Merged runs are written and read by one worker.
+        let merged = Runs { stored_bytes: merged.bytes, ..merged };
+        let requests = batches * workers * f64::from(fan_in);
+        let load = self.produce(input)
+            + self.read(input, workers)
+            + cluster.fetch(input.stored_bytes, requests)
+            + self.write(merged);
+        let producer = Phase { load, tasks: pieces };
+        let buckets_per_part = f64::from(ranges / parts * buckets_per_range);
+        let load = self.read(merged, buckets_per_part) + self.reduce(merged, is_one_pass);
+        let reducer = Phase { load, tasks: ranges };
+        let even_s = producer.seconds(cluster) + reducer.seconds(cluster);
+        let overhead_s = requests * LISTING_S + STAGE_S + even_s * (FIXED_SHARE_SLOWDOWN - 1.0);
+        Shaped {
+            flow,
+            topology: Topology::ReduceSideMerge,
+            exchange: Exchange {
+                name: flow.purpose.name().into(),
+                ranges,
+                merges: vec![level],
+                merges_on_reducers: true,
+                is_splittable: flow.purpose != Purpose::Order,
+            },
+            program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
+            is_one_pass,
+            disk_read_size: self.disk_read_size(merged, buckets_per_part),
+            level_bytes: vec![input.bytes, merged.bytes],
+            stored_bytes: input.stored_bytes + merged.stored_bytes,
+            producer,
+            reducer,
+            overhead_s,
+            considered: Vec::new(),
+            is_overruled: false,
+        }
+    }
+
+    /// What a merge level makes of `runs`, if it has this many batches and parts.
+    fn merged(self, runs: Runs, batches: f64, parts: u32) -> Runs {
+        let merger = self.flow.merger;
+        let bytes = self.flow.bytes(batches, merger.combiner as f64 * f64::from(parts)).min(runs.bytes);
+        let share = bytes / runs.bytes.max(1.0);
+        Runs {
+            count: batches * f64::from(parts),
+            records: runs.records * share,
+            bytes,
+            stored_bytes: runs.stored_bytes * share,
+            buffer: merger.buffer as f64,
+        }
+    }
+
+    /// The buckets in each range, and whether one fits a reducer's memory. It does not if buckets that small
+    /// would make the reads of `runs` too small.
+    fn buckets_for(self, runs: Runs, ranges: u32, parts: u32) -> (u32, bool) {
+        let fills = self.flow.fills() / FILL / f64::from(ranges);
+        let buckets = f64::from(ranges / parts) * fills.ceil();
+        let packed_read = self.read_size(runs, buckets) * runs.bytes / runs.stored_bytes;
+        let block = runs.bytes / runs.spills() / buckets;
+        let is_one_pass = fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
+        let buckets = if is_one_pass { fills } else { fills / FILLS_PER_PASS };
+        (buckets.ceil().max(1.0) as u32, is_one_pass)
+    }
+
+    /// How finely a merge must sort each of `buckets` for its distinct values to be counted with no more
+    /// sorting. One if there are no such rows, or if the merge's buffer cannot be cut that finely.
+    fn sub_buckets_for(self, buckets: u32, parts: u32) -> u32 {
+        let rows = self
+            .flow
+            .parts
+            .iter()
+            .filter(|part| part.spread.is_none() && self.flow.purpose == Purpose::Distinct);
+        let wanted: f64 = rows
+            .map(|part| part.records * (part.record_bytes / SUB_BUCKET_BYTES).max(1.0 / SUB_BUCKET_ROWS))
+            .sum();
+        let sub_buckets = (wanted / f64::from(buckets)).ceil().max(1.0);
+        let block_bytes = self.flow.merger.buffer as f64 / (sub_buckets * f64::from(buckets / parts));
+        if block_bytes >= MIN_SUB_BUCKET_BLOCK_BYTES { sub_buckets as u32 } else { 1 }
+    }
+
+    fn ranges_for(self, bytes: f64, sources: f64) -> u32 {
+        let Self { flow, cluster, .. } = self;
+        // Small tasks make small runs, whose blocks are small whatever the memory.
+        let smallest = (SMALLEST_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
+        let tasks = (bytes / smallest).ceil().max(1.0);
+        let slots = f64::from(cluster.slots);
+        if tasks <= slots {
+            return (tasks as u32).min(flow.most_ranges);
+        }
+        // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
+        let most = match flow.purpose {
+            Purpose::Group | Purpose::Order => {
+                (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT)
+            }
+            Purpose::Distinct => RANGES_PER_SLOT,
+        };
+        // One more range for each slot costs a request to every source, and shortens the stage's last task.
+        let affordable = (bytes / slots / (sources * BYTES_WORTH_A_REQUEST)).sqrt().max(1.0);
+        let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(most);
+        ((per_slot * slots) as u32).min(flow.most_ranges)
+    }
+}
+
+#[cfg(test)]
+mod tests;

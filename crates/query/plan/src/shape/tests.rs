@@ -1,0 +1,54 @@
+//! The planner's choice for rows like the rollup's, on several kinds of machine.
+
+use tidewater_types::{MemoryPlan, Speeds};
+
+use super::*;
+use crate::Shares;
+use crate::strategy::Part;
+
+/// The first exchange's topology.
+fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: Speeds) -> Topology {
+    let plan = MemoryPlan::divide(memory, cores);
+    let share = |percent| plan.task.as_usize() * percent / 100;
+    let rows = rows_each * f64::from(workers);
+    let flows = [Flow {
+        purpose: Purpose::Distinct,
+        parts: vec![Part { records: rows, record_bytes: 24.0, spread: None, compression_ratio: 0.82 }],
+        most_ranges: u32::MAX,
+        producer: Shares { buffer: share(62), ..Shares::default() },
+        merger: Shares { buffer: share(62), ..Shares::default() },
+        reducer: Shares { rows: share(35), table: share(5), ..Shares::default() },
+    }];
+    let slots = workers * plan.slots;
+    let cluster = Cluster { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
+    let bytes = ByteCount((rows * 28.0) as u64);
+    let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
+    let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };
+    exchanges(&flows, cluster, map, Overrides::default())[0].topology
+}
+
+fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> Speeds {
+    Speeds {
+        link_bytes_per_s: Some(link_mb * 1_000_000),
+        disk_bytes_per_s: Some(disk_mb * 1_000_000),
+        disk_operations_per_s: Some(reads),
+    }
+}
+
+#[test]
+fn a_disk_with_few_operations_is_spared_the_small_reads_of_a_direct_exchange() {
+    let with_reads = |reads| choice(16, 1, ByteCount::mib(64), 48e6, speeds(215, 2000, reads));
+    assert_eq!(with_reads(50_000), Topology::Direct);
+    assert_ne!(with_reads(1000), Topology::Direct);
+}
+
+/// These are the choices that were fastest on four-core VMs, with four workers sharing each one's link.
+#[test]
+fn large_clusters_merge_on_the_reducers() {
+    for link_mb in [70, 110, 215] {
+        let with_workers =
+            |workers| choice(workers, 1, ByteCount::mib(64), 48e6, speeds(link_mb, 2000, 100_000));
+        assert_eq!(with_workers(52), Topology::Direct, "{link_mb} MB/s");
+        assert_eq!(with_workers(399), Topology::ReduceSideMerge, "{link_mb} MB/s");
+    }
+}

@@ -1,0 +1,66 @@
+//! Whether a query is one that the planner could have made.
+//!
+//! A query reaches a worker from a client, and all that runs it takes its positions and its types on
+//! trust. What an expression gives is checked as it is compiled.
+
+use arrow::datatypes::DataType;
+use tidewater_types::{Failure, require};
+
+use crate::Query;
+use crate::plan::{MOST_SETS, types};
+use crate::query::{Column, Expression};
+use crate::scalar::Scalar;
+
+impl Query {
+    pub fn check(&self) -> Result<(), Failure> {
+        let is_held = |value: &Expression| {
+            types::logical(&value.column.data_type.0).as_ref() == Some(&value.column.data_type.0)
+        };
+        let of_rows = || self.keys.iter().chain(&self.arguments);
+        let of_groups = || self.select.iter().chain(self.order.iter().map(|key| &key.expression));
+        require(of_rows().chain(of_groups()).all(is_held), "a value has a type that is not held")?;
+        let is_condition = |condition: &Expression| condition.column.data_type.0 == DataType::Boolean;
+        require(
+            self.filter.iter().chain(&self.having).all(is_condition),
+            "a condition is not true or false",
+        )?;
+        let fit = of_rows().chain(&self.filter).all(|it| it.fits(&self.columns))
+            && of_groups().chain(&self.having).all(|it| it.fits(&self.group_columns));
+        require(fit && !self.select.is_empty(), "an expression does not fit its columns")?;
+
+        let are_keys = |keys: &Vec<usize>| keys.iter().all(|&key| key < self.keys.len());
+        let is_set = |set: &Vec<usize>| are_keys(set) && set.is_sorted_by(|a, b| a < b);
+        let are_sets = (1..=MOST_SETS).contains(&self.sets.len()) && self.sets.iter().all(is_set);
+        require(are_sets && self.groupings.iter().all(are_keys), "its grouping sets are not of its keys")?;
+
+        let keys = self.keys.iter().map(|key| Some(key.column.data_type.0.clone()));
+        let arguments = self.arguments();
+        let made = keys
+            .chain(self.aggregates.iter().map(|aggregate| aggregate.checked_result_type(&arguments)))
+            .chain(self.groupings.iter().map(|_| Some(DataType::Int64)));
+        let declared = self.group_columns.iter().map(|column| Some(column.data_type.0.clone()));
+        require(made.eq(declared), "its groups' columns are not its keys and aggregates")?;
+        require(self.limit.unwrap_or(0).max(self.offset) <= i64::MAX as u64, "its limit is too large")
+    }
+}
+
+impl Expression {
+    fn fits(&self, input: &[Column]) -> bool {
+        match self.scalar {
+            Scalar::Column(at) => {
+                input.get(at).is_some_and(|column| column.data_type == self.column.data_type)
+            }
+            _ => self.scalar.reads_within(input.len()),
+        }
+    }
+}
+
+impl Scalar {
+    fn reads_within(&self, columns: usize) -> bool {
+        match self {
+            Self::Column(at) => *at < columns,
+            Self::Literal(_) => true,
+            Self::Apply(_, operands) => operands.iter().all(|operand| operand.reads_within(columns)),
+        }
+    }
+}

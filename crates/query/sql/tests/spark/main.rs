@@ -1,0 +1,176 @@
+//! Random expressions over random rows, against Spark 4.1 in ANSI mode: the same values, and the same failures.
+//!
+//! `TIDEWATER_CASES=50` runs more seeds, each of several hundred expressions, and `TIDEWATER_SEED=n` starts at
+//! another. `TIDEWATER_SPARK_ANSWERS=DIR` keeps Spark's answers there, and uses them again if they exist.
+
+use std::env;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{cast, concat, take_record_batch};
+use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit};
+use arrow::ipc::reader::FileReader;
+use arrow::util::display::array_value_to_string;
+use tidewater_sql::{GroupEvaluator, Query, RowEvaluator};
+use tidewater_types::Failure;
+
+/// Libraries of mathematical functions differ in the last bit or two.
+const FLOAT_TOLERANCE: f64 = 1e-14;
+
+/// Parts of the messages for what Spark answers, and docs/sql.md lists as refused.
+const LISTED_REFUSALS: [&str; 8] = [
+    "abs cannot take the arguments",
+    "Unsupported CAST from Duration",
+    "Unsupported CAST from Interval",
+    "a duration has no standard text",
+    "cannot be cast to a number",
+    "signum cannot take the arguments",
+    "to_date takes no number",
+    "Unsupported CAST from Boolean to",
+];
+
+#[test]
+fn expressions_give_what_spark_gives() {
+    let chosen = |name, otherwise: u64| env::var(name).map_or(otherwise, |it| it.parse().unwrap());
+    let first_seed = chosen("TIDEWATER_SEED", 0);
+    let seeds = first_seed..first_seed + chosen("TIDEWATER_CASES", 4);
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = env::var_os("TIDEWATER_SPARK_ANSWERS").map_or(scratch.path().into(), PathBuf::from);
+    if !folder.join(format!("{}.answers", seeds.end - 1)).exists() {
+        ask_spark(&folder, first_seed, seeds.end - first_seed);
+    }
+    let mut complaints = Vec::new();
+    let mut expressions = 0;
+    for seed in seeds {
+        let table = read(&folder.join(format!("{seed}.table")));
+        let answers = read(&folder.join(format!("{seed}.answers")));
+        expressions += answers.num_columns();
+        for (field, expected) in answers.schema().fields().iter().zip(answers.columns()) {
+            if let Err(complaint) = check(&table, field, expected) {
+                complaints.push(format!("seed {seed}: {}: {complaint}", field.name()));
+            }
+        }
+    }
+    println!("{}\n{expressions} expressions", complaints.join("\n"));
+    assert!(complaints.is_empty(), "{} expressions differ from Spark: see above", complaints.len());
+}
+
+fn ask_spark(folder: &Path, first_seed: u64, seeds: u64) {
+    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let python = package.join("../../../target/spark-4.1-venv/bin/python");
+    assert!(python.exists(), "this test needs Spark 4.1: run `cargo xtask setup`");
+    let status = Command::new(&python)
+        .env("PYSPARK_PYTHON", &python)
+        .env_remove("SPARK_HOME")
+        .arg("-B")
+        .args([&package.join("tests/spark/ask_spark.py"), folder])
+        .args([first_seed.to_string(), seeds.to_string()])
+        .status();
+    assert!(status.unwrap().success());
+}
+
+fn read(path: &Path) -> RecordBatch {
+    FileReader::try_new(File::open(path).unwrap(), None).unwrap().next().unwrap().unwrap()
+}
+
+/// Checks each row by itself, and then all the rows that have a value together.
+fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), String> {
+    let query =
+        match tidewater_sql::plan(&format!("SELECT DISTINCT {} FROM t", field.name()), &table.schema()) {
+            Ok(statement) => statement.query,
+            Err(refusal) if LISTED_REFUSALS.iter().any(|words| refusal.message.contains(words)) => {
+                return Ok(());
+            }
+            Err(refusal) => return Err(format!("refused: {}", refusal.message)),
+        };
+    let columns = query.columns();
+    let positions = columns.fields().iter().map(|field| table.schema().index_of(field.name()).unwrap());
+    let input = table.project(&positions.collect::<Vec<_>>()).unwrap();
+    let complaint = |row: usize, ours: String, spark: String| {
+        let values = input.columns().iter().map(|column| format!("{:?}", text(column, row)));
+        format!("for [{}], Tidewater gives {ours}, and Spark {spark}", values.collect::<Vec<_>>().join(", "))
+    };
+    let demands = field.metadata()["demands"].as_bytes();
+    let compare = |found: &ArrayRef, at: usize, row: usize| {
+        let tolerance = (demands[row] == b'a').then_some(FLOAT_TOLERANCE);
+        match is_same(&found.slice(at, 1), &expected.slice(row, 1), tolerance) {
+            true => Ok(()),
+            false => Err(complaint(row, describe(found, at), describe(expected, row))),
+        }
+    };
+    let mut with_values = Vec::new();
+    for (row, demand) in demands.iter().enumerate() {
+        match (demand, evaluate(&query, &input, &[row as u32])) {
+            (b'-', _) | (b'f' | b'n', Err(_)) => {}
+            (b'f', Ok(found)) if is_beyond(&found, expected.data_type()) => {}
+            (b'f', Ok(found)) => return Err(complaint(row, describe(&found, 0), "fails".into())),
+            (_, Err(failure)) => {
+                return Err(complaint(row, format!("'{}'", failure.message), describe(expected, row)));
+            }
+            (_, Ok(found)) => {
+                compare(&found, 0, row)?;
+                with_values.extend((*demand != b'n').then_some(row as u32));
+            }
+        }
+    }
+    let found =
+        evaluate(&query, &input, &with_values).map_err(|failure| format!("together: {}", failure.message))?;
+    with_values.iter().enumerate().try_for_each(|(at, &row)| compare(&found, at, row as usize))
+}
+
+/// Takes each row for a group.
+fn evaluate(query: &Query, input: &RecordBatch, rows: &[u32]) -> Result<ArrayRef, Failure> {
+    let batch = match input.num_columns() {
+        0 => input.slice(0, rows.len()),
+        _ => take_record_batch(input, &UInt32Array::from(rows.to_vec())).unwrap(),
+    };
+    let rows = RowEvaluator::new(query)?.evaluate(&batch)?;
+    let groups = GroupEvaluator::new(query)?;
+    let slices = groups.slices(0, rows.count, rows.keys, Vec::new()).collect::<Result<Vec<_>, _>>()?;
+    Ok(concat(&slices.iter().map(|slice| &**slice.rows.column(0)).collect::<Vec<_>>()).unwrap())
+}
+
+/// Whether Spark overflowed where Tidewater holds the value in a wider type.
+fn is_beyond(found: &ArrayRef, spark_type: &DataType) -> bool {
+    let is_exact = |it: &DataType| it.is_integer() || it.is_decimal();
+    is_exact(found.data_type()) && found.is_valid(0) && cast(found, spark_type).is_ok_and(|it| it.is_null(0))
+}
+
+/// Integers and decimals may differ in precision, but not in scale. Times may differ in unit and zone.
+fn is_same(ours: &ArrayRef, spark: &ArrayRef, tolerance: Option<f64>) -> bool {
+    use DataType::*;
+    if ours.is_null(0) || spark.is_null(0) {
+        return ours.is_null(0) && spark.is_null(0);
+    }
+    let ticks = |times: &ArrayRef, unit: DataType| cast(&cast(times, &unit).unwrap(), &Int64).unwrap();
+    let is_exact = |it: &DataType| it.is_integer() || it.is_decimal();
+    match (ours.data_type(), spark.data_type(), tolerance) {
+        (Float64, Float64, Some(tolerance)) if text(ours, 0) != text(spark, 0) => {
+            let [ours, spark] = [ours, spark].map(|it| it.as_primitive::<Float64Type>().value(0));
+            (ours - spark).abs() <= tolerance * spark.abs()
+        }
+        (Timestamp(_, zone), Timestamp(..), _) => {
+            *ticks(ours, Timestamp(TimeUnit::Microsecond, zone.clone())) == *cast(spark, &Int64).unwrap()
+        }
+        (Duration(_), Duration(_), _) => {
+            *ticks(ours, spark.data_type().clone()) == *cast(spark, &Int64).unwrap()
+        }
+        (left, right, _) => {
+            (left == right || is_exact(left) && is_exact(right)) && text(ours, 0) == text(spark, 0)
+        }
+    }
+}
+
+fn text(values: &ArrayRef, row: usize) -> String {
+    match values.is_null(row) {
+        true => "NULL".into(),
+        false => array_value_to_string(values, row)
+            .unwrap_or_else(|_| format!("{:?}", values.slice(row, 1).to_data().buffers())),
+    }
+}
+
+fn describe(values: &ArrayRef, row: usize) -> String {
+    format!("{:?} ({})", text(values, row), values.data_type())
+}

@@ -1,0 +1,144 @@
+//! Making the files that go in, and taking the fingerprint of those that come out.
+
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tidewater_datagen::{Digest, Night, ROLLUP};
+
+use super::INPUT_TABLE;
+use crate::history::{Content, Millis, Run, Stamp};
+
+/// A table of numbers has several files, so that a reader could get a mixture.
+const NUMBER_FILES: i64 = 4;
+const NUMBERS_PER_FILE: i64 = 20_000;
+
+/// Has the same answer as [`ROLLUP`]. The weights' sums are exact as doubles, and the charges' are within far
+/// less than half a cent.
+const ROLLUP_OF_STRINGS_AND_DOUBLES: &str = "
+    SELECT route_id, depot, CAST(substr(customer, 10) AS BIGINT) AS customer_id,
+           GROUPING(route_id, depot, customer) AS level,
+           count(*) AS scans,
+           CAST(sum(weight) * 1024 AS BIGINT) AS weight_g,
+           CAST(round(sum(price), 2) AS DECIMAL(18, 2)) AS charge,
+           min(scanned_at) AS first_scan,
+           max(scanned_at) AS last_scan,
+           count(DISTINCT shipment) AS shipments
+    FROM (SELECT route_id, depot, scanned_at,
+                 'customer-' || CAST(customer_id AS VARCHAR) AS customer,
+                 'SHP-' || CAST(shipment_id AS VARCHAR) AS shipment,
+                 CAST(weight_g AS DOUBLE) / 1024 AS weight,
+                 CAST(charge AS DOUBLE) AS price
+          FROM scans)
+    GROUP BY GROUPING SETS ((route_id), (depot), (customer))";
+
+/// Gives the number of a request's sending that was under way at a time.
+pub type SendingAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
+
+/// A request id is refused with different SQL, so the text cannot say which sending this is. The
+/// rows carry the time at which the job was planned instead, which falls within exactly one sending.
+pub fn stamped_rollup(run: &Run) -> String {
+    let request = run.stamp.request;
+    let rollup = if run.has_strings_and_doubles { ROLLUP_OF_STRINGS_AND_DOUBLES } else { ROLLUP };
+    rollup
+        .replacen("SELECT", &format!("SELECT {request} AS request, now() AS planned,"), 1)
+        .replace("FROM scans", &format!("FROM {INPUT_TABLE}"))
+}
+
+/// Gives the fingerprint of the night's rollup.
+pub fn write_night(night: &Night, folder: &Path) -> io::Result<String> {
+    fs::create_dir_all(folder)?;
+    for file in 0..night.files() {
+        let written = night.write_file(file, File::create(folder.join(format!("{file}.parquet")))?)?;
+        // A job pins each file's time, so copies made on different machines must agree on it.
+        written.set_modified(UNIX_EPOCH)?;
+    }
+    Ok(night.reference().to_string())
+}
+
+/// Writes a small table, and gives its fingerprint.
+pub fn write_numbers(stamp: Stamp, folder: &Path) -> io::Result<String> {
+    let constant = |value: u32| Arc::new(Int64Array::from_value(value.into(), NUMBERS_PER_FILE as usize));
+    let mut digest = Digest::default();
+    for file in 0..NUMBER_FILES {
+        let numbers = Int64Array::from_iter_values(file * NUMBERS_PER_FILE..(file + 1) * NUMBERS_PER_FILE);
+        digest = digest + digest_of_numbers(&numbers);
+        let columns: [(_, ArrayRef); 3] = [
+            ("request", constant(stamp.request)),
+            ("sending", constant(stamp.sending)),
+            ("number", Arc::new(numbers)),
+        ];
+        let batch = RecordBatch::try_from_iter(columns).map_err(io::Error::other)?;
+        let out = File::create(folder.join(format!("{file}.parquet")))?;
+        let mut writer = ArrowWriter::try_new(out, batch.schema(), None)?;
+        writer.write(&batch)?;
+        writer.close()?;
+    }
+    Ok(digest.to_string())
+}
+
+fn digest_of_numbers(numbers: &Int64Array) -> Digest {
+    let cube = |number: Option<i64>| (number.unwrap_or(-1) as u128).wrapping_pow(3);
+    numbers.iter().map(|number| Digest { rows: 1, hash: cube(number) }).sum()
+}
+
+/// None if there is no such folder. One that cannot be read has a fingerprint that nothing expects.
+pub fn read(folder: &Path, sending_at: SendingAt) -> Option<Content> {
+    folder.exists().then(|| try_read(folder, &[], sending_at).unwrap_or_else(unreadable))
+}
+
+/// As a reader of S3 is told to: not until there is `_SUCCESS`, and then every file but the two marks.
+pub fn read_export(folder: &Path, sending_at: SendingAt) -> Option<Content> {
+    folder
+        .join("_SUCCESS")
+        .exists()
+        .then(|| try_read(folder, &["_STARTED", "_SUCCESS"], sending_at).unwrap_or_else(unreadable))
+}
+
+fn unreadable(error: impl Display) -> Content {
+    Content { fingerprint: format!("unreadable: {error}"), ..Content::default() }
+}
+
+fn try_read(
+    folder: &Path,
+    marks: &[&str],
+    sending_at: SendingAt,
+) -> Result<Content, Box<dyn std::error::Error>> {
+    let (mut content, mut digest) = (Content::default(), Digest::default());
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        if marks.iter().any(|mark| path.ends_with(mark)) {
+            continue;
+        }
+        for batch in ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?.build()? {
+            let batch = batch?;
+            let column = |name| -> Result<Int64Array, Box<dyn std::error::Error>> {
+                let column = batch.column_by_name(name).ok_or(format!("no column {name}"))?;
+                Ok(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
+            };
+            // An upload's rows name their sending, and a rollup's give a time in microseconds.
+            let is_upload = batch.column_by_name("sending").is_some();
+            let marks = column(if is_upload { "sending" } else { "planned" })?;
+            for (&request, &mark) in column("request")?.values().iter().zip(marks.values()) {
+                let request = request.try_into()?;
+                let sending = match is_upload {
+                    true => mark.try_into()?,
+                    false => sending_at(request, (mark / 1000).try_into()?),
+                };
+                content.stamps.insert(Stamp { request, sending });
+            }
+            let part = column("number").map(|numbers| digest_of_numbers(&numbers));
+            digest = digest + part.or_else(|_| Digest::of_batch(&batch))?;
+        }
+    }
+    content.fingerprint = digest.to_string();
+    Ok(content)
+}

@@ -1,0 +1,178 @@
+//! Concurrent clients, which record what they send and get back.
+//!
+//! Writers run the rollup, replace and drop tables, cancel jobs, are killed, and send requests again.
+//! Readers fetch the same tables meanwhile, and a watcher asks who is up. With [`Services`], one more client
+//! goes through the gateway, and one exports to S3. Every write stamps its rows with its own number, so
+//! each read shows exactly which write it saw. The right answers come from `tidewater_datagen`, which
+//! works them out without the engine.
+
+mod caller;
+mod client;
+mod content;
+mod hostile;
+mod services;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tidewater_datagen::Night;
+
+pub use self::caller::{CALL_BOUND, Caller, PATIENCE, Target};
+use self::client::Client;
+pub use self::services::{BUCKET, Services};
+use crate::history::{Door, now};
+
+/// These are replaced all the time, under their readers.
+const HOT_TABLES: usize = 2;
+/// These are seldom replaced, so that each version has to live through several faults.
+const COLD_TABLES: usize = 24;
+const INPUT_TABLE: &str = "audit_scans";
+const FILES_PER_INPUT: u64 = 8;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
+pub const DEFAULT_COPIES: usize = 3;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Load {
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 3)]
+    pub writers: u64,
+    #[arg(long, default_value_t = 2)]
+    pub readers: u64,
+    /// The scans that each job reads
+    #[arg(long, default_value_t = 1_000_000)]
+    pub rows: u64,
+    /// Make every rollup use the reduce-side merge
+    #[arg(long)]
+    pub merge_on_reducers: bool,
+    /// Make every other rollup use string keys and sum doubles, in a way that gives the same answer
+    #[arg(long)]
+    pub strings_and_doubles: bool,
+    /// Add a client whose queries crash or never end, and in a soak, kill executors too. The program must be a
+    /// build for tests
+    #[arg(long)]
+    pub hostile: bool,
+}
+
+impl Load {
+    /// Writes the shared input, the same on every machine, and gives its rollup's fingerprint.
+    pub fn write_shared(&self, folder: &Path) -> io::Result<String> {
+        self.write_night(1, folder)
+    }
+
+    fn write_night(&self, number: u64, folder: &Path) -> io::Result<String> {
+        let mut night = Night::new(self.seed * 2 + number, self.rows);
+        night.rows_per_file = self.rows.div_ceil(FILES_PER_INPUT);
+        content::write_night(&night, folder)
+    }
+}
+
+struct Input {
+    /// None are needed for the one that is stored.
+    flags: Vec<String>,
+    expected: String,
+}
+
+pub struct Workload {
+    pub caller: Caller,
+    load: Load,
+    /// Sets its request ids apart from those of an earlier workload on the same cluster.
+    name: String,
+    /// The stored one is first.
+    inputs: Vec<Input>,
+    exports: Mutex<BTreeSet<String>>,
+}
+
+fn table_name(number: usize) -> String {
+    format!("audit_{number}")
+}
+
+impl Workload {
+    /// Makes two inputs. One is stored in the cluster. The other goes in `shared`, where every worker
+    /// must find it, and so leaves a job no excuse for failing while a minority is gone.
+    /// If there is S3, an export of the first is a third.
+    pub fn prepare(caller: Caller, load: Load, shared: &Path) -> io::Result<Self> {
+        let folder = caller.folder()?;
+        let stored = Input { flags: Vec::new(), expected: load.write_night(0, folder.path())? };
+        caller.insist(&["table", "put", INPUT_TABLE, &folder.path().to_string_lossy()])?;
+        let expected = load.write_shared(shared)?;
+        let flags = vec!["--table".into(), format!("{INPUT_TABLE}={}", shared.canonicalize()?.display())];
+        let mut inputs = vec![stored, Input { flags, expected }];
+        if caller.doors().contains(&Door::S3) {
+            let url = format!("s3://{BUCKET}/scans");
+            caller.insist(&["table", "get", INPUT_TABLE, &url])?;
+            let flags = vec!["--table".into(), format!("{INPUT_TABLE}={url}")];
+            inputs.push(Input { flags, expected: inputs[0].expected.clone() });
+        }
+        // This also replaces whatever an earlier workload left.
+        for number in 0..HOT_TABLES + COLD_TABLES {
+            caller.put(&table_name(number), None)?;
+        }
+        Ok(Self { caller, load, name: format!("audit-{}", now()), inputs, exports: Mutex::default() })
+    }
+
+    /// Keeps the clients going until `meanwhile` returns, which must leave the cluster whole. Then
+    /// learns every unknown outcome, and reads every table once more.
+    pub fn run(&self, meanwhile: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let over = &AtomicBool::new(false);
+        let repeat = move |step: &mut dyn FnMut() -> io::Result<()>| {
+            std::iter::repeat_with(step)
+                .take_while(|_| !over.load(Ordering::Relaxed))
+                .collect::<io::Result<()>>()
+        };
+        let Load { seed, writers, readers, .. } = self.load;
+        thread::scope(|scope| {
+            let client = |(door, number)| {
+                scope.spawn(move || {
+                    let mut client = Client::new(self, seed << 16 | number);
+                    repeat(&mut || match door {
+                        Door::Command if number < writers => client.write(),
+                        Door::Command => client.read(),
+                        door => client.visit(door),
+                    })?;
+                    client.settle()
+                })
+            };
+            let doors = (0..writers + readers).map(|_| Door::Command).chain(self.caller.doors());
+            let mut threads: Vec<_> = doors.zip(0..).map(client).collect();
+            if self.load.hostile {
+                let mut random = StdRng::seed_from_u64(seed);
+                threads.push(scope.spawn(move || repeat(&mut || hostile::misbehave(self, &mut random))));
+            }
+            let mut watch = || self.caller.status().map(|_| thread::sleep(BETWEEN_LOOKS));
+            threads.push(scope.spawn(move || repeat(&mut watch)));
+            let outcome = meanwhile();
+            over.store(true, Ordering::Relaxed);
+            threads.into_iter().try_for_each(|thread| thread.join().expect("a client does not panic"))?;
+            outcome
+        })?;
+        self.read_all()
+    }
+
+    pub fn read_all(&self) -> io::Result<()> {
+        (0..HOT_TABLES + COLD_TABLES).try_for_each(|number| self.caller.get(&table_name(number)).map(drop))
+    }
+
+    /// Saves a job's result and stores a table, and returns the moment that the second is confirmed.
+    pub fn save_two(&self, seed: u64) -> io::Result<()> {
+        let cold = |number: u64| table_name(HOT_TABLES + number as usize % COLD_TABLES);
+        Client::new(self, seed).begin(Some(cold(seed)), None)?;
+        self.caller.put(&cold(seed.wrapping_add(1)), None).map(drop)
+    }
+
+    /// Drops every table. Gives the jobs whose results the cluster may still keep for a while.
+    pub fn clear(&self) -> io::Result<BTreeSet<String>> {
+        for number in 0..HOT_TABLES + COLD_TABLES {
+            self.caller.drop_table(&table_name(number))?;
+        }
+        self.caller.insist(&["table", "drop", INPUT_TABLE])?;
+        Ok(self.exports.lock().clone())
+    }
+}

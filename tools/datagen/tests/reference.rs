@@ -1,0 +1,75 @@
+//! The generator has the promised shape, and the reference agrees with DuckDB.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::Command;
+
+use arrow::array::{AsArray, RecordBatch};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tidewater_datagen::{Digest, Night, ROLLUP};
+
+/// Runs a query over a night's files in DuckDB.
+fn duckdb(night: &Night, query: &str) -> Vec<RecordBatch> {
+    let folder = tempfile::tempdir().unwrap();
+    for file in 0..night.files() {
+        night
+            .write_file(file, File::create(folder.path().join(format!("scans-{file}.parquet"))).unwrap())
+            .unwrap();
+    }
+    // DuckDB would write a 128-bit sum as a float.
+    let query = query.replace("sum(weight_g) ", "sum(weight_g)::BIGINT ");
+    let script = format!(
+        "CREATE VIEW scans AS FROM read_parquet('scans-*', filename = true); COPY ({query}) TO 'out.parquet'"
+    );
+    let python = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/venv/bin/python");
+    let arguments = ["-c", "import duckdb, sys; duckdb.execute(sys.argv[1])", &script];
+    let status = Command::new(python).args(arguments).current_dir(folder.path()).status();
+    assert!(status.expect("no Python with DuckDB: run the tests with `cargo xtask test`").success());
+    let reader =
+        ParquetRecordBatchReaderBuilder::try_new(File::open(folder.path().join("out.parquet")).unwrap());
+    reader.unwrap().build().unwrap().map(Result::unwrap).collect()
+}
+
+fn digest(batches: &[RecordBatch]) -> Digest {
+    batches.iter().map(|batch| Digest::of_batch(batch).unwrap()).sum()
+}
+
+#[test]
+fn the_reference_agrees_with_duckdb() {
+    // The largest has enough customers to need the locks, and enough shipments for two threads.
+    for (seed, rows, rows_per_file) in
+        [(1, 5, 2), (2, 15, 4), (3, 100_003, 30_000), (4, 8_400_001, 4_000_000)]
+    {
+        let night = Night { rows_per_file, ..Night::new(seed, rows) };
+        assert_eq!(digest(&duckdb(&night, ROLLUP)), night.reference(), "{night:?}");
+    }
+    assert_eq!(Night::new(1, 0).reference(), Digest::default());
+}
+
+#[test]
+fn a_digest_notices_one_cent_and_one_row_too_many() {
+    let night = Night::new(1, 10_000);
+    let cent_more = ROLLUP.replace("sum(charge)", "sum(charge) + if(depot = 'HUB-MEM', 0.01, 0)");
+    assert_ne!(digest(&duckdb(&night, &cent_more)).hash, night.reference().hash);
+    let mut rows = duckdb(&night, ROLLUP);
+    rows.push(rows[0].slice(0, 1));
+    assert_ne!(digest(&rows).hash, night.reference().hash);
+}
+
+#[test]
+fn a_night_has_a_hot_hub_and_each_shipment_in_eight_files() {
+    let night = Night { rows_per_file: 100_000, ..Night::new(7, 800_000) };
+    let facts = "SELECT abs(avg((depot = 'HUB-MEM')::INT) - 0.3) < 0.01, abs(avg((route_id IS NULL)::INT) - 0.02) < 0.002,
+        count(DISTINCT depot) = 2001, count(DISTINCT shipment_id) = 100000,
+        count(DISTINCT (shipment_id, filename)) = 800000 FROM scans";
+    let facts = duckdb(&night, facts);
+    assert!(facts[0].columns().iter().all(|fact| fact.as_boolean().value(0)), "{facts:?}");
+}
+
+#[test]
+fn a_file_of_a_large_night_is_the_same_each_time_and_of_the_usual_density() {
+    let night = Night { rows_per_file: 500_000, ..Night::new(1, 38_400_000_000) };
+    let [one, other] = [(); 2].map(|()| night.write_file(70_000, Vec::new()).unwrap());
+    assert!(one == other);
+    assert!((25 * 500_000..=32 * 500_000).contains(&one.len()), "{} bytes", one.len());
+}

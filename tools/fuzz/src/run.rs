@@ -1,0 +1,167 @@
+//! A run's blocks, and the index of one of its spills.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use tidewater_record::{
+    BATCH_BYTES, BATCH_ROWS, Batch, Block, Codebook, CommonWords, Decoder, Lane, Partitioner, Preset,
+    PresetFields, StreamId, hash_lanes,
+};
+use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
+use tidewater_types::{AttemptId, JobId, TaskError};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// With these, checksums have a seed of zero.
+pub const JOB: JobId = JobId(0);
+pub const ATTEMPT: AttemptId = AttemptId { term: 0, serial: 0 };
+pub const BUCKETS: u32 = 4;
+const CHECKSUM_BYTES: usize = 8;
+const SEED: u64 = 1;
+/// These streams have presets. The rows of the first hold their hashes, and those of the second do not.
+const PRESET_STREAMS: [StreamId; 2] = [StreamId(2), StreamId(3)];
+
+/// The second lane has a dictionary.
+static CODEBOOK: LazyLock<Codebook> = LazyLock::new(|| {
+    let dictionary = |lane| CommonWords::new(&[0, -1]).filter(|_| lane == 1);
+    let preset = |stream| {
+        let sample = [0, 1 << 20, 1 << 21].map(|first| preset_batch(stream, first, 100));
+        let fields = PresetFields::learn(&sample, 0..1, true, dictionary).expect("no strings");
+        (stream, Preset::new(&fields, 0..1, SEED, dictionary).expect("valid fields").into())
+    };
+    Codebook { presets: PRESET_STREAMS.map(preset).into(), uses_classes: true }
+});
+
+/// Records with a field of each kind.
+fn preset_batch(stream: StreamId, first: i64, rows: usize) -> Batch {
+    let lane = |word: &dyn Fn(i64) -> i64| (first..first + rows as i64).map(word).collect::<Lane>();
+    let id_bits = if stream == PRESET_STREAMS[0] { 40 } else { 20 };
+    let plain = lane(&|row| row % 3);
+    let lanes = vec![
+        lane(&|row| xxh3_64(&row.to_le_bytes()) as i64 >> (64 - id_bits)),
+        lane(&|row| if row % 5 == 0 { (row % 99 - 60) << 29 | 1 } else { 0 }),
+        plain.clone(),
+        lane(&|row| row * 1000),
+        plain,
+        Lane::Constant(5),
+        lane(&|row| 1 << (row % 20)),
+        lane(&|row| -row),
+    ];
+    Batch { rows, lanes }
+}
+
+/// A run of a few batches, each of which needs another layout.
+pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
+    let buckets = Buckets::all(BUCKETS);
+    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
+    let mut writer = RunWriter::local(path.into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(memory));
+    let strings = Lane::strings((0..rows as usize).map(|row| &b"Larkspur"[..row % 9]));
+    for (stream, step, last) in
+        [(0, 1, Lane::ZERO), (0, 1000, strings), (1, i64::MAX / 999, Lane::Constant(5))]
+    {
+        let words: Lane = (0..rows).map(|row| row * step).collect();
+        let lanes = vec![words.clone(), (0..rows).map(|row| -row * row).collect(), words, last];
+        let (batch, mut hashes) = (Batch { rows: rows as usize, lanes }, Vec::new());
+        hash_lanes(&batch.lanes, batch.rows, 1, &mut hashes);
+        writer.add(&mut buffer, StreamId(stream), &batch, &hashes).expect("room on the disk");
+    }
+    writer.spill(&mut buffer).expect("room on the disk");
+    writer.finish()
+}
+
+/// A run of blocks in a preset's layout.
+fn write_preset(stream: StreamId) -> Run {
+    let buckets = Buckets::all(BUCKETS);
+    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
+    let mut writer = RunWriter::local("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
+    let batch = preset_batch(stream, 1 << 20, 60);
+    let mut hashes = Vec::new();
+    CODEBOOK.preset(stream).expect("a preset").hash(&batch, &mut hashes);
+    writer.add(&mut buffer, stream, &batch, &hashes).expect("in memory");
+    writer.spill(&mut buffer).expect("in memory");
+    writer.finish()
+}
+
+fn put_checksum_right(bytes: &mut [u8]) {
+    if let Some((body, checksum)) = bytes.split_last_chunk_mut() {
+        *checksum = xxh3_64(body).to_le_bytes();
+    }
+}
+
+/// How many rows there are. The blocks arrive in pieces, as they do from the network.
+fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
+    let mut bytes = input.to_vec();
+    let mut rest = &mut bytes[..];
+    while let Some(length @ 1..) = rest.first_chunk().map(|length| u32::from_le_bytes(*length) as usize)
+        && let Some(block) = rest.split_off_mut(..length)
+    {
+        put_checksum_right(block);
+    }
+    let mut reader = BlockReader::new(1 << 20, CODEBOOK.clone());
+    let mut merged = Partitioner::new(Buckets::all(3 * BUCKETS), 16 << 10, CODEBOOK.clone());
+    let mut decoder = Decoder::new([3, BATCH_ROWS][input.len() % 2], BATCH_BYTES);
+    let mut rows = 0;
+    let mut count = |_, batch: Batch| {
+        // This visits every value, so a lane of the wrong length shows.
+        hash_lanes(&batch.lanes, batch.rows, 1, &mut Vec::new());
+        rows += batch.rows;
+        Ok(())
+    };
+    for mut piece in bytes.chunks(1 + input.len() / 3) {
+        while let Some(block) = reader.next(&mut piece, Seal::of(JOB, ATTEMPT), &(0..BUCKETS))? {
+            merged.forward(block, &mut |_| Ok(()))?;
+            decoder.feed(block, &mut count)?;
+        }
+    }
+    reader.end()?;
+    decoder.flush(&mut count)?;
+    let mut decode = |block: Block| decoder.feed(block, &mut |_, _| Ok(()));
+    (0..3 * BUCKETS).flat_map(|bucket| merged.buffer.blocks(bucket)).try_for_each(&mut decode)?;
+    Ok(rows)
+}
+
+pub fn unpack(input: &[u8]) {
+    let _ = count_rows(input);
+}
+
+pub fn blocks() -> Vec<Vec<u8>> {
+    let blocks_of = |run: Run| {
+        let mut blocks = Vec::new();
+        let keep = |piece: &[u8]| {
+            blocks.extend_from_slice(piece);
+            Ok(())
+        };
+        run.read_bytes(&run.buckets.span, keep).expect("in memory");
+        assert_eq!(count_rows(&blocks), Ok(run.rows as usize), "this must follow the format");
+        blocks
+    };
+    let fitted = [1, 6, 40, 70].map(|rows| write(Path::new(""), 1 << 20, rows));
+    fitted.into_iter().chain(PRESET_STREAMS.map(write_preset)).map(blocks_of).collect()
+}
+
+/// Reads a run whose stored index starts with these bytes.
+pub fn look_up(input: &[u8]) {
+    let file = tempfile::NamedTempFile::new().expect("a temporary file");
+    let run = write(file.path(), 0, 6);
+    let mut index = input.to_vec();
+    index.resize(4 * BUCKETS as usize + CHECKSUM_BYTES, 0);
+    put_checksum_right(&mut index);
+    file.as_file().write_all_at(&index, run.bytes()).expect("room on the disk");
+    if let Ok(spans) = run.spans(100) {
+        spans.iter().for_each(|span| drop(run.read(span, &CODEBOOK, |_| Ok(()))));
+    }
+    let slices = Run::slices(&[&run], &(1..BUCKETS)).unwrap_or_default();
+    assert!(slices.iter().all(|(_, slice)| slice.bytes() <= run.bytes()));
+}
+
+pub fn indexes() -> Vec<Vec<u8>> {
+    let file = tempfile::NamedTempFile::new().expect("a temporary file");
+    let run = write(file.path(), 0, 6);
+    let stored = fs::read(file.path()).expect("the run's file");
+    let sound = &stored[run.bytes() as usize..][..4 * BUCKETS as usize + CHECKSUM_BYTES];
+    let mut index = sound.to_vec();
+    put_checksum_right(&mut index);
+    assert_eq!(index, sound, "this must follow the format");
+    vec![index]
+}

@@ -1,0 +1,126 @@
+//! A worker's port, through a real socket: the hello, the handshake, frames, and the two data services.
+//!
+//! An input's first byte says how far its caller behaves, and the rest is sent as it is.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use tempfile::TempDir;
+use tidewater_rpc::{Arrival, Credentials, Dialer, Identity, Listener, Service, credentials};
+use tidewater_shuffle::{HeldRun, RunStore};
+use tidewater_storage::{Store, StoreConfig};
+use tidewater_types::{ByteCount, Coverage, FileId, StageId};
+use tokio::runtime::Runtime;
+
+use crate::run::{ATTEMPT, BUCKETS, JOB};
+use crate::{encode, run};
+
+const SHUFFLE: u8 = Service::Shuffle as u8;
+const STORE: u8 = Service::Store as u8;
+const NO_HELLO: u8 = 4;
+const HANDSHAKE: u8 = 5;
+const HELLO_BYTES: usize = 33;
+
+struct Worker {
+    runtime: Runtime,
+    folder: TempDir,
+    store: Arc<Store>,
+    open: SocketAddr,
+    secured: SocketAddr,
+}
+
+static WORKER: LazyLock<Worker> = LazyLock::new(|| {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("threads");
+    let (folder, dialer) = (tempfile::tempdir().expect("a folder"), Dialer::new(Identity::UNKNOWN, None));
+    let runs = RunStore::new(1 << 20);
+    let run = run::write(Path::new(""), 1 << 20, 40);
+    runs.insert(JOB, ATTEMPT, HeldRun { run, stage: StageId(0), covers: Coverage::one(0) });
+    let store = Store::new(StoreConfig {
+        folder: folder.path().join("files"),
+        memory: ByteCount::mib(1),
+        dialer: dialer.clone(),
+        runtime: runtime.handle().clone(),
+        on_change: Box::new(drop),
+    })
+    .expect("a store");
+    credentials::make(&folder.path().join("keys"), &[]).expect("credentials");
+    let listen = |dialer| {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).expect("a port");
+        let (address, runs, store) = (listener.address().expect("a port"), runs.clone(), store.clone());
+        runtime.spawn(
+            listener.serve(dialer, move |it| drop(tokio::spawn(serve(it, runs.clone(), store.clone())))),
+        );
+        address
+    };
+    let (open, secured) = (listen(dialer), listen(secured(&folder)));
+    Worker { runtime, folder, store, open, secured }
+});
+
+fn secured(folder: &TempDir) -> Dialer {
+    let credentials = Credentials::of_worker(&folder.path().join("keys")).expect("credentials");
+    Dialer::secured(Identity::UNKNOWN, None, Some(credentials))
+}
+
+async fn serve(arrival: Arrival, runs: Arc<RunStore>, store: Arc<Store>) {
+    let Ok(mut connection) = arrival.open() else { return };
+    match connection.service() {
+        Service::Shuffle => runs.serve(connection).await,
+        Service::Store => store.serve(connection).await,
+        Service::Control | Service::Client => while connection.receive(1 << 20).await.is_ok() {},
+    }
+}
+
+/// Gives all that the worker says. It may hang up at any point, but it must.
+fn exchange(address: SocketAddr, bytes: &[u8]) -> Vec<u8> {
+    let (mut stream, mut answer) = (TcpStream::connect(address).expect("the port is open"), Vec::new());
+    let _ = stream.write_all(bytes).and_then(|()| stream.shutdown(Shutdown::Write));
+    let _ = stream.read_to_end(&mut answer);
+    answer
+}
+
+fn converse(input: &[u8]) -> Vec<u8> {
+    static HELLO: LazyLock<Vec<u8>> = LazyLock::new(|| exchange(WORKER.open, b"TIDEWR\xff\xff"));
+    let answer = match input {
+        [service @ ..=STORE, rest @ ..] => {
+            exchange(WORKER.open, &[&HELLO[..8], &[*service], &HELLO[9..], rest].concat())
+        }
+        [HANDSHAKE, rest @ ..] => exchange(WORKER.secured, rest),
+        _ => exchange(WORKER.open, input.get(1..).unwrap_or_default()),
+    };
+    WORKER.store.inventory().iter().for_each(|held| WORKER.store.delete(held.tag.id).expect("a copy to go"));
+    answer
+}
+
+pub fn call(input: &[u8]) {
+    converse(input);
+}
+
+pub fn calls() -> Vec<Vec<u8>> {
+    let frame = |message: Vec<u8>| [&(message.len() as u32).to_le_bytes(), &message[..]].concat();
+    let selection = (JOB, StageId(0), vec![(ATTEMPT, 1u32)], 0..BUCKETS);
+    let (describe, transfer) = (encode(&(0u8, &selection)), encode(&(1u8, &selection, 0u8, 10..900u64)));
+    // The digest is the CRC-32 of the body.
+    let (body, digest) = (b"123456789".to_vec(), encode(&0xcbf4_3926u32));
+    let (put, read) = (encode(&(1u8, FileId(1), JOB, 9u64)), encode(&(0u8, FileId(1), 2..7u64)));
+    let shuffle = [vec![SHUFFLE], frame(describe), frame(transfer)].concat();
+    let store =
+        [vec![STORE], frame(put), frame(encode(&(9u64, true))), body, frame(digest), frame(read)].concat();
+    assert!(converse(&shuffle).len() > 900, "this must follow the protocol");
+    assert!(converse(&store).windows(5).any(|bytes| bytes == b"34567"), "this must follow the protocol");
+    let hello = [&[NO_HELLO], &converse(&[0])[..HELLO_BYTES], &frame(vec![1; 300])].concat();
+    vec![shuffle, store, hello, [vec![HANDSHAKE], first_words()].concat()]
+}
+
+/// What a caller with credentials says before it has heard anything.
+fn first_words() -> Vec<u8> {
+    let listener = TcpListener::bind("127.0.0.1:0").expect("a port");
+    let (address, dialer) = (listener.local_addr().expect("a port").to_string(), secured(&WORKER.folder));
+    WORKER.runtime.spawn(async move { dialer.connect_to(&address, Service::Client).await });
+    let mut bytes = vec![0; 4096];
+    let count = listener.accept().and_then(|(mut stream, _)| stream.read(&mut bytes)).expect("a call");
+    bytes.truncate(count);
+    bytes
+}

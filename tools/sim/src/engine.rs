@@ -1,0 +1,445 @@
+//! A model of the engine and the store: what a worker does when its control plane asks.
+//!
+//! A run's content is one number: the wrapping sum of a hash of each piece that went into it. A reduce
+//! task hashes its sum with its range, so a piece that is missing, doubled or read for the wrong range
+//! changes the result, whatever the coverage says.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidewater_control::Event;
+use tidewater_types::{
+    ByteCount, Coverage, Failure, FileId, Fragment, JobPlan, Location, Probe, Ranges, Resource, Sealed,
+    Source, SourceList, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
+};
+
+use crate::executor::Sim;
+use crate::machine::Pid;
+use crate::workload::{self, Content};
+use crate::world::World;
+use crate::{Bug, poison, slow};
+
+/// How long a connection waits without progress.
+const PATIENCE: Duration = Duration::from_secs(15);
+/// How long a reader that was refused waits to hear that its source is lost.
+const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
+const POLL: Duration = Duration::from_millis(100);
+const SCRUB_EVERY_MS: u64 = 20_000;
+
+pub enum Errand {
+    WriteLog,
+    Attempt {
+        plan: Arc<JobPlan>,
+        task: Task,
+        cancel: Rc<Cell<bool>>,
+    },
+    Fetch(StoredFile),
+    Delete(Vec<FileId>),
+    /// Scrubs the copies, for as long as the process lives.
+    Scrub,
+    /// Measures the load, for as long as the process lives.
+    MeasureLoad,
+    Probe(Probe),
+}
+
+pub struct Run {
+    ranges: Ranges,
+    covers: Coverage,
+    content: Content,
+}
+
+pub enum Reach {
+    Open(usize),
+    Silent,
+    Refused,
+}
+
+impl World {
+    /// What comes of asking a worker for data, from a machine or from a client.
+    pub fn reach(&self, from: Option<usize>, worker: WorkerId) -> Reach {
+        let Some(&to) = self.homes.get(&worker) else { return Reach::Refused };
+        let machine = &self.machines[to];
+        let is_cut = from.is_some_and(|from| self.network.is_cut(from, to) || self.network.is_cut(to, from));
+        match &machine.process {
+            _ if is_cut || machine.is_off => Reach::Silent,
+            Some(process) if process.paused.is_some() => Reach::Silent,
+            Some(process) if process.control.consensus().id() != Some(worker) => Reach::Refused,
+            Some(_) if machine.hung > 0 => Reach::Silent,
+            Some(_) => Reach::Open(to),
+            None => Reach::Refused,
+        }
+    }
+
+    /// Reading a damaged copy is how its holder finds out.
+    fn read_copy(&mut self, at: usize, file: FileId) -> bool {
+        let is_sound = self.has_sound_copy(at, file);
+        if !is_sound && self.machines[at].disk.files.contains_key(&file) {
+            self.tell(at, Event::FileDamaged(file));
+        }
+        is_sound
+    }
+}
+
+pub async fn run_errand(sim: Sim, pid: Pid, errand: Errand) {
+    let mut hand = Hand { sim, pid, cancel: Rc::default(), is_suspended: Cell::default() };
+    match errand {
+        Errand::WriteLog => hand.write_log().await,
+        Errand::Attempt { plan, task, cancel } => {
+            hand.cancel = cancel;
+            hand.attempt(&plan, &task).await;
+        }
+        Errand::Fetch(file) => hand.fetch(file).await,
+        Errand::Delete(files) => {
+            hand.use_disk().await;
+            for file in files {
+                hand.sim.world().trace(format_args!("machine {} deletes {file}", pid.at));
+                hand.sim.world().delete_file(pid.at, file);
+            }
+        }
+        Errand::Scrub => hand.scrub().await,
+        Errand::MeasureLoad => slow::measure_load(&hand.sim, pid).await,
+        Errand::Probe(probe) => slow::probe(&hand.sim, pid, &probe).await,
+    }
+}
+
+/// One thread of one process.
+struct Hand {
+    sim: Sim,
+    pid: Pid,
+    cancel: Rc<Cell<bool>>,
+    /// Whether its attempt has been told to wait for a redirect.
+    is_suspended: Cell<bool>,
+}
+
+impl Hand {
+    async fn write_log(&self) {
+        self.use_disk().await;
+        // The log's ballast lets some writes through a full disk.
+        if self.sim.chance(0.2) {
+            self.sim.until(|world| world.machines[self.pid.at].full == 0).await;
+        }
+        let mut world = self.sim.world();
+        let write = world.process(self.pid).writing.take().expect("it is what this was started for");
+        world.mark_write(self.pid.at, write.id());
+        world.machines[self.pid.at].reported_write = Some(write.id());
+        world.write_log(self.pid.at, write);
+        world.tell(self.pid.at, Event::Written);
+    }
+
+    async fn scrub(&self) {
+        loop {
+            self.sim.sleep_ms(SCRUB_EVERY_MS / 2..SCRUB_EVERY_MS).await;
+            self.use_disk().await;
+            let mut world = self.sim.world();
+            let files: Vec<FileId> = world.machines[self.pid.at].disk.files.keys().copied().collect();
+            files.into_iter().for_each(|file| _ = world.read_copy(self.pid.at, file));
+        }
+    }
+
+    async fn fetch(&self, file: StoredFile) {
+        let source = self.find_copy(file.id, &file.holders).await;
+        self.use_disk().await;
+        let mut world = self.sim.world();
+        if source.is_ok() && world.machines[self.pid.at].full == 0 {
+            world.note("copies repaired", format_args!("{} to machine {}", file.id, self.pid.at));
+            let owner = world.ledger.files[&file.id].owner;
+            world.store_file(self.pid.at, file.id, owner);
+        }
+        world.tell(self.pid.at, Event::FetchEnded(file.id));
+    }
+
+    async fn attempt(&self, plan: &JobPlan, task: &Task) {
+        let Task { job, attempt, stage, ranges, covers, .. } = task;
+        let at = self.pid.at;
+        self.sim
+            .world()
+            .trace(format_args!("machine {at} starts {job} {attempt}: {stage:?}, {ranges}, {covers}"));
+        let result = self.compute(plan, task).await;
+        let mut world = self.sim.world();
+        match &result {
+            Ok(_) => world.note("attempts sealed", format_args!("{job} {attempt}")),
+            Err(error) => {
+                world.note("attempts failed", format_args!("{job} {attempt} on machine {at}: {error}"))
+            }
+        }
+        world.process(self.pid).attempts.remove(&(*job, *attempt));
+        world.process(self.pid).redirects.remove(&(*job, *attempt));
+        world.tell(at, Event::AttemptEnded { job: *job, attempt: *attempt, result });
+    }
+
+    async fn compute(&self, plan: &JobPlan, task: &Task) -> Result<Sealed, TaskError> {
+        let stage = plan.stage(task.stage);
+        self.check_size(plan, task)?;
+        self.work(plan).await?;
+        let victims = self.sim.world().victims_of(self.pid.at, plan, task);
+        if !victims.is_empty() {
+            poison::crash(&self.sim, task.job, self.pid.at, &victims);
+            // This script belonged to one of those processes, and ends at its next wake-up.
+            self.sim.sleep(POLL).await;
+        }
+        let (covers, mut content) = match stage {
+            Stage::Map => (task.covers.clone(), self.scan(plan, task).await?),
+            _ => self.gather(task).await?,
+        };
+        self.work(plan).await?;
+        self.wait_for_slow_resources(plan, task).await?;
+        self.use_disk().await;
+        if self.sim.world().machines[self.pid.at].full > 0 {
+            return Err(TaskError::Local("the disk is full".into()));
+        }
+        let mut stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
+        let mut run = Run { ranges: task.ranges, covers: task.output_coverage(stage, &covers), content };
+        let is_repartition = matches!(task.fragment, Some(Fragment::Repartition(_)));
+        match stage {
+            Stage::Map => (stats.input_rows, stats.kept_rows) = (content.rows, content.rows),
+            Stage::Reduce { exchange } if !is_repartition => {
+                content = content.reduce(task.ranges.start, plan.exchanges[exchange].ranges);
+                if let Some(Fragment::Reduce(partitioning, buckets)) = &task.fragment {
+                    content = content.in_buckets(*partitioning, buckets);
+                }
+                let ranges = Ranges::all(plan.exchanges.get(exchange + 1).map_or(0, |next| next.ranges));
+                run = Run { ranges, content, ..run };
+            }
+            Stage::Merge { exchange, level } => {
+                let shape = &plan.exchanges[exchange];
+                if task.ranges.count() * shape.merges[level].parts != shape.ranges {
+                    self.sim.world().note("merges of unequal parts", task.attempt);
+                }
+            }
+            Stage::Reduce { .. } => {}
+        }
+        self.count_fragment(task);
+        let mut files = Vec::new();
+        if plan.is_last(stage) && !is_repartition {
+            stats.grouped_rows = content.rows * u64::from(plan.grouping_sets);
+            files.push(self.save(task, content).await?);
+        } else {
+            self.sim.world().process(self.pid).runs.insert((task.job, task.attempt), run);
+        }
+        Ok(Sealed::new(task, covers, files, stats))
+    }
+
+    /// Hands an oversize task back.
+    fn check_size(&self, plan: &JobPlan, task: &Task) -> Result<(), TaskError> {
+        let has_limit = task.max_input_bytes.is_some() && !task.sources.is_empty();
+        let workers = self.sim.world().scenario.workers;
+        let Some(bytes) = workload::oversize_bytes(plan, task, workers).filter(|_| has_limit) else {
+            return Ok(());
+        };
+        let each = ByteCount(bytes.0 / task.sources.len() as u64);
+        let bytes_by_holder = task.sources.iter().map(|source| (source.holder, each)).collect();
+        Err(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) })
+    }
+
+    fn count_fragment(&self, task: &Task) {
+        let what = match task.fragment {
+            Some(Fragment::Merge) => "fragments of merges",
+            Some(Fragment::Reduce(it, _)) if it.spreads_values => "fragments that spread values",
+            Some(Fragment::Reduce(..)) => "fragments by hash",
+            Some(Fragment::Repartition(_)) | None => return,
+        };
+        self.sim.world().note(what, task.attempt);
+    }
+
+    async fn scan(&self, plan: &JobPlan, task: &Task) -> Result<Content, TaskError> {
+        let split = task.covers.iter().next().expect("a map task has a split");
+        let slices = Splits::of(&plan.input).get(&plan.input, split);
+        for slice in &slices {
+            let Location::Stored { id, holders } = &plan.input.files.get(slice.file).location else {
+                continue;
+            };
+            self.use_disk().await;
+            let holders = self.sim.world().process(self.pid).relocated.get(id).unwrap_or(holders).clone();
+            if !self.sim.world().read_copy(self.pid.at, *id)
+                && let Err(error) = self.find_copy(*id, &holders).await
+            {
+                self.sim.world().note_unreadable(task.job, *id);
+                return Err(error);
+            }
+        }
+        Ok(workload::map(plan, &slices))
+    }
+
+    /// Like the engine, it reports the coverage of the runs that it read, and refuses an overlap.
+    async fn gather(&self, task: &Task) -> Result<(Coverage, Content), TaskError> {
+        let (mut covers, mut content) = (Vec::new(), Content::default());
+        let mut unread = task.sources.iter().cloned().collect();
+        while let Some((at, source)) = self.next_source(task, &mut unread).await? {
+            let world = self.sim.world();
+            let runs = &world.machines[at].process.as_ref().expect("it has just answered").runs;
+            for id in source.runs.iter() {
+                let lost =
+                    || TaskError::RunLost { holder: source.holder, run: id, detail: "no such run".into() };
+                let run = runs.get(&(task.job, id)).ok_or_else(lost)?;
+                if !run.ranges.contains(task.ranges) {
+                    return Err(Failure::internal(format!("run {id} has no {}", task.ranges)).into());
+                }
+                covers.push(run.covers.clone());
+                content = content + run.content;
+                if world.has_bug(Bug::RunCountedTwice) && id.term != task.attempt.term && covers.len() == 1 {
+                    content = content + Content { rows: 0, ..run.content };
+                }
+            }
+        }
+        let covers =
+            Coverage::disjoint_union(&covers).map_err(|overlap| Failure::internal(overlap.to_string()))?;
+        Ok((covers, content))
+    }
+
+    /// Takes the first of `unread`, once its holder answers. Like the engine, it follows redirects, and
+    /// waits for one while it is suspended.
+    async fn next_source(
+        &self,
+        task: &Task,
+        unread: &mut VecDeque<Source>,
+    ) -> Result<Option<(usize, Source)>, TaskError> {
+        let mut requested_at = self.sim.now();
+        loop {
+            let redirects = self.sim.world().process(self.pid).redirects.remove(&(task.job, task.attempt));
+            for moves in redirects.into_iter().flatten() {
+                self.is_suspended.set(moves.is_empty());
+                if !moves.is_empty() {
+                    self.sim.world().note("redirects followed", task.attempt);
+                    *unread = SourceList::new(unread.drain(..).collect(), 0)
+                        .redirected(&moves)
+                        .iter()
+                        .cloned()
+                        .collect();
+                    requested_at = self.sim.now();
+                }
+            }
+            let Some(source) = unread.front().cloned() else { return Ok(None) };
+            let timeout = match self.reach(source.holder) {
+                Reach::Open(at) => {
+                    unread.pop_front();
+                    return Ok(Some((at, source)));
+                }
+                Reach::Silent if self.sim.world().has_bug(Bug::WaitWithNoDeadline) => {
+                    std::future::pending().await
+                }
+                Reach::Silent => PATIENCE,
+                Reach::Refused => LOSS_NOTICE_TIMEOUT,
+            };
+            if !self.is_suspended.get() && self.sim.now() >= requested_at + timeout {
+                return Err(self.failure_to_reach(source.holder));
+            }
+            self.pause(POLL).await?;
+        }
+    }
+
+    async fn save(&self, task: &Task, content: Content) -> Result<StoredFile, TaskError> {
+        let id = self.sim.world().new_file(task.job, content, Some(task.ranges.start));
+        for &peer in &task.copies {
+            let at = self.dial(peer).await?;
+            if self.sim.world().machines[at].full > 0 {
+                return Err(TaskError::Peer { peer, detail: "its disk is full".into() });
+            }
+            self.sim.world().store_file(at, id, task.job);
+            self.sim.sleep_ms(1..20).await;
+        }
+        let mut world = self.sim.world();
+        let me = world.process(self.pid).control.consensus().id().expect("only members have tasks");
+        world.store_file(self.pid.at, id, task.job);
+        let holders = [me].into_iter().chain(task.copies.iter().copied()).collect();
+        Ok(StoredFile { id, size: workload::FILE_SIZE, rows: content.rows, holders })
+    }
+
+    /// Asks all the holders at once, and takes the first sound copy.
+    async fn find_copy(&self, file: FileId, holders: &[WorkerId]) -> Result<(), TaskError> {
+        let deadline = self.sim.now() + PATIENCE;
+        loop {
+            let mut is_any_silent = false;
+            for &holder in holders {
+                match self.reach(holder) {
+                    Reach::Open(at) if self.sim.world().read_copy(at, file) => return Ok(()),
+                    Reach::Silent => is_any_silent = true,
+                    _ => {}
+                }
+            }
+            if !is_any_silent || self.sim.now() >= deadline {
+                return Err(TaskError::FileUnreadable { file, detail: "no holder gave it".into() });
+            }
+            self.pause(POLL).await?;
+        }
+    }
+
+    async fn dial(&self, peer: WorkerId) -> Result<usize, TaskError> {
+        let deadline = self.sim.now() + PATIENCE;
+        loop {
+            match self.reach(peer) {
+                Reach::Open(at) => return Ok(at),
+                Reach::Silent if self.sim.world().has_bug(Bug::WaitWithNoDeadline) => {
+                    std::future::pending().await
+                }
+                Reach::Silent if self.sim.now() < deadline => self.pause(POLL).await?,
+                _ => return Err(self.failure_to_reach(peer)),
+            }
+        }
+    }
+
+    fn failure_to_reach(&self, peer: WorkerId) -> TaskError {
+        match self.reach(peer) {
+            Reach::Silent => TaskError::Unresponsive { peer, detail: "no answer".into() },
+            _ => TaskError::Peer { peer, detail: "connection refused".into() },
+        }
+    }
+
+    /// Calls to a worker that has been declared dead, or has left, end at once.
+    fn reach(&self, peer: WorkerId) -> Reach {
+        let mut world = self.sim.world();
+        let process = world.process(self.pid);
+        if process.dead.contains(&peer) || process.control.consensus().roster().member(peer).is_none() {
+            return Reach::Refused;
+        }
+        world.reach(Some(self.pid.at), peer)
+    }
+
+    /// Half of a task's time.
+    async fn work(&self, plan: &JobPlan) -> Result<(), TaskError> {
+        let time = {
+            let mut world = self.sim.world();
+            let slowness = if world.machines[self.pid.at].slow > 0 { 15.0 } else { 1.0 };
+            workload::task_time(plan).mul_f64(world.random.random_range(0.3..0.7) * slowness)
+        };
+        for _ in 0..=time.as_secs() {
+            self.pause(time / (time.as_secs() as u32 + 1)).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the time that slow resources cost a task: this machine's, and those of the peers that it uses.
+    async fn wait_for_slow_resources(&self, plan: &JobPlan, task: &Task) -> Result<(), TaskError> {
+        let peers = task.sources.iter().map(|source| source.holder).chain(task.copies.iter().copied());
+        let peers: Vec<WorkerId> = peers.collect();
+        let is_slowed = |world: &World| {
+            let own = world.machines[self.pid.at].slow_resource;
+            let is_slow =
+                |peer| world.homes.get(peer).is_some_and(|&at| world.machines[at].slow_resource.is_some());
+            own.is_some_and(|resource| resource != Resource::Link || !peers.is_empty())
+                || peers.iter().any(is_slow)
+        };
+        for _ in 1..slow::SLOWDOWN {
+            if !self.sim.with(is_slowed) {
+                break;
+            }
+            self.pause(workload::task_time(plan)).await?;
+        }
+        Ok(())
+    }
+
+    async fn pause(&self, time: Duration) -> Result<(), TaskError> {
+        self.sim.sleep(time).await;
+        if self.cancel.get() { Err(TaskError::Cancelled) } else { Ok(()) }
+    }
+
+    /// A thread that is stuck on its disk cannot be called off.
+    async fn use_disk(&self) {
+        let is_slow = self.sim.world().machines[self.pid.at].slow > 0;
+        self.sim.sleep_ms(if is_slow { 200..600 } else { 0..4 }).await;
+        self.sim.until(|world| world.machines[self.pid.at].hung == 0).await;
+    }
+}

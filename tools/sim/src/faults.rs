@@ -1,0 +1,508 @@
+//! Everything that goes wrong. Each fault is a script that does its harm, waits, and undoes it.
+//!
+//! Faults stay within what the promises assume, and go right up to it: one old disk at a time, and
+//! never so many empty ones that the rest are not a majority.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use tidewater_consensus::Saved;
+use tidewater_control::Event;
+use tidewater_control::protocol::{Reply, Request};
+
+use tidewater_types::WorkerId;
+
+use crate::clients::Client;
+use crate::executor::Sim;
+use crate::machine::{Disk, Machine, Process};
+use crate::marker::Marker;
+use crate::world::World;
+use crate::{Promise, Rollback, Weather};
+
+#[derive(Default)]
+pub struct Troubles {
+    /// How many faults are under way.
+    pub active: usize,
+    /// Set once the cluster has no excuse left for failing a job.
+    pub are_over: bool,
+    /// Set once every job has ended, which is what a siege waits for.
+    pub may_end: bool,
+    /// Every fault so far that may have kept a worker from answering a leader.
+    silences: Vec<Silence>,
+    /// How many faults each machine is a victim of.
+    victims: BTreeMap<usize, u32>,
+    /// Whether a fault is under way that takes memories or members away. Only one is at a time.
+    is_forgetting: bool,
+}
+
+struct Silence {
+    silenced: Vec<usize>,
+    /// The machines that could not hear them, unless none could.
+    towards: Option<Vec<usize>>,
+    ended: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    PowerLoss,
+    Pause,
+    Partition,
+    OneWayPartition,
+    BrokenLinks,
+    Mischief,
+    HungDisk,
+    FullDisk,
+    SlowMachine,
+    LostRuns,
+    BadCopy,
+    EmptyDisk,
+    OldDisk,
+    Join,
+    Drain,
+    /// For good.
+    Destruction,
+    /// Of every machine.
+    Blackout,
+    /// An old disk, at the moment when it is a bare majority's only link to the latest commits.
+    Ambush,
+}
+
+/// With the name under which each is counted, in the order of the weather that brings them.
+const FAULTS: [(Fault, &str); 19] = [
+    // From a siege on:
+    (Fault::Crash, "crashes"),
+    (Fault::PowerLoss, "power losses"),
+    (Fault::Pause, "pauses"),
+    (Fault::Partition, "partitions"),
+    (Fault::OneWayPartition, "one-way partitions"),
+    (Fault::BrokenLinks, "broken links"),
+    (Fault::HungDisk, "hung disks"),
+    (Fault::FullDisk, "full disks"),
+    (Fault::SlowMachine, "slow machines"),
+    // From rough weather on:
+    (Fault::Mischief, "spells of lost, late and repeated messages"),
+    (Fault::LostRuns, "lost or corrupt runs"),
+    (Fault::BadCopy, "lost or corrupt copies"),
+    (Fault::EmptyDisk, "empty disks"),
+    (Fault::OldDisk, "old disks"),
+    (Fault::Join, "joins"),
+    (Fault::Drain, "drains"),
+    // In a storm:
+    (Fault::Blackout, "blackouts"),
+    (Fault::Ambush, "ambushes"),
+    // Only on a bad night:
+    (Fault::Destruction, "destructions"),
+];
+
+/// A silent worker is declared dead within this time, or this long after a new leader is elected.
+pub const DEATH_BOUND: Duration = Duration::from_secs(5);
+
+/// Starts faults until the given time. Each run has its own few kinds, which then meet often.
+pub async fn make_trouble(sim: Sim, until: Duration) {
+    let (kinds, gap_ms) = {
+        let world = &mut *sim.world();
+        let count = world.random.random_range(2..10);
+        let kinds: Vec<_> = match world.scenario.weather {
+            _ if let Some(only) = world.scenario.only => {
+                FAULTS.into_iter().filter(|(_, name)| *name == only).collect()
+            }
+            Weather::Calm => return,
+            Weather::BadNight => FAULTS[18..].to_vec(),
+            Weather::Siege => FAULTS[..9].choose_multiple(&mut world.random, count).copied().collect(),
+            Weather::Rough => FAULTS[..16].choose_multiple(&mut world.random, count).copied().collect(),
+            Weather::Storm => FAULTS[..18].choose_multiple(&mut world.random, count).copied().collect(),
+        };
+        (kinds, world.random.random_range(1000..8000))
+    };
+    loop {
+        sim.sleep_ms(0..gap_ms).await;
+        if sim.now() >= until {
+            return;
+        }
+        let (fault, name) = *kinds.choose(&mut sim.world().random).expect("there are some");
+        let Some(victims) = sim.world().begin_fault(fault) else { continue };
+        sim.world().note(name, format_args!("{victims:?}"));
+        sim.spawn(async move |sim| {
+            let silenced = if fault.silences() { victims.clone() } else { Vec::new() };
+            silencing(&sim, silenced, None, inflict(&sim, fault, &victims)).await;
+            sim.world().end_fault(fault, &victims);
+        });
+    }
+}
+
+impl Fault {
+    fn forgets(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::OldDisk | Self::Ambush | Self::Drain)
+    }
+
+    /// Whether its victims may be unable to answer the leader.
+    fn silences(self) -> bool {
+        !matches!(self, Self::Mischief | Self::SlowMachine | Self::LostRuns | Self::BadCopy | Self::Join)
+    }
+}
+
+impl World {
+    pub fn present(&self) -> impl Iterator<Item = usize> {
+        (0..self.machines.len()).filter(|&at| !self.machines[at].is_gone)
+    }
+
+    /// Whether a majority may have been out of action, which excuses a refusal or a failure.
+    pub fn is_stormy(&self) -> bool {
+        self.scenario.weather == Weather::Storm && !self.troubles.are_over
+    }
+
+    /// Whether a fault may have kept this worker from answering whoever led at any time since then.
+    pub fn was_silenced_since(&self, worker: WorkerId, time: Duration) -> bool {
+        let (at, leader) = (self.homes[&worker], self.leader().map(|(at, _)| at));
+        // A leader can decide something that only its successor commits.
+        let replaced_since = self.elections.windows(2).filter(|pair| pair[1].0 > time).map(|pair| pair[0].1);
+        self.scenario.poison.is_some()
+            || self.troubles.silences.iter().any(|Silence { silenced, towards, ended }| {
+                let is_felt = towards.as_ref().zip(leader).is_none_or(|(deaf, leader)| {
+                    replaced_since.clone().chain([leader]).any(|it| deaf.contains(&it))
+                });
+                is_felt && silenced.contains(&at) && ended.is_none_or(|ended| ended > time)
+            })
+    }
+
+    /// Where nothing goes wrong but deaths, nobody else may be taken for dead.
+    pub fn check_death(&mut self, worker: WorkerId) {
+        let is_clear = matches!(self.scenario.weather, Weather::Calm | Weather::BadNight);
+        if is_clear && self.scenario.poison.is_none() && !self.machines[self.homes[&worker]].is_gone {
+            self.violate(Promise::Ends, format!("{worker} is well, and was declared dead"));
+        }
+    }
+
+    /// Chooses the victims, if the fault can be had just now.
+    fn begin_fault(&mut self, fault: Fault) -> Option<Vec<usize>> {
+        let mut candidates: Vec<usize> = self.present().collect();
+        candidates.shuffle(&mut self.random);
+        if let Some((leader, _)) = self.leader()
+            && self.chance(0.4)
+        {
+            candidates.sort_by_key(|&at| at != leader);
+        }
+        // Joiners may not vote yet, and a worker that is draining may soon not.
+        let voters = self.scenario.workers.min(candidates.len() - usize::from(self.troubles.is_forgetting));
+        let minority = if fault == Fault::Destruction { self.scenario.workers - 1 } else { voters - 1 } / 2;
+        let room = match (self.scenario.weather, fault) {
+            (_, Fault::Blackout | Fault::Ambush) => candidates.len(),
+            (Weather::Storm, Fault::EmptyDisk) => minority,
+            (Weather::Storm, _) => candidates.len() - 1,
+            _ => minority.saturating_sub(self.troubles.victims.len()),
+        };
+        let count = match fault {
+            _ if room == 0 || (fault.forgets() && self.troubles.is_forgetting) => return None,
+            Fault::Drain if candidates.len() <= 3 || self.scenario.racks.is_some() => return None,
+            Fault::Blackout | Fault::Ambush => room,
+            Fault::OldDisk | Fault::Drain | Fault::Join | Fault::BadCopy | Fault::Mischief => 1,
+            _ => *[1, 1, room, self.random.random_range(1..=room)].choose(&mut self.random)?,
+        };
+        candidates.truncate(count);
+        candidates.iter().for_each(|&at| *self.troubles.victims.entry(at).or_default() += 1);
+        self.troubles.active += 1;
+        self.troubles.is_forgetting |= fault.forgets();
+        Some(candidates)
+    }
+
+    fn end_fault(&mut self, fault: Fault, victims: &[usize]) {
+        self.trace(format_args!("over: {fault:?} of {victims:?}"));
+        self.troubles.active -= 1;
+        self.troubles.is_forgetting &= !fault.forgets();
+        if fault != Fault::Destruction {
+            victims
+                .iter()
+                .for_each(|at| _ = self.troubles.victims.entry(*at).and_modify(|count| *count -= 1));
+            self.troubles.victims.retain(|_, count| *count > 0);
+        }
+    }
+
+    /// Gives the keys with which to mend it.
+    fn cut(&mut self, senders: &[usize], receivers: &[usize], both_ways: bool) -> Vec<u64> {
+        let ends = [(senders, receivers), (receivers, senders)];
+        let mut cut = |(from, to): &(&[usize], &[usize])| {
+            let key = self.next_serial();
+            self.network.cuts.insert(key, (from.iter().copied().collect(), to.iter().copied().collect()));
+            key
+        };
+        ends[..=usize::from(both_ways)].iter().map(&mut cut).collect()
+    }
+
+    fn mend(&mut self, cuts: &[u64]) {
+        self.network.cuts.retain(|key, _| !cuts.contains(key));
+    }
+
+    fn all_but(&self, victims: &[usize]) -> Vec<usize> {
+        let victims: BTreeSet<_> = victims.iter().collect();
+        self.present().filter(|at| !victims.contains(at)).collect()
+    }
+
+    fn spoil_copy(&mut self, at: usize) {
+        let vanishes = self.chance(0.3);
+        let machine = &mut self.machines[at];
+        let is_awake = machine.process.as_ref().is_none_or(|process| process.paused.is_none());
+        let sound = machine.disk.files.iter_mut().filter(|(_, copy)| copy.is_sound);
+        let Some((&file, copy)) = sound.choose(&mut self.random) else { return };
+        copy.is_sound = false;
+        if vanishes && is_awake {
+            machine.disk.files.remove(&file);
+            self.tell(at, Event::FileGone(file));
+        }
+        self.note_harm(file);
+    }
+}
+
+async fn silencing(
+    sim: &Sim,
+    silenced: Vec<usize>,
+    towards: Option<Vec<usize>>,
+    fault: impl Future<Output = ()>,
+) {
+    let at = sim.with(|world| world.troubles.silences.len());
+    sim.world().troubles.silences.push(Silence { silenced, towards, ended: None });
+    fault.await;
+    let ended = Some(sim.now());
+    sim.world().troubles.silences[at].ended = ended;
+}
+
+async fn inflict(sim: &Sim, fault: Fault, victims: &[usize]) {
+    let each = |act: &dyn Fn(&mut World, usize)| victims.iter().for_each(|&at| act(&mut sim.world(), at));
+    match fault {
+        Fault::Crash if sim.with(|world| world.scenario.is_gentle) => {
+            stop(sim, victims).await;
+            linger(sim).await;
+            restart(sim, victims).await;
+        }
+        Fault::Crash | Fault::PowerLoss | Fault::Blackout => {
+            each(if fault == Fault::Crash { &World::kill } else { &World::cut_power });
+            linger(sim).await;
+            restart(sim, victims).await;
+        }
+        Fault::Pause => {
+            each(&|world, at| {
+                _ = world.machines[at].process.as_mut().map(|it| it.paused.get_or_insert_default())
+            });
+            linger(sim).await;
+            each(&World::resume);
+        }
+        Fault::Partition | Fault::OneWayPartition | Fault::BrokenLinks => {
+            partition(sim, fault, victims).await
+        }
+        Fault::Mischief => {
+            let chance = sim.world().random.random_range(0.01..0.25);
+            sim.world().network.mischief = chance;
+            linger(sim).await;
+            sim.world().network.mischief = 0.0;
+        }
+        Fault::HungDisk => afflict(sim, victims, |machine| &mut machine.hung).await,
+        Fault::FullDisk => afflict(sim, victims, |machine| &mut machine.full).await,
+        Fault::SlowMachine => afflict(sim, victims, |machine| &mut machine.slow).await,
+        Fault::LostRuns => each(&|World { machines, random, .. }, at| {
+            machines[at].process.iter_mut().for_each(|process| process.runs.retain(|_, _| random.random()));
+        }),
+        Fault::BadCopy => each(&World::spoil_copy),
+        Fault::EmptyDisk | Fault::Destruction => {
+            each(&|world, at| {
+                world.cut_power(at);
+                world.swap_disk(at, Disk::default());
+                world.machines[at].is_gone |= fault == Fault::Destruction;
+            });
+            if fault == Fault::EmptyDisk {
+                linger(sim).await;
+                restart(sim, victims).await;
+                catch_up(sim, victims).await;
+            } else {
+                mourn(sim, victims).await;
+            }
+        }
+        Fault::OldDisk => {
+            let backup = back_up(sim, victims[0]).await;
+            linger(sim).await;
+            restore(sim, victims[0], backup);
+            catch_up(sim, victims).await;
+        }
+        Fault::Ambush => ambush(sim, victims).await,
+        Fault::Join => {
+            let count = sim.world().random.random_range(1..=2);
+            let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
+            restart(sim, &joiners).await;
+        }
+        Fault::Drain => drain(sim, victims[0]).await,
+    }
+}
+
+/// Asks workers to stop, and kills those that have not when a supervisor would.
+async fn stop(sim: &Sim, victims: &[usize]) {
+    let grace_ms = sim.world().random.random_range(0..8000);
+    let pids: Vec<_> = sim.with(|world| victims.iter().filter_map(|&at| world.pid(at)).collect());
+    for &pid in &pids {
+        if sim.world().process(pid).paused.is_none() {
+            sim.world().tell(pid.at, Event::Stop { grace: Duration::from_millis(grace_ms) });
+        }
+    }
+    sim.sleep_ms(grace_ms + 1200..grace_ms + 1300).await;
+    let world = &mut *sim.world();
+    for pid in pids {
+        if world.pid(pid.at) == Some(pid) {
+            world.note("workers killed after their grace", pid.at);
+            world.kill(pid.at);
+        }
+    }
+}
+
+/// Mostly about as long as the cluster's own timeouts, and sometimes much longer or shorter.
+async fn linger(sim: &Sim) {
+    if sim.with(|world| world.scenario.weather == Weather::Siege) {
+        return sim.until(|world| world.troubles.may_end).await;
+    }
+    let longest = *[300, 4000, 4000, 12_000, 12_000, 40_000].choose(&mut sim.world().random).expect("some");
+    sim.sleep_ms(0..longest).await;
+}
+
+async fn restart(sim: &Sim, victims: &[usize]) {
+    let spread_ms = if sim.chance(0.5) { 10 } else { 5000 };
+    for &at in victims {
+        sim.world().start(at);
+        let time = sim.world().millis(0..spread_ms) / victims.len() as u32;
+        sim.sleep(time).await;
+    }
+}
+
+async fn catch_up(sim: &Sim, victims: &[usize]) {
+    sim.until(|world| victims.iter().all(|&at| world.is_seated(at) || world.machines[at].is_gone)).await;
+}
+
+/// A disk as it was, and the memory of the machine that it was in.
+struct Backup(Disk, Marker);
+
+async fn back_up(sim: &Sim, at: usize) -> Backup {
+    let is_copied = sim.with(|world| world.scenario.rollback == Rollback::AfterCopy);
+    if is_copied {
+        sim.world().kill(at);
+    }
+    let backup = sim.with(|world| Backup(world.machines[at].disk.clone(), world.machines[at].marker));
+    if is_copied {
+        sim.world().machines[at].marker = Marker::default();
+        sim.world().machines[at].may_have_voted = false;
+        sim.world().start(at);
+        if sim.chance(0.7) {
+            catch_up(sim, &[at]).await;
+        }
+        // Members that join now never hear of the copy's start.
+        if sim.chance(0.3) {
+            let count = sim.world().random.random_range(1..=4);
+            let joiners: Vec<usize> = (0..count).map(|_| sim.world().add_machine()).collect();
+            restart(sim, &joiners).await;
+            catch_up(sim, &joiners).await;
+            sim.world().note("joins while a copy ran", at);
+        }
+    }
+    backup
+}
+
+fn restore(sim: &Sim, at: usize, Backup(disk, marker): Backup) {
+    let mut world = sim.world();
+    let rollback = world.scenario.rollback;
+    if rollback == Rollback::AfterReboot {
+        world.cut_power(at)
+    } else {
+        world.kill(at)
+    }
+    let machine = &mut world.machines[at];
+    let last_write = |disk: &Disk| disk.log.as_ref().map(Saved::last_write);
+    machine.is_disk_old = ![machine.reported_write, last_write(&machine.disk)].contains(&last_write(&disk));
+    if rollback == Rollback::AfterCopy {
+        machine.marker = marker;
+        machine.is_disk_old &= machine.may_have_voted;
+    }
+    if machine.is_disk_old {
+        world.note("disks that had forgotten something", at);
+    }
+    world.swap_disk(at, disk);
+    world.start(at);
+}
+
+async fn afflict(sim: &Sim, victims: &[usize], condition: fn(&mut Machine) -> &mut u32) {
+    for change in [1, -1] {
+        for &at in victims {
+            let mut world = sim.world();
+            let count = condition(&mut world.machines[at]);
+            *count = count.strict_add_signed(change);
+            world.tell_vitals(at);
+        }
+        if change > 0 {
+            linger(sim).await;
+        }
+    }
+}
+
+async fn partition(sim: &Sim, fault: Fault, victims: &[usize]) {
+    let (cuts, others) = {
+        let world = &mut *sim.world();
+        let mut others = world.all_but(victims);
+        if fault == Fault::BrokenLinks {
+            others.retain(|_| world.random.random());
+        }
+        let (senders, receivers) = if world.chance(0.5) { (victims, &*others) } else { (&*others, victims) };
+        let both_ways = fault == Fault::Partition || (fault == Fault::BrokenLinks && world.chance(0.5));
+        (world.cut(senders, receivers, both_ways), others)
+    };
+    // A leader keeps its majority when only some of its links break, and loses the workers at their ends.
+    let far_ends = if fault == Fault::BrokenLinks { others } else { Vec::new() };
+    silencing(sim, far_ends, Some(victims.to_vec()), linger(sim)).await;
+    sim.world().mend(&cuts);
+}
+
+/// Everyone must soon hear of these deaths. An operator may then remove one of the dead.
+async fn mourn(sim: &Sim, victims: &[usize]) {
+    let homes = sim.world().homes.clone();
+    let dead: Vec<WorkerId> =
+        homes.into_iter().filter(|(_, at)| victims.contains(at)).map(|(id, _)| id).collect();
+    let term = |world: &World| world.leader().map(|(_, leader)| leader.term());
+    loop {
+        sim.until(|world| term(world).is_some()).await;
+        let before = sim.with(term);
+        sim.sleep(DEATH_BOUND).await;
+        if sim.with(term) == before {
+            break;
+        }
+    }
+    let knows = |process: &Process| dead.iter().all(|id| process.dead.contains(id));
+    if !sim.with(|world| world.machines.iter().flat_map(|machine| &machine.process).all(knows)) {
+        sim.world().violate(Promise::Ends, format!("not everyone has heard that {dead:?} died"));
+    }
+    if sim.chance(0.3) && Client::new(sim.clone()).ask(Request::Remove(dead[0])).await == Reply::Done {
+        sim.world().note("dead workers removed", dead[0]);
+    }
+}
+
+async fn ambush(sim: &Sim, machines: &[usize]) {
+    let link = machines[machines.len() / 2];
+    let first_joiner = sim.with(|world| world.machines.len());
+    let backup = back_up(sim, link).await;
+    // Any that joined meanwhile take the place of those who could tell that the disk is old.
+    let joiners = first_joiner..sim.with(|world| world.machines.len());
+    let mut machines: Vec<_> = machines.iter().copied().filter(|&at| at != link).chain(joiners).collect();
+    machines.insert(machines.len().div_ceil(2), link);
+    let (witnesses, rest) = machines.split_at(machines.len() / 2);
+    let laggards = &rest[1..];
+    let cuts = sim.world().cut(laggards, &machines[..=witnesses.len()], true);
+    sim.sleep_ms(3000..8000).await;
+    sim.world().mend(&cuts);
+    let cuts = sim.world().cut(witnesses, rest, true);
+    restore(sim, link, backup);
+    sim.sleep_ms(5000..20_000).await;
+    sim.world().mend(&cuts);
+    catch_up(sim, &[link]).await;
+}
+
+async fn drain(sim: &Sim, at: usize) {
+    let Some(id) = sim.world().consensus(at).and_then(|consensus| consensus.id()) else { return };
+    if Client::new(sim.clone()).ask(Request::Drain(id)).await == Reply::Done {
+        sim.until(|world| world.consensus(at).map_or(world.machines[at].is_gone, |it| it.id() != Some(id)))
+            .await;
+    }
+}

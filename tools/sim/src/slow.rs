@@ -1,0 +1,185 @@
+//! Slow processors, disks and links, and a model of what a worker measures of them.
+//!
+//! A slow resource makes every task that uses it ten times as long, on its own machine and on those that
+//! read from it or send it replicas. Healthy machines differ twofold. When nothing else goes wrong, the cluster
+//! must name the slow machine and its resource, name no other, move the leader off it, and take it back.
+//!
+//! The meters are those of a cluster that shuffles all the time, and they do not show true rates. Queues give some
+//! healthy machines a small share for seconds on end, readers gather at one source, and a reader that waits measures
+//! no rate. Only a probe comes near a resource's capacity.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tidewater_control::Event;
+use tidewater_control::protocol::{Reply, Request};
+use tidewater_types::{Load, Probe, Resource, Usage};
+
+use crate::clients::Client;
+use crate::executor::Sim;
+use crate::machine::Pid;
+use crate::world::World;
+use crate::{Promise, Weather};
+
+pub const SLOWDOWN: u64 = 10;
+const BASE_RATE: u64 = 1 << 20;
+const WINDOW: Duration = Duration::from_millis(500);
+/// How long the queues stay where they are.
+const QUEUE_PERIOD: Duration = Duration::from_secs(3);
+/// A machine whose slow resource has been saturated for this long must have been named.
+const DETECTION_BOUND: Duration = Duration::from_secs(4);
+/// Each relapse doubles the time that this takes, and a run has a few.
+const RECOVERY_BOUND: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SlowResources {
+    OneMachineAtATime,
+    Everywhere,
+}
+
+pub async fn slow_down(sim: Sim, extent: SlowResources, until: Duration) {
+    sim.world().troubles.active += 1;
+    while sim.now() < until {
+        sim.sleep_ms(0..3000).await;
+        let resources = [Resource::Processor, Resource::Disk, Resource::Link];
+        let resource = *resources.choose(&mut sim.world().random).expect("there are some");
+        let victims = sim.world().choose_slow_machines(extent);
+        victims.iter().for_each(|&at| sim.world().machines[at].slow_resource = Some(resource));
+        sim.world().note("slow resources", format_args!("the {resource} of {victims:?}"));
+        let is_calm = sim.with(|world| world.scenario.weather == Weather::Calm);
+        if is_calm {
+            let expected = (extent == SlowResources::OneMachineAtATime).then(|| (victims[0], resource));
+            check_verdicts(&sim, expected).await;
+        }
+        sim.sleep_ms(0..10_000).await;
+        victims.iter().for_each(|&at| sim.world().machines[at].slow_resource = None);
+        if is_calm {
+            check_recovery(&sim).await;
+        }
+    }
+    sim.world().troubles.active -= 1;
+}
+
+async fn check_verdicts(sim: &Sim, expected: Option<(usize, Resource)>) {
+    let leader = |world: &World| world.leader().map(|(at, _)| at);
+    let leader_before = sim.with(leader);
+    sim.sleep(DETECTION_BOUND).await;
+    let Some(named) = slow_machines(sim).await else { return };
+    let mut world = sim.world();
+    if named != Vec::from_iter(expected) {
+        return world.violate(Promise::Ends, format!("{named:?} were named slow, and not {expected:?}"));
+    }
+    let Some((at, resource)) = expected else { return };
+    let what = match resource {
+        Resource::Processor => "slow processors named",
+        Resource::Disk => "slow disks named",
+        Resource::Link => "slow links named",
+    };
+    world.note(what, at);
+    if leader(&world) == Some(at) {
+        world.violate(Promise::Ends, format!("machine {at} is slow, and still leads"));
+    } else if leader_before == Some(at) {
+        world.note("slow leaders replaced", at);
+    }
+}
+
+async fn check_recovery(sim: &Sim) {
+    let deadline = sim.now() + RECOVERY_BOUND;
+    while slow_machines(sim).await.is_none_or(|named| !named.is_empty()) {
+        if sim.now() > deadline {
+            return sim.world().violate(Promise::Ends, "a worker that has recovered is still slow".into());
+        }
+        sim.sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn slow_machines(sim: &Sim) -> Option<Vec<(usize, Resource)>> {
+    let Reply::Cluster(cluster) = Client::new(sim.clone()).ask(Request::Cluster).await else { return None };
+    let slow = cluster.workers.iter().filter_map(|worker| Some((worker.member.id, worker.slowness?)));
+    Some(slow.map(|(id, slowness)| (sim.world().homes[&id], slowness.measure.resource())).collect())
+}
+
+pub async fn measure_load(sim: &Sim, pid: Pid) {
+    loop {
+        sim.sleep(WINDOW).await;
+        let now = sim.now();
+        let mut world = sim.world();
+        let load = world.load_of(pid.at, now);
+        world.tell(pid.at, Event::Load(load));
+    }
+}
+
+pub async fn probe(sim: &Sim, pid: Pid, probe: &Probe) {
+    sim.sleep(WINDOW).await;
+    let mut world = sim.world();
+    let capacity = world.capacity_of(pid.at, probe.measure.resource());
+    let rate = (capacity * world.random.random_range(90..=100) / 100).min(probe.max_rate);
+    world.tell(pid.at, Event::Probed { rate });
+}
+
+impl World {
+    fn choose_slow_machines(&mut self, extent: SlowResources) -> Vec<usize> {
+        let present: Vec<usize> = self.present().collect();
+        let leader = self.leader().map(|(at, _)| at);
+        match extent {
+            SlowResources::Everywhere => present,
+            SlowResources::OneMachineAtATime => {
+                let leader = leader.filter(|_| self.chance(0.4));
+                Vec::from_iter(leader.or_else(|| present.into_iter().choose(&mut self.random)))
+            }
+        }
+    }
+
+    fn capacity_of(&self, at: usize, resource: Resource) -> u64 {
+        let healthy = BASE_RATE * (1 + at as u64 % 2);
+        if self.machines[at].slow_resource == Some(resource) { healthy / SLOWDOWN } else { healthy }
+    }
+
+    fn load_of(&mut self, at: usize, now: Duration) -> Load {
+        let period = now.as_millis() / QUEUE_PERIOD.as_millis();
+        let present: Vec<usize> = self.present().collect();
+        let slow: Vec<usize> =
+            present.iter().copied().filter(|&it| self.machines[it].slow_resource.is_some()).collect();
+        let is_overloaded = slow.len() == present.len();
+        let own = self.machines[at].slow_resource;
+        let bottleneck = match slow[..] {
+            _ if is_overloaded => Some(present[hash(period) as usize % present.len()]),
+            [only] => Some(only).filter(|&it| self.machines[it].slow_resource == Some(Resource::Link)),
+            _ => None,
+        };
+        let is_short_of_its_share = is_overloaded && hash((at, period)).is_multiple_of(8);
+        let mut usage = |resource, busy_percent: u8| {
+            let share = if is_short_of_its_share && own == Some(resource) { 5..=20 } else { 60..=100 };
+            let rate = self.capacity_of(at, resource) * self.random.random_range(share) / 100;
+            Usage { busy_percent, rate: Some(rate), throughput: rate * u64::from(busy_percent) / 100 }
+        };
+        let processor = usage(Resource::Processor, if own == Some(Resource::Disk) { 20 } else { 100 });
+        let disk = usage(Resource::Disk, if own == Some(Resource::Disk) { 100 } else { 60 });
+        let inbound = usage(Resource::Link, if is_overloaded { 100 } else { 30 });
+        let is_bottleneck = bottleneck == Some(at);
+        Load {
+            processor,
+            disk,
+            inbound: if bottleneck.is_some() && !is_overloaded { Usage::default() } else { inbound },
+            sent_bytes_per_second: if is_bottleneck {
+                self.capacity_of(at, Resource::Link)
+            } else {
+                inbound.throughput
+            },
+            awaited_peer: self
+                .homes
+                .iter()
+                .rfind(|&(_, &home)| !is_bottleneck && bottleneck == Some(home))
+                .map(|(&id, _)| id),
+            ..Load::default()
+        }
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}

@@ -1,0 +1,172 @@
+//! The machines, and the one queue of everything that is going to happen to them.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidewater_control::protocol::{Reply, Request};
+use tidewater_control::{Event, Message, Ticket};
+use tidewater_types::WorkerId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::engine::Errand;
+use crate::executor::ScriptId;
+use crate::faults::Troubles;
+use crate::ledger::Ledger;
+use crate::machine::{Machine, Pid};
+use crate::network::Network;
+use crate::{Bug, Promise, Scenario, Summary, Violation};
+
+pub enum Happening {
+    Wake(ScriptId, Option<Pid>),
+    Timeout(Pid),
+    Frame { to: usize, frame: Bytes },
+    Request { to: usize, call: Call, request: Box<Request> },
+    Reply { call: Call, reply: Box<Reply> },
+}
+
+/// One try at one request, by the script that waits for its reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Call(pub ScriptId, pub u64);
+
+pub struct World {
+    pub scenario: Scenario,
+    pub now: Duration,
+    pub random: SmallRng,
+    /// A machine's address is its position.
+    pub machines: Vec<Machine>,
+    /// Where each id that was ever given lived.
+    pub homes: BTreeMap<WorkerId, usize>,
+    /// When each leader was elected, and its machine.
+    pub elections: Vec<(Duration, usize)>,
+    pub network: Network,
+    pub troubles: Troubles,
+    pub ledger: Ledger,
+    /// The calls that clients still wait on, with any reply that has come.
+    pub calls: BTreeMap<Call, Option<Reply>>,
+    pub busy_clients: usize,
+    pub jobs_have_ended: bool,
+    /// Work that processes have been given, for the executor to start.
+    pub errands: Vec<(Pid, Errand)>,
+    /// The script that is being run.
+    pub running: (ScriptId, Option<Pid>),
+    pub violation: Option<Violation>,
+    queue: BTreeMap<(Duration, u64), Happening>,
+    serial: u64,
+    fingerprint: u64,
+    counts: BTreeMap<&'static str, u64>,
+}
+
+impl World {
+    pub fn new(scenario: Scenario) -> Self {
+        Self {
+            scenario,
+            now: Duration::ZERO,
+            random: SmallRng::seed_from_u64(!scenario.seed),
+            machines: Vec::new(),
+            homes: BTreeMap::new(),
+            elections: Vec::new(),
+            network: Network::default(),
+            troubles: Troubles::default(),
+            ledger: Ledger::default(),
+            calls: BTreeMap::new(),
+            busy_clients: 0,
+            jobs_have_ended: false,
+            errands: Vec::new(),
+            running: Default::default(),
+            violation: None,
+            queue: BTreeMap::new(),
+            serial: 0,
+            fingerprint: 0,
+            counts: BTreeMap::new(),
+        }
+    }
+
+    pub fn schedule(&mut self, after: Duration, happening: Happening) {
+        let serial = self.next_serial();
+        self.queue.insert((self.now + after, serial), happening);
+    }
+
+    /// Moves on to the next happening. Gives the script that it wakes, and whether its process is gone.
+    pub fn step(&mut self) -> Option<(ScriptId, bool)> {
+        let ((now, _), happening) =
+            self.queue.pop_first().expect("the story is always waiting for something");
+        self.now = now;
+        let place = match happening {
+            Happening::Wake(_, Some(pid)) | Happening::Timeout(pid) => Some(pid.at),
+            Happening::Frame { to, .. } | Happening::Request { to, .. } => Some(to),
+            Happening::Wake(_, None) | Happening::Reply { .. } => None,
+        };
+        if let Some(backlog) = place.and_then(|at| self.machines[at].process.as_mut()?.paused.as_mut()) {
+            backlog.push(happening);
+            return None;
+        }
+        match happening {
+            Happening::Wake(id, owner) => {
+                self.running = (id, owner);
+                return Some((id, owner.is_some_and(|pid| self.pid(pid.at) != Some(pid))));
+            }
+            Happening::Timeout(pid) => self.ring_alarm(pid),
+            Happening::Frame { to, frame } => {
+                self.tell(to, Event::Message(Message::decode(frame).expect("frames are never damaged")));
+            }
+            Happening::Request { to, call, request } => {
+                let ticket = Ticket(self.next_serial());
+                self.machines[to].process.as_mut()?.tickets.insert(ticket, (call, now));
+                self.tell(to, Event::Request { ticket, request: *request });
+            }
+            Happening::Reply { call, reply } => {
+                self.calls.get_mut(&call)?.get_or_insert(*reply);
+                self.schedule(Duration::ZERO, Happening::Wake(call.0, None));
+            }
+        }
+        None
+    }
+
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn chance(&mut self, chance: f64) -> bool {
+        self.random.random_bool(chance)
+    }
+
+    pub fn millis(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_micros(self.random.random_range(range.start * 1000..range.end * 1000))
+    }
+
+    pub fn has_bug(&self, bug: Bug) -> bool {
+        self.scenario.bug == Some(bug)
+    }
+
+    pub fn fingerprint(&mut self, bytes: &[u8]) {
+        self.fingerprint = xxh3_64_with_seed(bytes, self.fingerprint ^ self.now.as_nanos() as u64);
+    }
+
+    /// Counts something that the tests want to see happen, and traces it.
+    pub fn note(&mut self, what: &'static str, detail: impl Display) {
+        *self.counts.entry(what).or_default() += 1;
+        self.trace(format_args!("{what}: {detail}"));
+    }
+
+    pub fn trace(&self, what: impl Display) {
+        if self.scenario.trace {
+            println!("{:9.3} {what}", self.now.as_secs_f64());
+        }
+    }
+
+    pub fn violate(&mut self, promise: Promise, detail: String) {
+        self.violation.get_or_insert(Violation { promise, at: self.now, detail });
+    }
+
+    pub fn verdict(&mut self) -> Result<Summary, Violation> {
+        let summary =
+            Summary { virtual_time: self.now, fingerprint: self.fingerprint, counts: self.counts.clone() };
+        self.violation.take().map_or(Ok(summary), Err)
+    }
+}
