@@ -174,6 +174,6 @@ def refusals():
 def example():
     tidewater("scans", "save", "scans", "--rows", "100000")
     tidewater("run", tidewater("scans", "sql"), "--save", "totals")
-    script = Path(__file__).parents[4] / "examples/analyst.py"
+    script = Path(__file__).parents[5] / "examples/analyst.py"
     shown = subprocess.run([sys.executable, script, URI, "token"], check=True, stdout=subprocess.PIPE).stdout
     assert shown.count(b"HUB-MEM") == 2 and b"median_scans" in shown, shown

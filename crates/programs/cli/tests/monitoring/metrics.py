@@ -9,7 +9,7 @@ from pathlib import Path
 from harness import eventually, tidewater
 from rig import KEYS, SCRATCH, TOKEN, URL, fetch, kill_workers, start_rollup, trips
 
-ROOT = Path(__file__).parents[4]
+ROOT = Path(__file__).parents[5]
 PROGRAMS = ROOT / "target/prometheus/usr/bin"
 FOLDER = SCRATCH / "prometheus"
 
