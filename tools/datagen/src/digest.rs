@@ -13,12 +13,12 @@ use xxhash_rust::xxh3::xxh3_128;
 /// The count of rows and the sum of their 128-bit hashes. The digests of a result's parts add up to
 /// that of the whole, and a row that comes twice changes both numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Digest {
+pub struct ResultDigest {
     pub rows: u64,
     pub hash: u128,
 }
 
-/// The rollup's columns but `depot`, in the order in which [`Digest::of_row`] takes them.
+/// The rollup's columns but `depot`, in the order in which [`ResultDigest::of_row`] takes them.
 const NUMBERS: [&str; 9] = [
     "route_id",
     "customer_id",
@@ -31,7 +31,7 @@ const NUMBERS: [&str; 9] = [
     "shipments",
 ];
 
-impl Digest {
+impl ResultDigest {
     /// Money is in cents, and times are in microseconds.
     pub(crate) fn of_row(depot: Option<&str>, numbers: [Option<i128>; 9]) -> Self {
         let mut cells = [[0; 17]; 10];
@@ -62,8 +62,8 @@ fn whole_numbers(name: &str, column: &dyn Array) -> Result<Decimal128Array, Arro
     let numbers = match column.data_type() {
         kind if kind.is_floating() => return Err(ArrowError::CastError(format!("{name} is not exact"))),
         DataType::Timestamp(..) => {
-            let times = cast(column, &DataType::Timestamp(TimeUnit::Microsecond, None))?;
-            cast(&cast(&times, &DataType::Int64)?, &exact)?
+            let multiply = cast(column, &DataType::Timestamp(TimeUnit::Microsecond, None))?;
+            cast(&cast(&multiply, &DataType::Int64)?, &exact)?
         }
         _ => cast(column, &exact)?,
     };
@@ -74,7 +74,7 @@ fn cast(column: &dyn Array, to: &DataType) -> Result<arrow::array::ArrayRef, Arr
     cast_with_options(column, to, &CastOptions { safe: false, ..CastOptions::default() })
 }
 
-impl Add for Digest {
+impl Add for ResultDigest {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -82,13 +82,13 @@ impl Add for Digest {
     }
 }
 
-impl Sum for Digest {
+impl Sum for ResultDigest {
     fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
         digests.fold(Self::default(), Add::add)
     }
 }
 
-impl fmt::Display for Digest {
+impl fmt::Display for ResultDigest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} rows, digest {:032x}", self.rows, self.hash)
     }

@@ -9,14 +9,14 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
-use crate::Digest;
-use crate::night::{
-    LEGS_PER_DEPOT, LEGS_PER_ROUTE, Model, Night, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name, route_id,
+use crate::ResultDigest;
+use crate::generator::{
+    LEGS_PER_DEPOT, LEGS_PER_ROUTE, Generator, DatasetSpec, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name, route_id,
 };
 
 /// A night that is not a multiple of eight rows has more than eight legs.
-const MOST_LEGS: usize = 15;
-const SHIPMENTS_PER_TURN: u64 = 1 << 14;
+const MAX_LEGS: usize = 15;
+const SHIPMENTS_PER_CHUNK: u64 = 1 << 14;
 /// Each thread totals the largest customers by itself. The rest are too many to copy, and too
 /// seldom seen for threads to meet at their locks.
 const LARGE_CUSTOMERS: u32 = 1 << 16;
@@ -58,9 +58,9 @@ impl Totals {
         self.shipments += other.shipments;
     }
 
-    fn digest(&self, route: Option<i32>, depot: Option<&str>, customer: Option<i64>, level: i64) -> Digest {
+    fn digest(&self, route: Option<i32>, depot: Option<&str>, customer: Option<i64>, level: i64) -> ResultDigest {
         if self.scans == 0 {
-            return Digest::default();
+            return ResultDigest::default();
         }
         let numbers = [
             route.map(i64::from),
@@ -73,20 +73,20 @@ impl Totals {
             Some(self.last_scan_us),
             Some(self.shipments),
         ];
-        Digest::of_row(depot, numbers.map(|number| number.map(i128::from)))
+        ResultDigest::of_row(depot, numbers.map(|number| number.map(i128::from)))
     }
 }
 
 type SmallCustomers = [Mutex<[Totals; CUSTOMERS_PER_LOCK]>];
 
 /// One thread's totals. Route 0 stands for no route.
-struct Ledger {
+struct ThreadTotals {
     routes: Vec<Totals>,
     depots: Vec<Totals>,
     large_customers: Vec<Totals>,
 }
 
-impl Ledger {
+impl ThreadTotals {
     fn new() -> Self {
         let none = |groups: u32| vec![Totals::NONE; groups as usize];
         Self {
@@ -96,12 +96,12 @@ impl Ledger {
         }
     }
 
-    fn add_shipment(&mut self, model: &Model, shipment: u64, small_customers: &SmallCustomers) {
-        let weight_g = model.weight_g(shipment).into();
-        let mut scans = [Totals::NONE; MOST_LEGS];
+    fn add_shipment(&mut self, generator: &Generator, shipment: u64, small_customers: &SmallCustomers) {
+        let weight_g = generator.weight_g(shipment).into();
+        let mut scans = [Totals::NONE; MAX_LEGS];
         let mut legs = 0;
-        for (leg, row) in model.journey(shipment) {
-            let (at, charge_cents) = (model.scanned_at_us(row), model.charge_cents(row));
+        for (leg, row) in generator.scans_of(shipment) {
+            let (at, charge_cents) = (generator.scanned_at_us(row), generator.charge_cents(row));
             scans[leg as usize] = Totals {
                 scans: 1,
                 weight_g,
@@ -113,10 +113,10 @@ impl Ledger {
             legs += 1;
         }
         let scans = &scans[..legs];
-        add_stays(&mut self.routes, scans, LEGS_PER_ROUTE, |leg| model.route(shipment, leg).unwrap_or(0));
-        add_stays(&mut self.depots, scans, LEGS_PER_DEPOT, |leg| model.depot(shipment, leg));
+        add_stays(&mut self.routes, scans, LEGS_PER_ROUTE, |leg| generator.route(shipment, leg).unwrap_or(0));
+        add_stays(&mut self.depots, scans, LEGS_PER_DEPOT, |leg| generator.depot(shipment, leg));
         let whole = Totals::of(scans, true);
-        let customer = model.customer(shipment) as usize;
+        let customer = generator.customer(shipment) as usize;
         match self.large_customers.get_mut(customer) {
             Some(totals) => totals.add(&whole),
             None => {
@@ -138,7 +138,7 @@ impl Ledger {
 /// Adds a shipment that stays in each group for so many legs, and may come back to one.
 #[inline]
 fn add_stays(groups: &mut [Totals], scans: &[Totals], legs: u64, group_at: impl Fn(u64) -> u32) {
-    let mut visited = [u32::MAX; MOST_LEGS];
+    let mut visited = [u32::MAX; MAX_LEGS];
     for (stay, scans) in scans.chunks(legs as usize).enumerate() {
         let group = group_at(stay as u64 * legs);
         groups[group as usize].add(&Totals::of(scans, !visited[..stay].contains(&group)));
@@ -146,13 +146,13 @@ fn add_stays(groups: &mut [Totals], scans: &[Totals], legs: u64, group_at: impl 
     }
 }
 
-impl Night {
+impl DatasetSpec {
     /// The digest of the rollup's result. It uses every core.
-    pub fn reference(&self) -> Digest {
-        let model = Model::of(self);
-        let locks = (model.customers as usize).div_ceil(CUSTOMERS_PER_LOCK);
+    pub fn reference(&self) -> ResultDigest {
+        let generator = Generator::of(self);
+        let locks = (generator.customers as usize).div_ceil(CUSTOMERS_PER_LOCK);
         let small: Vec<_> = (0..locks).map(|_| Mutex::new([Totals::NONE; CUSTOMERS_PER_LOCK])).collect();
-        let ledger = walk(&model, &small);
+        let thread_totals = aggregate_shipments(&generator, &small);
 
         let route = |(route, totals): (u32, &Totals)| {
             totals.digest((route > 0).then(|| route_id(route)), None, None, 0b011)
@@ -162,34 +162,34 @@ impl Night {
         let customer =
             |(one, totals): (u32, Totals)| totals.digest(None, None, Some(customer_id(one)), 0b110);
         let small = small.into_iter().flat_map(|some| some.into_inner().expect("no thread panics"));
-        ((0..).zip(&ledger.routes).map(route))
-            .chain((0..).zip(&ledger.depots).map(depot))
-            .chain((0..).zip(ledger.large_customers).map(customer))
+        ((0..).zip(&thread_totals.routes).map(route))
+            .chain((0..).zip(&thread_totals.depots).map(depot))
+            .chain((0..).zip(thread_totals.large_customers).map(customer))
             .chain((0..).zip(small).map(customer))
             .sum()
     }
 }
 
-fn walk(model: &Model, small_customers: &SmallCustomers) -> Ledger {
+fn aggregate_shipments(generator: &Generator, small_customers: &SmallCustomers) -> ThreadTotals {
     let next = AtomicU64::new(0);
     let work = || {
-        let mut ledger = Ledger::new();
+        let mut thread_totals = ThreadTotals::new();
         loop {
-            let start = next.fetch_add(SHIPMENTS_PER_TURN, Ordering::Relaxed);
-            if start >= model.shipments {
-                return ledger;
+            let start = next.fetch_add(SHIPMENTS_PER_CHUNK, Ordering::Relaxed);
+            if start >= generator.shipments {
+                return thread_totals;
             }
-            for shipment in start..model.shipments.min(start + SHIPMENTS_PER_TURN) {
-                ledger.add_shipment(model, shipment, small_customers);
+            for shipment in start..generator.shipments.min(start + SHIPMENTS_PER_CHUNK) {
+                thread_totals.add_shipment(generator, shipment, small_customers);
             }
         }
     };
     // A thread is worth its ledger only if it gets a fair amount of work.
-    let useful = model.shipments.div_ceil(64 * SHIPMENTS_PER_TURN) as usize;
+    let useful = generator.shipments.div_ceil(64 * SHIPMENTS_PER_CHUNK) as usize;
     let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get).min(useful);
     thread::scope(|scope| {
         let others: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
         let mine = work();
-        others.into_iter().map(|other| other.join().expect("no thread panics")).fold(mine, Ledger::merge)
+        others.into_iter().map(|other| other.join().expect("no thread panics")).fold(mine, ThreadTotals::merge)
     })
 }

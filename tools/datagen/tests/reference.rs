@@ -6,13 +6,13 @@ use std::process::Command;
 
 use arrow::array::{AsArray, RecordBatch};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use tidewater_datagen::{Digest, Night, ROLLUP};
+use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
 
 /// Runs a query over a night's files in DuckDB.
-fn duckdb(night: &Night, query: &str) -> Vec<RecordBatch> {
+fn duckdb(dataset: &DatasetSpec, query: &str) -> Vec<RecordBatch> {
     let folder = tempfile::tempdir().unwrap();
-    for file in 0..night.files() {
-        night
+    for file in 0..dataset.files() {
+        dataset
             .write_file(file, File::create(folder.path().join(format!("scans-{file}.parquet"))).unwrap())
             .unwrap();
     }
@@ -30,8 +30,8 @@ fn duckdb(night: &Night, query: &str) -> Vec<RecordBatch> {
     reader.unwrap().build().unwrap().map(Result::unwrap).collect()
 }
 
-fn digest(batches: &[RecordBatch]) -> Digest {
-    batches.iter().map(|batch| Digest::of_batch(batch).unwrap()).sum()
+fn digest(batches: &[RecordBatch]) -> ResultDigest {
+    batches.iter().map(|batch| ResultDigest::of_batch(batch).unwrap()).sum()
 }
 
 #[test]
@@ -40,36 +40,36 @@ fn the_reference_agrees_with_duckdb() {
     for (seed, rows, rows_per_file) in
         [(1, 5, 2), (2, 15, 4), (3, 100_003, 30_000), (4, 8_400_001, 4_000_000)]
     {
-        let night = Night { rows_per_file, ..Night::new(seed, rows) };
-        assert_eq!(digest(&duckdb(&night, ROLLUP)), night.reference(), "{night:?}");
+        let dataset = DatasetSpec { rows_per_file, ..DatasetSpec::new(seed, rows) };
+        assert_eq!(digest(&duckdb(&dataset, ROLLUP)), dataset.reference(), "{dataset:?}");
     }
-    assert_eq!(Night::new(1, 0).reference(), Digest::default());
+    assert_eq!(DatasetSpec::new(1, 0).reference(), ResultDigest::default());
 }
 
 #[test]
 fn a_digest_notices_one_cent_and_one_row_too_many() {
-    let night = Night::new(1, 10_000);
+    let dataset = DatasetSpec::new(1, 10_000);
     let cent_more = ROLLUP.replace("sum(charge)", "sum(charge) + if(depot = 'HUB-MEM', 0.01, 0)");
-    assert_ne!(digest(&duckdb(&night, &cent_more)).hash, night.reference().hash);
-    let mut rows = duckdb(&night, ROLLUP);
+    assert_ne!(digest(&duckdb(&dataset, &cent_more)).hash, dataset.reference().hash);
+    let mut rows = duckdb(&dataset, ROLLUP);
     rows.push(rows[0].slice(0, 1));
-    assert_ne!(digest(&rows).hash, night.reference().hash);
+    assert_ne!(digest(&rows).hash, dataset.reference().hash);
 }
 
 #[test]
-fn a_night_has_a_hot_hub_and_each_shipment_in_eight_files() {
-    let night = Night { rows_per_file: 100_000, ..Night::new(7, 800_000) };
+fn a_dataset_has_a_hot_hub_and_each_shipment_in_eight_files() {
+    let dataset = DatasetSpec { rows_per_file: 100_000, ..DatasetSpec::new(7, 800_000) };
     let facts = "SELECT abs(avg((depot = 'HUB-MEM')::INT) - 0.3) < 0.01, abs(avg((route_id IS NULL)::INT) - 0.02) < 0.002,
         count(DISTINCT depot) = 2001, count(DISTINCT shipment_id) = 100000,
         count(DISTINCT (shipment_id, filename)) = 800000 FROM scans";
-    let facts = duckdb(&night, facts);
+    let facts = duckdb(&dataset, facts);
     assert!(facts[0].columns().iter().all(|fact| fact.as_boolean().value(0)), "{facts:?}");
 }
 
 #[test]
-fn a_file_of_a_large_night_is_the_same_each_time_and_of_the_usual_density() {
-    let night = Night { rows_per_file: 500_000, ..Night::new(1, 38_400_000_000) };
-    let [one, other] = [(); 2].map(|()| night.write_file(70_000, Vec::new()).unwrap());
+fn a_file_is_deterministic_and_has_the_usual_bytes_per_row() {
+    let dataset = DatasetSpec { rows_per_file: 500_000, ..DatasetSpec::new(1, 38_400_000_000) };
+    let [one, other] = [(); 2].map(|()| dataset.write_file(70_000, Vec::new()).unwrap());
     assert!(one == other);
     assert!((25 * 500_000..=32 * 500_000).contains(&one.len()), "{} bytes", one.len());
 }

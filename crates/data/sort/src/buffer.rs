@@ -2,7 +2,7 @@
 
 use tidewater_sys::Pages;
 
-use crate::row::Row;
+use crate::row::SortRow;
 
 /// The index may be copied as it doubles, so each entry is charged three times over.
 const ENTRY_BYTES: usize = 3 * size_of::<Entry>();
@@ -11,15 +11,15 @@ const GROWTH_STEPS: usize = 32;
 /// How far into the keys to look for bytes that all share.
 const SEARCHED_BYTES: usize = 64;
 
-pub struct Buffer {
+pub struct SortBuffer {
     bytes: Pages,
     filled: usize,
     /// The most that was ever filled, and so is resident.
-    touched: usize,
+    peak_filled: usize,
     /// For `bytes` and `entries` together.
     memory: usize,
     entries: Vec<Entry>,
-    most_entries: usize,
+    peak_entries: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -29,26 +29,26 @@ struct Entry {
     offset: usize,
 }
 
-impl Buffer {
+impl SortBuffer {
     pub fn new(memory: usize) -> Self {
-        Self { bytes: Pages::empty(), filled: 0, touched: 0, memory, entries: Vec::new(), most_entries: 0 }
+        Self { bytes: Pages::empty(), filled: 0, peak_filled: 0, memory, entries: Vec::new(), peak_entries: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub fn row(&self, position: usize) -> Option<Row<'_>> {
-        self.entries.get(position).map(|entry| Row::at(&self.bytes[entry.offset..]))
+    pub fn row(&self, position: usize) -> Option<SortRow<'_>> {
+        self.entries.get(position).map(|entry| SortRow::at(&self.bytes[entry.offset..]))
     }
 
-    pub fn has_room_for(&self, row: Row) -> bool {
-        let index_bytes = self.most_entries.max(self.len() + 1) * ENTRY_BYTES;
-        self.touched.max(self.filled + row.bytes()) + index_bytes <= self.memory
+    pub fn can_fit(&self, row: SortRow) -> bool {
+        let index_bytes = self.peak_entries.max(self.len() + 1) * ENTRY_BYTES;
+        self.peak_filled.max(self.filled + row.bytes()) + index_bytes <= self.memory
     }
 
     /// There must be room.
-    pub fn push(&mut self, row: Row) {
+    pub fn push(&mut self, row: SortRow) {
         let end = self.filled + row.bytes();
         if end > self.bytes.len() {
             self.bytes.resize(end.next_multiple_of((self.memory / GROWTH_STEPS).max(1)));
@@ -58,14 +58,14 @@ impl Buffer {
             self.bytes[self.filled..][..part.len()].copy_from_slice(part);
             self.filled += part.len();
         }
-        self.touched = self.touched.max(self.filled);
-        self.most_entries = self.most_entries.max(self.len());
+        self.peak_filled = self.peak_filled.max(self.filled);
+        self.peak_entries = self.peak_entries.max(self.len());
     }
 
     /// Sorts the rows, and keeps the first `limit`.
     pub fn sort(&mut self, limit: usize) {
         self.set_prefixes();
-        let row = |entry: &Entry| Row::at(&self.bytes[entry.offset..]);
+        let row = |entry: &Entry| SortRow::at(&self.bytes[entry.offset..]);
         let order = |a: &Entry, b: &Entry| a.prefix.cmp(&b.prefix).then_with(|| row(a).cmp(&row(b)));
         if limit < self.entries.len() {
             self.entries.select_nth_unstable_by(limit, order);
@@ -76,19 +76,19 @@ impl Buffer {
 
     /// Most bytes of a sort key are the same in every row: marks for NULL, and the high bytes of numbers.
     fn set_prefixes(&mut self) {
-        let key = |entry: &Entry| Row::at(&self.bytes[entry.offset..]).key;
+        let key = |entry: &Entry| SortRow::at(&self.bytes[entry.offset..]).key;
         let Some(first) = self.entries.first().map(key) else { return };
-        let (mut differences, mut shortest) = ([0; SEARCHED_BYTES], usize::MAX);
+        let (mut differences, mut min_len) = ([0; SEARCHED_BYTES], usize::MAX);
         for key in self.entries.iter().map(key) {
             differences.iter_mut().zip(first.iter().zip(key)).for_each(|(bits, (a, b))| *bits |= a ^ b);
-            shortest = shortest.min(key.len());
+            min_len = min_len.min(key.len());
         }
-        let differs = |&at: &usize| at >= shortest || differences.get(at) != Some(&0);
-        let places: Vec<usize> = (0..).filter(differs).take(size_of::<u64>()).collect();
+        let differs = |&at: &usize| at >= min_len || differences.get(at) != Some(&0);
+        let positions: Vec<usize> = (0..).filter(differs).take(size_of::<u64>()).collect();
         for entry in &mut self.entries {
-            let key = Row::at(&self.bytes[entry.offset..]).key;
+            let key = SortRow::at(&self.bytes[entry.offset..]).key;
             entry.prefix =
-                places.iter().fold(0, |prefix, &at| prefix << 8 | u64::from(*key.get(at).unwrap_or(&0)));
+                positions.iter().fold(0, |prefix, &at| prefix << 8 | u64::from(*key.get(at).unwrap_or(&0)));
         }
     }
 
@@ -97,7 +97,7 @@ impl Buffer {
         self.entries.sort_unstable_by_key(|entry| entry.offset);
         self.filled = 0;
         for entry in &mut self.entries {
-            let bytes = Row::at(&self.bytes[entry.offset..]).bytes();
+            let bytes = SortRow::at(&self.bytes[entry.offset..]).bytes();
             self.bytes.copy_within(entry.offset..entry.offset + bytes, self.filled);
             entry.offset = self.filled;
             self.filled += bytes;

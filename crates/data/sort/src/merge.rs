@@ -5,21 +5,21 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::io;
 
-use crate::row::{OwnedRow, Row};
-use crate::spill::{Spill, SpillReader};
+use crate::row::{OwnedSortRow, SortRow};
+use crate::spill::{SortSpill, SpillReader};
 
-pub struct Merge {
+pub struct KWayMerge {
     readers: Vec<SpillReader>,
     /// The next row of each reader that has one.
-    heads: BinaryHeap<Reverse<(OwnedRow, usize)>>,
+    heads: BinaryHeap<Reverse<(OwnedSortRow, usize)>>,
 }
 
-impl Merge {
-    pub fn new(spills: impl Iterator<Item = Spill>) -> io::Result<Self> {
+impl KWayMerge {
+    pub fn new(spills: impl Iterator<Item = SortSpill>) -> io::Result<Self> {
         let mut readers: Vec<_> = spills.map(SpillReader::new).collect();
         let mut heads = BinaryHeap::new();
         for (position, reader) in readers.iter_mut().enumerate() {
-            let mut row = OwnedRow::default();
+            let mut row = OwnedSortRow::default();
             if reader.read(&mut row)? {
                 heads.push(Reverse((row, position)));
             }
@@ -27,7 +27,7 @@ impl Merge {
         Ok(Self { readers, heads })
     }
 
-    pub fn first(&self) -> Option<Row<'_>> {
+    pub fn first(&self) -> Option<SortRow<'_>> {
         self.heads.peek().map(|Reverse((row, _))| row.row())
     }
 

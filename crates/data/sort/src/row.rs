@@ -4,12 +4,12 @@ pub const HEADER_BYTES: usize = 8;
 
 /// Ordered by key, then by payload.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Row<'a> {
+pub struct SortRow<'a> {
     pub key: &'a [u8],
     pub payload: &'a [u8],
 }
 
-impl<'a> Row<'a> {
+impl<'a> SortRow<'a> {
     /// The row that `bytes` starts with.
     pub fn at(bytes: &'a [u8]) -> Self {
         let (key_bytes, payload_bytes) = lengths(bytes);
@@ -35,19 +35,19 @@ pub fn lengths(bytes: &[u8]) -> (usize, usize) {
 
 /// A row that owns its bytes.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct OwnedRow {
+pub struct OwnedSortRow {
     pub key: Vec<u8>,
     pub payload: Vec<u8>,
 }
 
-impl OwnedRow {
-    pub fn row(&self) -> Row<'_> {
-        Row { key: &self.key, payload: &self.payload }
+impl OwnedSortRow {
+    pub fn row(&self) -> SortRow<'_> {
+        SortRow { key: &self.key, payload: &self.payload }
     }
 }
 
-impl From<Row<'_>> for OwnedRow {
-    fn from(row: Row<'_>) -> Self {
+impl From<SortRow<'_>> for OwnedSortRow {
+    fn from(row: SortRow<'_>) -> Self {
         Self { key: row.key.into(), payload: row.payload.into() }
     }
 }

@@ -13,69 +13,69 @@ use arrow::array::{Array, BinaryArray, BinaryBuilder};
 use tidewater_sys::{ALIGN, align_down};
 use tidewater_types::{ByteCount, Failure, TaskError};
 
-use crate::buffer::Buffer;
-use crate::merge::Merge;
-use crate::row::{OwnedRow, Row};
-use crate::spill::{Spill, SpillWriter};
+use crate::buffer::SortBuffer;
+use crate::merge::KWayMerge;
+use crate::row::{OwnedSortRow, SortRow};
+use crate::spill::{SortSpill, SpillWriter};
 
-const LEAST_MEMORY: usize = 64 << 10;
-const LARGEST_BLOCK: usize = 1 << 20;
-const MOST_FAN_IN: usize = 64;
+const MIN_MEMORY: usize = 64 << 10;
+const MAX_BLOCK_BYTES: usize = 1 << 20;
+const MAX_FAN_IN: usize = 64;
 /// Below this many rows, setting a new bar costs more than it saves.
-const LEAST_ROWS_TO_PRUNE: usize = 1024;
+const MIN_ROWS_TO_PRUNE: usize = 1024;
 /// The largest row's share of memory. A merge holds two, beside the bar and the batch that it fills.
 const ROW_SHARE: usize = 5;
 
-pub struct Sorter<'a> {
+pub struct ExternalSorter<'a> {
     report_progress: Box<dyn Fn() + 'a>,
     limit: usize,
     memory: usize,
-    folder: PathBuf,
-    buffer: Buffer,
-    bar: Option<OwnedRow>,
+    temp_dir: PathBuf,
+    buffer: SortBuffer,
+    threshold: Option<OwnedSortRow>,
     /// Each with the number of merges behind it. Those with the fewest come last.
-    spills: Vec<(u32, Spill)>,
-    longest_key: usize,
-    longest_payload: usize,
+    spills: Vec<(u32, SortSpill)>,
+    max_key_bytes: usize,
+    max_payload_bytes: usize,
     spilled_bytes: u64,
 }
 
-impl<'a> Sorter<'a> {
-    /// Keeps the first `limit` rows, which is a query's offset plus its limit. Spills go in `folder`.
+impl<'a> ExternalSorter<'a> {
+    /// Keeps the first `limit` rows, which is a query's offset plus its limit. Spills go in `temp_dir`.
     /// A merge takes a time that grows with all rows so far, so it calls `report_progress` for each block.
-    pub fn new(limit: Option<u64>, memory: usize, folder: &Path, report_progress: impl Fn() + 'a) -> Self {
-        let memory = memory.max(LEAST_MEMORY);
+    pub fn new(limit: Option<u64>, memory: usize, temp_dir: &Path, report_progress: impl Fn() + 'a) -> Self {
+        let memory = memory.max(MIN_MEMORY);
         Self {
             report_progress: Box::new(report_progress),
             limit: limit.map_or(usize::MAX, |limit| limit as usize),
             memory,
-            folder: folder.into(),
+            temp_dir: temp_dir.into(),
             buffer: new_buffer(memory),
-            bar: None,
+            threshold: None,
             spills: Vec::new(),
-            longest_key: 0,
-            longest_payload: 0,
+            max_key_bytes: 0,
+            max_payload_bytes: 0,
             spilled_bytes: 0,
         }
     }
 
     /// Whether each of these rows is small enough to be pushed.
-    pub fn takes(&self, keys: &BinaryArray, payloads: &BinaryArray) -> bool {
+    pub fn accepts(&self, keys: &BinaryArray, payloads: &BinaryArray) -> bool {
         rows(keys, payloads).all(|row| row.bytes() <= self.memory / ROW_SHARE)
     }
 
     pub fn push(&mut self, keys: &BinaryArray, payloads: &BinaryArray) -> Result<(), TaskError> {
         for row in rows(keys, payloads) {
-            if self.limit == 0 || self.bar.as_ref().is_some_and(|bar| row >= bar.row()) {
+            if self.limit == 0 || self.threshold.as_ref().is_some_and(|threshold| row >= threshold.row()) {
                 continue;
             }
-            self.admit(row)?;
-            if self.buffer.len() >= self.limit.saturating_mul(2).max(LEAST_ROWS_TO_PRUNE) {
+            self.check_row_size(row)?;
+            if self.buffer.len() >= self.limit.saturating_mul(2).max(MIN_ROWS_TO_PRUNE) {
                 self.sort();
                 self.buffer.compact();
             }
-            if !self.buffer.has_room_for(row) {
-                self.spill().map_err(disk_trouble)?;
+            if !self.buffer.can_fit(row) {
+                self.spill().map_err(disk_error)?;
             }
             self.buffer.push(row);
         }
@@ -83,22 +83,22 @@ impl<'a> Sorter<'a> {
     }
 
     /// The rows in order, as small batches of keys and payloads.
-    pub fn finish(mut self) -> Result<Sorted, TaskError> {
-        let (left, batch_bytes) = (self.limit, block_bytes(self.memory));
+    pub fn finish(mut self) -> Result<SortedBatches, TaskError> {
+        let (remaining_rows, batch_bytes) = (self.limit, block_bytes(self.memory));
         if self.spills.is_empty() {
             self.buffer.sort(self.limit);
-            return Ok(Sorted {
-                source: Source::Memory(self.buffer, 0),
-                left,
+            return Ok(SortedBatches {
+                source: SortedRows::Memory(self.buffer, 0),
+                remaining_rows,
                 batch_bytes,
                 spilled_bytes: 0,
             });
         }
-        let merge = self.last_merge().map_err(disk_trouble)?;
-        Ok(Sorted { source: Source::Disk(merge), left, batch_bytes, spilled_bytes: self.spilled_bytes })
+        let merge = self.last_merge().map_err(disk_error)?;
+        Ok(SortedBatches { source: SortedRows::Disk(merge), remaining_rows, batch_bytes, spilled_bytes: self.spilled_bytes })
     }
 
-    fn admit(&mut self, row: Row) -> Result<(), Failure> {
+    fn check_row_size(&mut self, row: SortRow) -> Result<(), Failure> {
         if row.bytes() > self.memory / ROW_SHARE {
             return Err(Failure::data(format!(
                 "a row of the result takes {} with its sort key, but the memory cap leaves room to sort rows of {}: \
@@ -107,23 +107,23 @@ impl<'a> Sorter<'a> {
                 ByteCount((self.memory / ROW_SHARE) as u64),
             )));
         }
-        self.longest_key = self.longest_key.max(row.key.len());
-        self.longest_payload = self.longest_payload.max(row.payload.len());
+        self.max_key_bytes = self.max_key_bytes.max(row.key.len());
+        self.max_payload_bytes = self.max_payload_bytes.max(row.payload.len());
         Ok(())
     }
 
     fn sort(&mut self) {
         self.buffer.sort(self.limit);
         if let Some(last) = self.buffer.row(self.limit - 1)
-            && self.bar.as_ref().is_none_or(|bar| last < bar.row())
+            && self.threshold.as_ref().is_none_or(|threshold| last < threshold.row())
         {
-            self.bar = Some(last.into());
+            self.threshold = Some(last.into());
         }
     }
 
     fn spill(&mut self) -> io::Result<()> {
         self.sort();
-        let mut writer = SpillWriter::new(&self.folder, block_bytes(self.memory))?;
+        let mut writer = SpillWriter::new(&self.temp_dir, block_bytes(self.memory))?;
         (0..).map_while(|position| self.buffer.row(position)).try_for_each(|row| writer.push(row))?;
         // A new buffer takes no memory until it is used, which leaves all of it to the merges.
         self.buffer = new_buffer(self.memory);
@@ -138,20 +138,20 @@ impl<'a> Sorter<'a> {
         Ok(())
     }
 
-    fn last_merge(&mut self) -> io::Result<Merge> {
+    fn last_merge(&mut self) -> io::Result<KWayMerge> {
         self.spill()?;
         let fan_in = self.fan_in();
         while self.spills.len() > fan_in {
             self.merge_last(fan_in.min(self.spills.len() - fan_in + 1))?;
         }
-        Merge::new(self.spills.drain(..).map(|(_, spill)| spill))
+        KWayMerge::new(self.spills.drain(..).map(|(_, spill)| spill))
     }
 
     fn merge_last(&mut self, count: usize) -> io::Result<()> {
         let first = self.spills.len() - count;
         let merges = self.spills[first].0 + 1;
-        let mut merge = Merge::new(self.spills.drain(first..).map(|(_, spill)| spill))?;
-        let mut writer = SpillWriter::new(&self.folder, block_bytes(self.memory))?;
+        let mut merge = KWayMerge::new(self.spills.drain(first..).map(|(_, spill)| spill))?;
+        let mut writer = SpillWriter::new(&self.temp_dir, block_bytes(self.memory))?;
         let mut unreported_bytes = 0;
         for _ in 0..self.limit {
             let Some(row) = merge.first() else { break };
@@ -175,69 +175,69 @@ impl<'a> Sorter<'a> {
 
     /// Each input takes a block and a row. So does the output, and the bar takes no more.
     fn fan_in(&self) -> usize {
-        let each = block_bytes(self.memory) + self.longest_key + self.longest_payload;
-        (self.memory / each).saturating_sub(2).clamp(2, MOST_FAN_IN)
+        let each = block_bytes(self.memory) + self.max_key_bytes + self.max_payload_bytes;
+        (self.memory / each).saturating_sub(2).clamp(2, MAX_FAN_IN)
     }
 }
 
-fn rows<'a>(keys: &'a BinaryArray, payloads: &'a BinaryArray) -> impl Iterator<Item = Row<'a>> {
-    (0..keys.len()).map(|at| Row { key: keys.value(at), payload: payloads.value(at) })
+fn rows<'a>(keys: &'a BinaryArray, payloads: &'a BinaryArray) -> impl Iterator<Item = SortRow<'a>> {
+    (0..keys.len()).map(|at| SortRow { key: keys.value(at), payload: payloads.value(at) })
 }
 
 fn block_bytes(memory: usize) -> usize {
-    (align_down(memory as u64 / 32) as usize).clamp(ALIGN, LARGEST_BLOCK)
+    (align_down(memory as u64 / 32) as usize).clamp(ALIGN, MAX_BLOCK_BYTES)
 }
 
 /// Leaves room for a block or a batch on its way out, and for the bar or that batch's last row.
-fn new_buffer(memory: usize) -> Buffer {
-    Buffer::new(memory - memory / ROW_SHARE - 2 * block_bytes(memory))
+fn new_buffer(memory: usize) -> SortBuffer {
+    SortBuffer::new(memory - memory / ROW_SHARE - 2 * block_bytes(memory))
 }
 
-fn disk_trouble(error: io::Error) -> TaskError {
+fn disk_error(error: io::Error) -> TaskError {
     TaskError::Local(format!("cannot sort on this worker's disk: {error}"))
 }
 
-pub struct Sorted {
-    source: Source,
-    left: usize,
+pub struct SortedBatches {
+    source: SortedRows,
+    remaining_rows: usize,
     batch_bytes: usize,
     spilled_bytes: u64,
 }
 
-enum Source {
+enum SortedRows {
     /// With the position of the next row.
-    Memory(Buffer, usize),
-    Disk(Merge),
+    Memory(SortBuffer, usize),
+    Disk(KWayMerge),
 }
 
-impl Sorted {
+impl SortedBatches {
     /// All that the sort wrote to disk, over every pass.
     pub fn spilled_bytes(&self) -> u64 {
         self.spilled_bytes
     }
 }
 
-impl Iterator for Sorted {
+impl Iterator for SortedBatches {
     type Item = Result<(BinaryArray, BinaryArray), TaskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let (mut keys, mut payloads, mut bytes) = (BinaryBuilder::new(), BinaryBuilder::new(), 0);
-        while self.left > 0 && bytes < self.batch_bytes {
+        while self.remaining_rows > 0 && bytes < self.batch_bytes {
             let row = match &self.source {
-                Source::Memory(buffer, position) => buffer.row(*position),
-                Source::Disk(merge) => merge.first(),
+                SortedRows::Memory(buffer, position) => buffer.row(*position),
+                SortedRows::Disk(merge) => merge.first(),
             };
             let Some(row) = row else { break };
             keys.append_value(row.key);
             payloads.append_value(row.payload);
             bytes += row.bytes();
-            self.left -= 1;
+            self.remaining_rows -= 1;
             match &mut self.source {
-                Source::Memory(_, position) => *position += 1,
-                Source::Disk(merge) => {
+                SortedRows::Memory(_, position) => *position += 1,
+                SortedRows::Disk(merge) => {
                     if let Err(error) = merge.advance() {
-                        self.left = 0;
-                        return Some(Err(disk_trouble(error)));
+                        self.remaining_rows = 0;
+                        return Some(Err(disk_error(error)));
                     }
                 }
             }
@@ -256,14 +256,14 @@ mod tests {
 
     /// Sorts in the least memory, compares with a plain sort, and gives the bytes spilled.
     fn check(mut rows: Vec<Pair>, limit: Option<u64>) -> u64 {
-        let folder = tempfile::tempdir().unwrap();
-        let mut sorter = Sorter::new(limit, LEAST_MEMORY, folder.path(), || {});
+        let temp_dir = tempfile::tempdir().unwrap();
+        let mut sorter = ExternalSorter::new(limit, MIN_MEMORY, temp_dir.path(), || {});
         for batch in rows.chunks(100) {
             let keys = BinaryArray::from_iter_values(batch.iter().map(|row| &row.0));
             sorter.push(&keys, &BinaryArray::from_iter_values(batch.iter().map(|row| &row.1))).unwrap();
             assert!(sorter.spills.len() < 40);
         }
-        assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+        assert_eq!(temp_dir.path().read_dir().unwrap().count(), 0);
         let mut sorted = sorter.finish().unwrap();
         let mut found: Vec<Pair> = Vec::new();
         for batch in &mut sorted {
@@ -280,17 +280,17 @@ mod tests {
         sorted.spilled_bytes()
     }
 
-    fn random_rows(random: &mut StdRng, count: usize, longest: usize) -> Vec<Pair> {
-        let mut bytes = || (0..random.random_range(0..=longest)).map(|_| random.random_range(0..3)).collect();
+    fn random_rows(random: &mut StdRng, count: usize, max_len: usize) -> Vec<Pair> {
+        let mut bytes = || (0..random.random_range(0..=max_len)).map(|_| random.random_range(0..3)).collect();
         (0..count).map(|_| (bytes(), bytes())).collect()
     }
 
     #[test]
     fn agrees_with_a_plain_sort() {
         let mut random = StdRng::seed_from_u64(1);
-        for (count, longest) in [(0, 0), (3000, 0), (3000, 2), (30_000, 12), (3000, 300), (200, 6000)] {
+        for (count, max_len) in [(0, 0), (3000, 0), (3000, 2), (30_000, 12), (3000, 300), (200, 6000)] {
             for limit in [None, Some(0), Some(1), Some(10), Some(700), Some(2999), Some(1 << 40)] {
-                let mut rows = random_rows(&mut random, count, longest);
+                let mut rows = random_rows(&mut random, count, max_len);
                 check(rows.clone(), limit);
                 // The worst order for the bar: every row passes it.
                 rows.sort_by(|a, b| b.cmp(a));
@@ -308,20 +308,20 @@ mod tests {
 
     #[test]
     fn every_merge_pass_reports_progress() {
-        let folder = tempfile::tempdir().unwrap();
+        let temp_dir = tempfile::tempdir().unwrap();
         let reports = std::cell::Cell::new(0);
-        let mut sorter = Sorter::new(None, LEAST_MEMORY, folder.path(), || reports.set(reports.get() + 1));
+        let mut sorter = ExternalSorter::new(None, MIN_MEMORY, temp_dir.path(), || reports.set(reports.get() + 1));
         let keys = BinaryArray::from_iter_values((0..400_000u32).map(u32::to_le_bytes));
         sorter.push(&keys, &keys).unwrap();
         let spilled_bytes = sorter.finish().unwrap().spilled_bytes() as usize;
         // All but the first pass are merges, and there are at least two of them.
-        assert!(reports.get() > spilled_bytes / 2 / block_bytes(LEAST_MEMORY), "{}", reports.get());
+        assert!(reports.get() > spilled_bytes / 2 / block_bytes(MIN_MEMORY), "{}", reports.get());
     }
 
     #[test]
     fn a_row_too_large_fails_the_job() {
-        let mut sorter = Sorter::new(None, LEAST_MEMORY, Path::new("unused"), || {});
-        let large = BinaryArray::from_iter_values([vec![0; LEAST_MEMORY / 4]]);
+        let mut sorter = ExternalSorter::new(None, MIN_MEMORY, Path::new("unused"), || {});
+        let large = BinaryArray::from_iter_values([vec![0; MIN_MEMORY / 4]]);
         let error = sorter.push(&large, &large).unwrap_err();
         assert!(matches!(error, TaskError::Fatal(failure) if failure.message.contains("--memory")));
     }

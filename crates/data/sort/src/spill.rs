@@ -7,11 +7,11 @@ use std::path::Path;
 
 use tidewater_sys::{BlockChecksums, DirectFile, Pages};
 
-use crate::row::{HEADER_BYTES, OwnedRow, Row, lengths};
+use crate::row::{HEADER_BYTES, OwnedSortRow, SortRow, lengths};
 
 const CHECKSUM_BYTES: usize = 8;
 
-pub struct Spill {
+pub struct SortSpill {
     file: DirectFile,
     checksums: BlockChecksums,
     block_bytes: usize,
@@ -19,17 +19,17 @@ pub struct Spill {
 }
 
 pub struct SpillWriter {
-    spill: Spill,
+    spill: SortSpill,
     block: Pages,
     filled: usize,
     offset: u64,
 }
 
 impl SpillWriter {
-    pub fn new(folder: &Path, block_bytes: usize) -> io::Result<Self> {
-        let name = tempfile::Builder::new().prefix("sort-").tempfile_in(folder)?.into_temp_path();
+    pub fn new(temp_dir: &Path, block_bytes: usize) -> io::Result<Self> {
+        let name = tempfile::Builder::new().prefix("sort-").tempfile_in(temp_dir)?.into_temp_path();
         let block = Pages::new(block_bytes);
-        let spill = Spill {
+        let spill = SortSpill {
             file: DirectFile::create(&name)?,
             checksums: BlockChecksums::for_new_file(),
             block_bytes: block.len(),
@@ -39,14 +39,14 @@ impl SpillWriter {
         Ok(Self { spill, block, filled: 0, offset: 0 })
     }
 
-    pub fn push(&mut self, row: Row) -> io::Result<()> {
+    pub fn push(&mut self, row: SortRow) -> io::Result<()> {
         self.spill.rows += 1;
         for mut part in [&row.header(), row.key, row.payload] {
             while !part.is_empty() {
-                if self.room() == 0 {
+                if self.remaining() == 0 {
                     self.write_block()?;
                 }
-                let (now, later) = part.split_at(part.len().min(self.room()));
+                let (now, later) = part.split_at(part.len().min(self.remaining()));
                 self.block[self.filled..][..now.len()].copy_from_slice(now);
                 self.filled += now.len();
                 part = later;
@@ -56,12 +56,12 @@ impl SpillWriter {
     }
 
     /// Gives the spill, and the bytes that it takes.
-    pub fn finish(mut self) -> io::Result<(Spill, u64)> {
+    pub fn finish(mut self) -> io::Result<(SortSpill, u64)> {
         self.write_block()?;
         Ok((self.spill, self.offset))
     }
 
-    fn room(&self) -> usize {
+    fn remaining(&self) -> usize {
         self.block.len() - CHECKSUM_BYTES - self.filled
     }
 
@@ -77,20 +77,20 @@ impl SpillWriter {
 
 pub struct SpillReader {
     /// Its count of rows is of those left.
-    spill: Spill,
+    spill: SortSpill,
     block: Pages,
     taken: usize,
     offset: u64,
 }
 
 impl SpillReader {
-    pub fn new(spill: Spill) -> Self {
+    pub fn new(spill: SortSpill) -> Self {
         let block = Pages::new(spill.block_bytes);
         Self { taken: block.len() - CHECKSUM_BYTES, block, spill, offset: 0 }
     }
 
     /// Reads the next row into `row`, and says whether there was one.
-    pub fn read(&mut self, row: &mut OwnedRow) -> io::Result<bool> {
+    pub fn read(&mut self, row: &mut OwnedSortRow) -> io::Result<bool> {
         if self.spill.rows == 0 {
             return Ok(false);
         }
@@ -137,15 +137,15 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_is_an_error() {
-        let folder = tempfile::tempdir().unwrap();
-        let mut writer = SpillWriter::new(folder.path(), 4096).unwrap();
-        writer.push(Row { key: &[1; 3000], payload: &[2; 3000] }).unwrap();
+        let temp_dir = tempfile::tempdir().unwrap();
+        let mut writer = SpillWriter::new(temp_dir.path(), 4096).unwrap();
+        writer.push(SortRow { key: &[1; 3000], payload: &[2; 3000] }).unwrap();
         let (spill, _) = writer.finish().unwrap();
         let mut block = Pages::new(4096);
         spill.file.read(4096..8192, &mut block).unwrap();
         block[10] ^= 1;
         spill.file.write(4096, &block).unwrap();
-        let error = SpillReader::new(spill).read(&mut OwnedRow::default()).unwrap_err();
+        let error = SpillReader::new(spill).read(&mut OwnedSortRow::default()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 }

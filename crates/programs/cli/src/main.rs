@@ -25,7 +25,7 @@ const CLIENT_THREADS: usize = 4;
 const CLIENT_SPARE_PAGES: usize = 8 << 20;
 
 #[global_allocator]
-static ALLOCATOR: tidewater_executor::Allocator = tidewater_executor::Allocator;
+static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::ExecutorAllocator;
 
 fn main() -> ExitCode {
     abort_on_panic();
@@ -34,7 +34,7 @@ fn main() -> ExitCode {
     }
     if std::env::args_os().skip(1).eq([tidewater_client::PLANNER_ARGUMENT]) {
         tidewater_sys::keep_spare_pages(CLIENT_SPARE_PAGES);
-        tidewater_executor::Allocator::abort_on_failure();
+        tidewater_executor::ExecutorAllocator::abort_on_failure();
         return tidewater_client::planner_main();
     }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);

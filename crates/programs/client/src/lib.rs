@@ -43,7 +43,7 @@ pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     Cluster, Fingerprint, InputState, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
 };
-pub use tidewater_plan::{Estimate, Overrides};
+pub use tidewater_plan::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::Explain;
 
 use crate::leader::Leader;

@@ -5,9 +5,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use tidewater_control::protocol::{
     Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
 };
-use tidewater_datagen::Night;
+use tidewater_datagen::DatasetSpec;
 use tidewater_datasource::Allowed;
-use tidewater_plan::{Estimate, Overrides, Planned};
+use tidewater_plan::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_sql::Explain;
 use tidewater_types::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,14 +53,14 @@ struct Bound {
 #[derive(Clone, Debug)]
 pub struct Options {
     pub destination: Destination,
-    pub overrides: Overrides,
+    pub overrides: PlanOverrides,
 }
 
 /// A job that is ready to submit.
 pub struct Prepared {
     pub explain: Explain,
     pub fingerprint: Fingerprint,
-    planned: Planned,
+    planned: PlannedJob,
     label: JobLabel,
     as_of: Version,
     /// Keeps a cluster table's files until the job has pinned them.
@@ -112,7 +112,7 @@ impl Query {
         workers: Vec<Member>,
         speeds: Speeds,
         options: Options,
-    ) -> Result<Planned> {
+    ) -> Result<PlannedJob> {
         let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
         self.plan(bound, workers, speeds, false, options).await
     }
@@ -124,7 +124,7 @@ impl Query {
         speeds: Speeds,
         is_encrypted: bool,
         options: Options,
-    ) -> Result<Planned> {
+    ) -> Result<PlannedJob> {
         if options.overrides.input_size.is_some() && bound.explain != Explain::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
@@ -157,7 +157,7 @@ impl Prepared {
         &self.planned.explanation
     }
 
-    pub fn estimate(&self) -> Estimate {
+    pub fn estimate(&self) -> CostEstimate {
         self.planned.estimate
     }
 }
@@ -203,9 +203,9 @@ impl Client {
     }
 
     /// A job in which the workers make a table of sample scans.
-    pub async fn prepare_scans(&self, night: Night, destination: Destination) -> Result<Prepared> {
+    pub async fn prepare_scans(&self, night: DatasetSpec, destination: Destination) -> Result<Prepared> {
         let planned = tidewater_plan::plan_scans(night, destination.clone())?;
-        let options = Options { destination, overrides: Overrides::default() };
+        let options = Options { destination, overrides: PlanOverrides::default() };
         Ok(Prepared {
             fingerprint: fingerprint(&planned.plan.sql, None, InputState::Absent, &options),
             explain: Explain::No,

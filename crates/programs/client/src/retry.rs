@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::path::{self, PathBuf};
 
 use tidewater_control::protocol::{Fingerprint, InputState, Reply, Request};
-use tidewater_plan::Overrides;
+use tidewater_plan::PlanOverrides;
 use tidewater_s3::Url;
 use tidewater_types::{InputFile, JobId};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
@@ -60,7 +60,7 @@ pub(crate) fn fingerprint(
     options: &Options,
 ) -> Fingerprint {
     let digest = |bytes: &[u8]| xxh3_64(bytes) as u32;
-    let Overrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress, .. } =
+    let PlanOverrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress, .. } =
         options.overrides;
     let overrides = (fan_in, levels, merge_on_reducers, task_memory, split_size, compress);
     Fingerprint {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tidewater_consensus::MAX_MESSAGE;
 use tidewater_control::Message;
 use tidewater_control::protocol::{MOST_MESSAGE_BYTES, Reply, Request};
-use tidewater_executor::Executors;
+use tidewater_executor::ExecutorPool;
 use tidewater_rpc::{
     Arrival, Connection, NOBODY, NetError, SMALL_FRAME_BYTES, Seats, Seldom, Service, Trouble,
 };
@@ -42,7 +42,7 @@ pub(crate) enum Call {
 
 pub(crate) struct Callers {
     calls: mpsc::Sender<Box<Call>>,
-    executors: Arc<Executors>,
+    executors: Arc<ExecutorPool>,
     store: Arc<Store>,
     data_runtime: Handle,
     /// Each kind of connection has its own, so that none can crowd another out.
@@ -63,7 +63,7 @@ impl Callers {
     /// It lasts as long as the process.
     pub fn new(
         cap: ByteCount,
-        executors: Arc<Executors>,
+        executors: Arc<ExecutorPool>,
         store: Arc<Store>,
         data_runtime: Handle,
     ) -> (&'static Self, mpsc::Receiver<Box<Call>>) {

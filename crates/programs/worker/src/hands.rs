@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_consensus::Write;
 use tidewater_control::{Event, Vitals};
-use tidewater_executor::{AttemptHandle, Executors, Slot};
+use tidewater_executor::{AttemptHandle, ExecutorPool, TaskSlot};
 use tidewater_storage::Store;
 use tidewater_sys::process;
 use tidewater_types::{
@@ -49,7 +49,7 @@ struct Attempt {
 }
 
 struct Shared {
-    executors: Arc<Executors>,
+    executors: Arc<ExecutorPool>,
     store: Arc<Store>,
     events: Events,
     speeds: Speeds,
@@ -67,7 +67,7 @@ pub(crate) struct Hands {
 impl Hands {
     pub fn start(
         slots: u32,
-        executors: Arc<Executors>,
+        executors: Arc<ExecutorPool>,
         store: Arc<Store>,
         log: MarkedLog,
         data_runtime: Handle,
@@ -80,7 +80,7 @@ impl Hands {
 
         let (attempts, waiting) = crossbeam_channel::unbounded();
         for number in 0..slots {
-            let slot = Slot::new(shared.executors.clone(), number);
+            let slot = TaskSlot::new(shared.executors.clone(), number);
             let shared = shared.clone();
             let waiting = waiting.clone();
             named("slot").spawn(move || shared.run_attempts(slot, &waiting))?;
@@ -134,7 +134,7 @@ impl Hands {
 }
 
 impl Shared {
-    fn run_attempts(&self, mut slot: Slot, waiting: &crossbeam_channel::Receiver<Attempt>) {
+    fn run_attempts(&self, mut slot: TaskSlot, waiting: &crossbeam_channel::Receiver<Attempt>) {
         // The executor inherits this priority.
         process::yield_to_control();
         loop {

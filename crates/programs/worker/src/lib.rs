@@ -42,7 +42,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_control::{Control, Event};
-use tidewater_executor::{Executors, ExecutorsConfig};
+use tidewater_executor::{ExecutorPool, ExecutorPoolConfig};
 use tidewater_rpc::{Dialer, Identity, Listener};
 use tidewater_storage::{Change, Store, StoreConfig};
 use tidewater_sys::process;
@@ -152,7 +152,7 @@ async fn live(
     // The store and the executors clear away what a crash left, which on a full disk the log needs.
     let store = open_store(folder, memory, &dialer, data, &events).map_err(unusable)?;
     let (runs, runtime, allowed) = (folder.runs(), data.clone(), config.allowed.clone());
-    let executors = ExecutorsConfig {
+    let executors = ExecutorPoolConfig {
         folder: runs,
         memory,
         store: store.clone(),
@@ -160,7 +160,7 @@ async fn live(
         dialer: dialer.clone(),
         runtime,
     };
-    let executors = Executors::new(executors).map_err(unusable)?;
+    let executors = ExecutorPool::new(executors).map_err(unusable)?;
     let mut seat = tidewater_consensus::Config::new(me.clone(), config.peers.clone(), rand::random());
     seat.trust_disk = config.trust_disk;
     let (log, saved) = startup::open_log(&folder.layout, &config.runtime_dir, &mut seat).map_err(unusable)?;

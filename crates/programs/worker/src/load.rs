@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_control::Event;
-use tidewater_executor::{Activity, Executors};
+use tidewater_executor::{ResourceUsage, ExecutorPool};
 use tidewater_rpc::Dialer;
 use tidewater_sys::{DirectFile, Pages, process};
 use tidewater_types::{Load, Measure, Probe, Usage};
@@ -40,7 +40,7 @@ const PROBE_FILE_BLOCKS: u64 = 16;
 /// that it is sent. `probe_file` is created for each probe of the disk, and removed again.
 pub(crate) fn start_monitor(
     slots: u32,
-    executors: Arc<Executors>,
+    executors: Arc<ExecutorPool>,
     dialer: Dialer,
     probe_file: PathBuf,
     events: Events,
@@ -61,7 +61,7 @@ pub(crate) fn start_monitor(
 
 struct Monitor {
     slots: u32,
-    executors: Arc<Executors>,
+    executors: Arc<ExecutorPool>,
     dialer: Dialer,
     probe_file: PathBuf,
     fine_until: Instant,
@@ -118,7 +118,7 @@ impl Monitor {
         let (window, paused) = self.sample_window(is_cut_short);
         let sent_before = std::mem::replace(&mut self.sent_bytes, self.dialer.sent_bytes());
         let received_before = std::mem::replace(&mut self.received_bytes, self.dialer.received_bytes());
-        let activity = self.executors.take_activity();
+        let activity = self.executors.take_usage();
         let link = self.executors.shuffle().link_meter().take_window();
         let speed = processor_speed();
         let received = per_second(self.received_bytes - received_before, window);
@@ -170,7 +170,7 @@ impl Monitor {
     }
 
     /// The worker's own threads count as work, so a task that they keep from a core is not slow.
-    fn processor_usage(&self, activity: &Activity, speed: f64, window: Duration) -> Usage {
+    fn processor_usage(&self, activity: &ResourceUsage, speed: f64, window: Duration) -> Usage {
         let capacity = window * self.slots;
         let busy = activity.runnable_time.max(activity.cpu_time).min(capacity);
         let steps = (activity.cpu_time.as_secs_f64() * speed) as u64;

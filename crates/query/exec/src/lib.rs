@@ -13,11 +13,11 @@
 //! Each task runs on one thread, in the memory that the plan gives it, and shares nothing with others. It
 //! reaches the rest of the cluster only through [`WorkerServices`].
 
-mod attempt;
-mod input;
+mod context;
+mod reader;
 mod map;
 mod merge;
-mod outlet;
+mod writer;
 mod reduce;
 mod repartition;
 mod scans;
@@ -26,53 +26,53 @@ mod services;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_datagen::Night;
-use tidewater_plan::Work;
+use tidewater_datagen::DatasetSpec;
+use tidewater_plan::JobKind;
 use tidewater_types::{ByteCount, Fragment, JobPlan, MemoryPlan, Stage, Task, TaskError, TaskStats};
 
-use crate::attempt::{Attempt, Job};
-pub use crate::services::{InputStats, ResultFile, ShuffleInput, Transfer, WorkerServices};
+use crate::context::{TaskContext, JobContext};
+pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
 /// A job's plan, checked and made ready for any of its tasks.
-pub struct PreparedJob(Prepared);
+pub struct PreparedJob(PreparedKind);
 
-enum Prepared {
-    Query(Box<Job>),
-    Scans(Night),
+enum PreparedKind {
+    Query(Box<JobContext>),
+    Scans(DatasetSpec),
 }
 
 impl PreparedJob {
     /// The plan is checked against the worker's `memory`. Its tasks divide `budget` among their buffers.
     pub fn new(plan: Arc<JobPlan>, memory: MemoryPlan, budget: ByteCount) -> Result<Self, TaskError> {
-        Ok(Self(match Work::of(&plan, memory.task)? {
-            Work::Query(program) => Prepared::Query(Job::prepare(plan, *program, budget).into()),
-            Work::Scans(night) => Prepared::Scans(night),
+        Ok(Self(match JobKind::of(&plan, memory.task)? {
+            JobKind::Query(physical) => PreparedKind::Query(JobContext::prepare(plan, *physical, budget).into()),
+            JobKind::Scans(dataset) => PreparedKind::Scans(dataset),
         }))
     }
 
     /// What a task may allocate, if its process may have this much in all.
     pub fn allocation_limit(&self, memory: ByteCount) -> ByteCount {
         match &self.0 {
-            Prepared::Query(job) => tidewater_types::TaskBudget::allocation_limit(
+            PreparedKind::Query(job) => tidewater_types::TaskBudget::allocation_limit(
                 memory,
-                ByteCount(job.program.query.footprint().program_text as u64),
+                ByteCount(job.physical.query.footprint().program_text as u64),
             ),
-            Prepared::Scans(_) => memory,
+            PreparedKind::Scans(_) => memory,
         }
     }
 
-    /// Runs one attempt on this thread. Its temporary files go in the folder `scratch`.
+    /// Runs one attempt on this thread. Its temporary files go in the folder `temp_dir`.
     pub fn run(
         &self,
         task: &Task,
         services: &dyn WorkerServices,
-        scratch: &Path,
+        temp_dir: &Path,
     ) -> Result<TaskStats, TaskError> {
         let job = match &self.0 {
-            Prepared::Query(job) => job,
-            Prepared::Scans(night) => return scans::run(night, task, services),
+            PreparedKind::Query(job) => job,
+            PreparedKind::Scans(dataset) => return scans::run(dataset, task, services),
         };
-        let attempt = Attempt::new(job, task, services, scratch);
+        let attempt = TaskContext::new(job, task, services, temp_dir);
         let stats = match job.plan.stage(task.stage) {
             Stage::Map => map::run(&attempt),
             Stage::Merge { exchange, level } => merge::run(&attempt, exchange, level),

@@ -4,35 +4,35 @@ use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lanes};
 use tidewater_datasource::{RowFilter, Scanned};
-use tidewater_plan::{Program, Route, Shares};
+use tidewater_plan::{PhysicalPlan, DistinctRoute, Shares};
 use tidewater_sql::{RowEvaluator, Rows, Sieve};
 use tidewater_types::{Failure, TaskError, TaskStats};
 
-use crate::attempt::{Attempt, Job};
-use crate::outlet::Outlet;
+use crate::context::{TaskContext, JobContext};
+use crate::writer::ShuffleWriter;
 
-pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
-    let Job { plan, program, grouping, splits, .. } = attempt.job;
+pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
+    let JobContext { plan, physical, grouping, splits, .. } = attempt.job;
     let split =
         attempt.task.covers.iter().next().ok_or_else(|| Failure::internal("a map task has no split"))?;
-    let shares = program.map_shares();
-    let evaluator = RowEvaluator::new(&program.query)?;
-    let mut mapper = Mapper::new(attempt, shares)?;
+    let budget = physical.map_budget();
+    let evaluator = RowEvaluator::new(&physical.query)?;
+    let mut mapper = Mapper::new(attempt, budget)?;
     if split == 0 {
         for (set, group) in (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?))) {
-            mapper.outlet.add(Stream::Partials { set }, &group)?;
+            mapper.output.add(Stream::Partials { set }, &group)?;
         }
     }
-    let (columns, inputs) = (program.query.columns(), attempt.services.input_files());
+    let (columns, inputs) = (physical.query.columns(), attempt.services.input_files());
     let scan = tidewater_datasource::scan(
         &plan.input,
         splits.get(&plan.input, split),
         columns,
-        shares.input,
+        budget.input,
         inputs,
     );
-    let mut scan = scan.spilling_to(attempt.scratch).with_room_for_dictionaries(shares.dictionaries);
-    if let Some(sieve) = Sieve::new(&program.query) {
+    let mut scan = scan.spilling_to(attempt.temp_dir).with_room_for_dictionaries(budget.dictionaries);
+    if let Some(sieve) = Sieve::new(&physical.query) {
         scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
     }
     let may_keep_any = |rows, columns: &[_]| evaluator.may_keep_any(rows, columns);
@@ -52,35 +52,35 @@ pub fn run(attempt: &Attempt) -> Result<TaskStats, TaskError> {
     mapper.stats.pruned_row_groups = scan.pruned_row_groups();
     // Its memory goes before the run is sealed.
     drop(scan);
-    mapper.outlet.finish()?;
+    mapper.output.finish()?;
     Ok(mapper.stats)
 }
 
 struct Mapper<'a> {
-    attempt: &'a Attempt<'a>,
+    attempt: &'a TaskContext<'a>,
     encoder: Encoder<'a>,
     /// For each DISTINCT column, the hashes of its hot values.
     hot: Vec<HashSet<u64>>,
     /// Fewer for a query with many keys and aggregates, each of which makes lanes of its own.
     step_rows: usize,
-    outlet: Outlet<'a>,
+    output: ShuffleWriter<'a>,
     stats: TaskStats,
 }
 
 impl<'a> Mapper<'a> {
-    fn new(attempt: &'a Attempt, shares: Shares) -> Result<Self, TaskError> {
-        let job @ Job { program, .. } = attempt.job;
-        let hot = |route: &Route| match route {
-            Route::ByValue { hot } => hot.iter().copied().collect(),
-            Route::ByPair => HashSet::new(),
+    fn new(attempt: &'a TaskContext, budget: Shares) -> Result<Self, TaskError> {
+        let job @ JobContext { physical, .. } = attempt.job;
+        let hot = |route: &DistinctRoute| match route {
+            DistinctRoute::ByValue { hot } => hot.iter().copied().collect(),
+            DistinctRoute::ByPair => HashSet::new(),
         };
-        let columns = program.query.keys().len() + program.query.aggregates().len();
+        let columns = physical.query.keys().len() + physical.query.aggregates().len();
         Ok(Self {
             attempt,
-            encoder: Encoder::new(&job.grouping, program.budget.max_record()),
-            hot: program.routes.iter().map(hot).collect(),
+            encoder: Encoder::new(&job.grouping, physical.budget.max_record()),
+            hot: physical.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
-            outlet: Outlet::new(attempt, 0, 0, None, shares)?,
+            output: ShuffleWriter::new(attempt, 0, 0, None, budget)?,
             stats: TaskStats::default(),
         })
     }
@@ -110,21 +110,21 @@ impl<'a> Mapper<'a> {
     }
 
     fn route(&mut self, encoded: &Encoded) -> Result<(), TaskError> {
-        let Job { program, grouping, .. } = self.attempt.job;
-        if program.carrier.is_none() {
+        let JobContext { physical, grouping, .. } = self.attempt.job;
+        if physical.measure_carrier.is_none() {
             for set in 0..grouping.sets() {
-                self.outlet.add(Stream::Partials { set }, &encoded.partials(set))?;
+                self.output.add(Stream::Partials { set }, &encoded.partials(set))?;
             }
         }
-        for (column, route) in program.routes.iter().enumerate() {
-            let rows = encoded.rows(column, program.carrier == Some(column));
-            let [by_value, by_pair, null] = self.divide(column, route, encoded, rows);
-            self.outlet.add(Stream::Rows { column }, &by_value)?;
+        for (column, route) in physical.routes.iter().enumerate() {
+            let rows = encoded.rows(column, physical.measure_carrier == Some(column));
+            let [by_value, by_pair, null] = self.classify(column, route, encoded, rows);
+            self.output.add(Stream::Rows { column }, &by_value)?;
             for rows in [&by_pair, &null].into_iter().filter(|rows| rows.rows > 0) {
-                self.outlet.add_measures(column, rows)?;
+                self.output.add_measures(column, rows)?;
             }
             for set in (0..grouping.sets()).filter(|_| by_pair.rows > 0) {
-                self.outlet.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
+                self.output.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
             }
         }
         Ok(())
@@ -132,26 +132,26 @@ impl<'a> Mapper<'a> {
 
     /// Divides rows into those that go by their value, those that go as pairs, and those whose value is
     /// NULL. It depends on the value and the plan alone, so a value never goes both ways.
-    fn divide(&self, column: usize, route: &Route, encoded: &Encoded, rows: Batch) -> [Batch; 3] {
+    fn classify(&self, column: usize, route: &DistinctRoute, encoded: &Encoded, rows: Batch) -> [Batch; 3] {
         let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.attempt.job.grouping);
-        let usual = usize::from(matches!(route, Route::ByPair));
+        let default_class = usize::from(matches!(route, DistinctRoute::ByPair));
         if hot.is_empty() && nulls.is_none() {
-            let mut ways = std::array::from_fn(|_| Batch { rows: 0, lanes: Vec::new() });
-            ways[usual] = rows;
-            return ways;
+            let mut classes = std::array::from_fn(|_| Batch { rows: 0, lanes: Vec::new() });
+            classes[default_class] = rows;
+            return classes;
         }
         let mut hashes = Vec::new();
         if !hot.is_empty() {
             let values = grouping.routing_lanes(grouping.id(Stream::Rows { column }), &rows);
-            hash_lanes(values, rows.rows, self.attempt.job.program.hot_seed(), &mut hashes);
+            hash_lanes(values, rows.rows, self.attempt.job.physical.sample_seed(), &mut hashes);
         }
-        let mut ways = [const { Vec::new() }; 3];
+        let mut classes = [const { Vec::new() }; 3];
         for row in 0..rows.rows {
-            let is_hot = hashes.get(row).is_some_and(|&hash| hot.contains(&Program::hot_mark(hash)));
-            let way =
-                if nulls.is_some_and(|nulls| nulls.is_null(row)) { 2 } else { usual.max(is_hot.into()) };
-            ways[way].push(row as u32);
+            let is_hot = hashes.get(row).is_some_and(|&hash| hot.contains(&PhysicalPlan::fingerprint(hash)));
+            let class =
+                if nulls.is_some_and(|nulls| nulls.is_null(row)) { 2 } else { default_class.max(is_hot.into()) };
+            classes[class].push(row as u32);
         }
-        ways.map(|way| rows.take(&way))
+        classes.map(|class| rows.take(&class))
     }
 }

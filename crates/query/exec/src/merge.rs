@@ -5,18 +5,18 @@
 
 use tidewater_types::{TaskError, TaskStats};
 
-use crate::attempt::Attempt;
-use crate::input::ExchangeReader;
-use crate::outlet::Outlet;
+use crate::context::TaskContext;
+use crate::reader::ShuffleReader;
+use crate::writer::ShuffleWriter;
 
-pub fn run(attempt: &Attempt, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
+pub fn run(attempt: &TaskContext, exchange: usize, level: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
-    let shares = job.program.merge_shares(job.program.exchanges[exchange].purpose);
+    let budget = job.physical.merge_budget(job.physical.exchanges[exchange].kind);
     let spans = [job.buckets(exchange, level, Some(attempt.task.ranges)).span];
-    let mut reader = ExchangeReader::new(attempt, exchange, level, &spans, shares.input)?;
+    let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
 
-    let mut outlet = Outlet::new(attempt, exchange, level + 1, Some(attempt.task.ranges), shares)?;
-    outlet.add_span(&mut reader, &spans[0])?;
-    outlet.finish()?;
+    let mut output = ShuffleWriter::new(attempt, exchange, level + 1, Some(attempt.task.ranges), budget)?;
+    output.add_span(&mut reader, &spans[0])?;
+    output.finish()?;
     Ok(TaskStats::default())
 }

@@ -8,37 +8,37 @@
 use tidewater_aggregate::{Batch, Combiner, Stream, StreamId};
 use tidewater_types::{Partitioning, TaskError, TaskStats};
 
-use crate::attempt::{Attempt, Job};
-use crate::input::ExchangeReader;
-use crate::outlet::{Outlet, Spool};
+use crate::context::{TaskContext, JobContext};
+use crate::reader::ShuffleReader;
+use crate::writer::{ShuffleWriter, PartitionWriter};
 
-pub fn run(attempt: &Attempt, exchange: usize, partitioning: Partitioning) -> Result<TaskStats, TaskError> {
-    let Job { plan, program, grouping, .. } = attempt.job;
-    let shares = match partitioning.spreads_values {
-        true => program.budget.merge(false),
-        false => program.merge_shares(program.exchanges[exchange].purpose),
+pub fn run(attempt: &TaskContext, exchange: usize, partitioning: Partitioning) -> Result<TaskStats, TaskError> {
+    let JobContext { plan, physical, grouping, .. } = attempt.job;
+    let budget = match partitioning.spreads_values {
+        true => physical.budget.merge(false),
+        false => physical.merge_budget(physical.exchanges[exchange].kind),
     };
     let level = plan.exchanges[exchange].merges.len();
     let spans = [attempt.input_buckets(exchange, level).0.span];
-    let mut reader = ExchangeReader::new(attempt, exchange, level, &spans, shares.input)?;
-    let mut outlet = Outlet {
-        combiner: Combiner::new(grouping, shares.combiner, program.hot_share),
-        spool: Spool::repartitioned(attempt, exchange, partitioning, shares.buffer)?,
+    let mut reader = ShuffleReader::new(attempt, exchange, level, &spans, budget.input)?;
+    let mut output = ShuffleWriter {
+        combiner: Combiner::new(grouping, budget.combiner, physical.hot_share),
+        partition_writer: PartitionWriter::repartitioned(attempt, exchange, partitioning, budget.buffer)?,
     };
     if partitioning.spreads_values {
         reader.read_span(&spans[0], &mut |id: StreamId, records: Batch| match grouping.stream(id) {
             Stream::Rows { column } => {
                 attempt.report_progress();
-                outlet.add_measures(column, &records)?;
+                output.add_measures(column, &records)?;
                 (0..grouping.sets()).try_for_each(|set| {
-                    outlet.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
+                    output.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
                 })
             }
-            stream => outlet.add(stream, &records),
+            stream => output.add(stream, &records),
         })?;
     } else {
-        outlet.add_span(&mut reader, &spans[0])?;
+        output.add_span(&mut reader, &spans[0])?;
     }
-    outlet.finish()?;
+    output.finish()?;
     Ok(TaskStats::default())
 }

@@ -1,6 +1,6 @@
 //! The tasks of a job that fills a table with sample scans.
 
-use tidewater_datagen::Night;
+use tidewater_datagen::DatasetSpec;
 use tidewater_types::{Task, TaskError, TaskStats};
 
 use crate::services::WorkerServices;
@@ -8,11 +8,11 @@ use crate::services::WorkerServices;
 const WRITER_BYTES: usize = 1 << 20;
 
 /// The map has nothing to read, and each task after it writes the file with its range's number.
-pub fn run(night: &Night, task: &Task, services: &dyn WorkerServices) -> Result<TaskStats, TaskError> {
+pub fn run(dataset: &DatasetSpec, task: &Task, services: &dyn WorkerServices) -> Result<TaskStats, TaskError> {
     if !task.sources.is_empty() {
         let file = task.ranges.start.into();
-        let rows = night.rows_of(file);
-        let written = night.write_file(file, services.create_result_file(WRITER_BYTES)?);
+        let rows = dataset.rows_of(file);
+        let written = dataset.write_file(file, services.create_result_file(WRITER_BYTES)?);
         let written =
             written.map_err(|error| TaskError::Local(format!("could not write sample scans: {error}")))?;
         written.save(rows.end - rows.start)?;

@@ -51,11 +51,11 @@ impl InputStats {
 
 pub trait ShuffleInput {
     /// The next transfer of the current span. After the span's last, it returns `None` once and moves on.
-    fn next_transfer(&mut self) -> Result<Option<Transfer<'_>>, TaskError>;
+    fn next_transfer(&mut self) -> Result<Option<ShuffleTransfer<'_>>, TaskError>;
 }
 
 /// Consecutive bytes of the runs that one worker holds.
-pub struct Transfer<'a> {
+pub struct ShuffleTransfer<'a> {
     pub holder: WorkerId,
     pub pieces: Vec<(AttemptId, &'a [u8])>,
     /// If not, the last piece may end inside a block, which the next transfer continues.

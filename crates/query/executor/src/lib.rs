@@ -21,9 +21,9 @@ mod child;
 mod protocol;
 mod worker;
 
-pub use child::{Allocator, main};
+pub use child::{ExecutorAllocator, main};
 pub use tidewater_shuffle::AttemptHandle;
-pub use worker::{Activity, Executors, ExecutorsConfig, MemoryUsage, Slot, SlotMemory};
+pub use worker::{ResourceUsage, ExecutorPool, ExecutorPoolConfig, MemoryUsage, TaskSlot, SlotMemory};
 
 /// When this is the program's only argument, the program must call [`main`].
 pub const ARGUMENT: &str = "executor";

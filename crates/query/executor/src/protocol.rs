@@ -1,7 +1,7 @@
 //! The messages between a worker and one of its executors, and the layout of the memory that they share.
 //!
-//! The worker sends a [`Setup`] once, and a [`Launch`] for each attempt. The executor then sends
-//! [`Call`]s, one at a time, and ends with [`Call::Finished`]. Both ends are the same program.
+//! The worker sends a [`ExecutorSetup`] once, and a [`LaunchTask`] for each attempt. The executor then sends
+//! [`ExecutorCall`]s, one at a time, and ends with [`ExecutorCall::Finished`]. Both ends are the same program.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -14,16 +14,16 @@ use tidewater_sys::{ALIGN, DISK_METER_BYTES};
 use tidewater_types::{ByteCount, FileId, InputFile, MemoryPlan, Task, TaskError, TaskStats, WorkerId};
 
 #[derive(Serialize, Deserialize)]
-pub struct Setup {
+pub struct ExecutorSetup {
     /// The worker's memory plan when it holds no job's plan.
     pub memory: MemoryPlan,
     pub allowed: Allowed,
     /// A folder for temporary files, which the worker removes when the executor ends.
-    pub scratch: PathBuf,
+    pub temp_dir: PathBuf,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Launch {
+pub struct LaunchTask {
     pub task: Task,
     /// If so, the job's plan follows as a message of its own. If not, it is the last attempt's.
     pub is_new_plan: bool,
@@ -35,13 +35,13 @@ pub struct Launch {
 
 /// Each is answered with a `Result<T, TaskError>`, where `T` is given here, unless it says otherwise.
 #[derive(Serialize, Deserialize)]
-pub enum Call {
+pub enum ExecutorCall {
     /// Has no answer. Any other call is a sign of progress too.
     Progress,
     /// `(Vec<u64>, u64)`: each bucket's packed size, and the number of rows.
     InputStats { buckets: Range<u32>, ahead: u32 },
-    /// `()`. The worker uses the first `memory` bytes of [`Layout::transfers`]. Without an earlier
-    /// [`Call::InputStats`], there must be exactly one span.
+    /// `()`. The worker uses the first `memory` bytes of [`SharedLayout::transfers`]. Without an earlier
+    /// [`ExecutorCall::InputStats`], there must be exactly one span.
     StartFetch { spans: Vec<Range<u32>>, memory: usize },
     /// `Option<Delivery>`. It gives the last delivery's bytes back to the worker.
     NextTransfer,
@@ -49,17 +49,17 @@ pub enum Call {
     CreateRun(Buckets),
     /// `bool`.
     ReserveSpillMemory(usize),
-    /// `()`. This many bytes are in [`Layout::staging`].
+    /// `()`. This many bytes are in [`SharedLayout::staging`].
     AppendSpill { bytes: usize, bucket_ends: Vec<u32> },
     /// `()`.
     FinishSpill(SpillSummary),
     /// `Option<LocalReplica>`.
     FindReplica(FileId),
-    /// `Range<usize>`: where in [`Layout::staging`] the bytes are.
+    /// `Range<usize>`: where in [`SharedLayout::staging`] the bytes are.
     ReadTableFile { file: InputFile, bytes: Range<u64> },
     /// `()`.
     CreateResultFile { memory: usize },
-    /// `()`. This many bytes are in [`Layout::staging`].
+    /// `()`. This many bytes are in [`SharedLayout::staging`].
     WriteResultFile(usize),
     /// `()`.
     SaveResultFile { rows: u64 },
@@ -78,7 +78,7 @@ pub struct Delivery {
 }
 
 /// The two parts of the shared memory that follow the executor's disk meter.
-pub struct Layout {
+pub struct SharedLayout {
     /// For the data of one call. It belongs to the worker from when a call is sent until it is answered,
     /// and to the executor otherwise.
     pub staging: Range<usize>,
@@ -86,7 +86,7 @@ pub struct Layout {
     pub transfers: Range<usize>,
 }
 
-impl Layout {
+impl SharedLayout {
     pub fn new(memory: &MemoryPlan) -> Self {
         let staging_end = DISK_METER_BYTES + memory.staging().as_usize().next_multiple_of(ALIGN);
         // Only the part that a task asks for is ever touched.

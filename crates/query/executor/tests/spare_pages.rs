@@ -5,7 +5,7 @@ use std::hint::black_box;
 use tidewater_sys::{Pages, keep_spare_pages, process, spare_page_bytes};
 
 #[global_allocator]
-static ALLOCATOR: tidewater_executor::Allocator = tidewater_executor::Allocator;
+static ALLOCATOR: tidewater_executor::ExecutorAllocator = tidewater_executor::ExecutorAllocator;
 
 #[test]
 fn spare_pages_give_way_to_any_allocation_that_needs_their_room() {

@@ -19,10 +19,10 @@ const MAX_RATE: f64 = 64.0;
 const RATE_STEP: f64 = 1.25;
 const RATES: usize = 96;
 /// A fit is rejected if its chi-square is over this, plus a little for each key, since no input is quite Zipf's.
-const MAX_MISFIT: f64 = 30.0;
-const MAX_MISFIT_PER_KEY: f64 = 0.002;
+const MAX_CHI_SQUARE: f64 = 30.0;
+const MAX_CHI_SQUARE_PER_KEY: f64 = 0.002;
 /// Of the fits whose chi-square is within this of the best, the one with the most keys is taken.
-const MISFIT_TOLERANCE: f64 = 2.0;
+const CHI_SQUARE_TOLERANCE: f64 = 2.0;
 /// If more of the repeated keys than this repeat only in one place, the input is clustered by its keys.
 const MAX_CLUSTERED_SHARE: f64 = 0.25;
 /// The fitted curve is tabulated for inputs from 1/64 of the sample, each this many times larger than the last.
@@ -33,17 +33,17 @@ const CURVE_POINTS: usize = 32;
 type Bins = [f64; BINS];
 
 #[derive(Default)]
-pub struct Spectrum {
+pub struct FrequencySpectrum {
     records: f64,
     keys: f64,
     bins: Bins,
     /// Keys seen in one place only, however often: in sorted input, a key's rows come together.
-    keys_in_one_place: f64,
+    single_batch_keys: f64,
 }
 
 /// The number of distinct keys, as a function of the number of records.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Cardinality {
+pub struct CardinalityEstimate {
     records: f64,
     keys: f64,
     slope: f64,
@@ -58,25 +58,25 @@ struct KeyClass {
     keys: f64,
 }
 
-impl Spectrum {
-    pub fn add_key(&mut self, sightings: usize, is_in_one_place: bool) {
-        self.records += sightings as f64;
+impl FrequencySpectrum {
+    pub fn add_key(&mut self, occurrences: usize, is_in_one_batch: bool) {
+        self.records += occurrences as f64;
         self.keys += 1.0;
-        self.keys_in_one_place += f64::from(u8::from(is_in_one_place));
-        if let Some(bin) = self.bins.get_mut(BIN_STARTS.partition_point(|&start| start <= sightings) - 1) {
+        self.single_batch_keys += f64::from(u8::from(is_in_one_batch));
+        if let Some(bin) = self.bins.get_mut(BIN_STARTS.partition_point(|&start| start <= occurrences) - 1) {
             *bin += 1.0;
         }
     }
 
-    pub fn cardinality(&self) -> Cardinality {
+    pub fn cardinality(&self) -> CardinalityEstimate {
         let seen_once = self.bins[0];
-        let is_clustered = self.keys_in_one_place - seen_once > (self.keys - seen_once) * MAX_CLUSTERED_SHARE;
+        let is_clustered = self.single_batch_keys - seen_once > (self.keys - seen_once) * MAX_CLUSTERED_SHARE;
         let can_fit = !is_clustered && seen_once > 0.0 && self.bins[1] > 0.0;
         let classes = can_fit.then(|| self.fit_uniform().or_else(|| self.fit_zipf())).flatten();
-        Cardinality {
+        CardinalityEstimate {
             records: self.records,
             keys: self.keys,
-            slope: self.keys_in_one_place / self.keys.max(1.0),
+            slope: self.single_batch_keys / self.keys.max(1.0),
             curve: classes.map(|classes| self.curve(&classes)),
         }
     }
@@ -84,15 +84,15 @@ impl Spectrum {
     /// This is Chao's estimator.
     fn fit_uniform(&self) -> Option<Vec<KeyClass>> {
         let rate = 2.0 * self.bins[1] / self.bins[0];
-        let (misfit, keys) = self.compare(&bin_probabilities(rate));
-        (misfit <= MAX_MISFIT).then(|| vec![KeyClass { rate, keys }])
+        let (chi_square, keys) = self.compare(&bin_probabilities(rate));
+        (chi_square <= MAX_CHI_SQUARE).then(|| vec![KeyClass { rate, keys }])
     }
 
     /// Tries every exponent with every end of the tail.
     fn fit_zipf(&self) -> Option<Vec<KeyClass>> {
         static PROBABILITIES: LazyLock<Vec<Bins>> =
             LazyLock::new(|| rates().map(bin_probabilities).collect());
-        let max_misfit = MAX_MISFIT + MAX_MISFIT_PER_KEY * self.keys;
+        let max_chi_square = MAX_CHI_SQUARE + MAX_CHI_SQUARE_PER_KEY * self.keys;
         let mut fits = Vec::new();
         for exponent in exponents() {
             let growth = RATE_STEP.powf(exponent);
@@ -106,14 +106,14 @@ impl Spectrum {
                     .for_each(|(bin, probability)| *bin += weight * probability);
                 total_weight += weight;
                 weight *= growth;
-                let (misfit, scale) = self.compare(&shape);
-                if misfit <= max_misfit {
-                    fits.push(ZipfFit { misfit, growth, classes, scale, keys: scale * total_weight });
+                let (chi_square, scale) = self.compare(&shape);
+                if chi_square <= max_chi_square {
+                    fits.push(ZipfFit { chi_square, growth, classes, scale, keys: scale * total_weight });
                 }
             }
         }
-        let best = fits.iter().map(|fit| fit.misfit).min_by(f64::total_cmp)?;
-        let plausible = fits.iter().filter(|fit| fit.misfit <= best + MISFIT_TOLERANCE);
+        let best = fits.iter().map(|fit| fit.chi_square).min_by(f64::total_cmp)?;
+        let plausible = fits.iter().filter(|fit| fit.chi_square <= best + CHI_SQUARE_TOLERANCE);
         let fit = plausible.max_by(|a, b| a.keys.total_cmp(&b.keys))?;
         let class = |(step, rate)| KeyClass { rate, keys: fit.scale * fit.growth.powi(step) };
         Some((0..).zip(rates()).take(fit.classes).map(class).collect())
@@ -138,7 +138,7 @@ impl Spectrum {
 
 /// Each class of keys is rarer than the last by [`RATE_STEP`], and has `growth` times its keys.
 struct ZipfFit {
-    misfit: f64,
+    chi_square: f64,
     growth: f64,
     classes: usize,
     /// The keys in the first class, and in all.
@@ -161,15 +161,15 @@ fn rates() -> impl Iterator<Item = f64> {
 fn bin_probabilities(rate: f64) -> Bins {
     let mut probability = (-rate).exp();
     std::array::from_fn(|bin| {
-        let next = |sightings| {
-            probability *= rate / sightings as f64;
+        let next = |occurrences| {
+            probability *= rate / occurrences as f64;
             probability
         };
         (BIN_STARTS[bin]..BIN_STARTS[bin + 1]).map(next).sum()
     })
 }
 
-impl Cardinality {
+impl CardinalityEstimate {
     /// How many distinct keys this many records have.
     pub fn keys_in(&self, records: f64) -> f64 {
         if self.records == 0.0 {
@@ -216,13 +216,13 @@ mod tests {
     /// The estimate of the input's keys, over their true number.
     fn error(key_of: impl Fn(u64) -> u64) -> f64 {
         const PLACES: u64 = 16;
-        let mut sightings = HashMap::<u64, Vec<u64>>::new();
+        let mut occurrences = HashMap::<u64, Vec<u64>>::new();
         for place in 0..PLACES {
             let rows = (place * INPUT_ROWS / PLACES..).take((SAMPLE_ROWS / PLACES) as usize);
-            rows.for_each(|row| sightings.entry(key_of(row)).or_default().push(place));
+            rows.for_each(|row| occurrences.entry(key_of(row)).or_default().push(place));
         }
-        let mut spectrum = Spectrum::default();
-        sightings.values().for_each(|places| spectrum.add_key(places.len(), places.first() == places.last()));
+        let mut spectrum = FrequencySpectrum::default();
+        occurrences.values().for_each(|places| spectrum.add_key(places.len(), places.first() == places.last()));
         let mut keys: Vec<u64> = (0..INPUT_ROWS).map(key_of).collect();
         keys.sort_unstable();
         keys.dedup();

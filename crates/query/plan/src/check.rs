@@ -5,25 +5,25 @@
 
 use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, require};
 
-use crate::overhead::Overhead;
-use crate::{ExchangeProgram, Program, Purpose, Route, Work};
+use crate::overhead::QueryOverhead;
+use crate::{ExchangeSpec, PhysicalPlan, ExchangeKind, DistinctRoute, JobKind};
 
 /// A task keeps a few words for each bucket that it fills.
 const TASK_BYTES_PER_BUCKET: u64 = 128;
 
-impl Work {
+impl JobKind {
     /// `task_memory` is what this worker has for a task.
     pub fn of(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
-        let misread =
+        let malformed =
             |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
-        let work = decode_untrusted(&plan.program, ByteCount(task_memory.0 / 2)).map_err(misread)?;
+        let work = decode_untrusted(&plan.program, ByteCount(task_memory.0 / 2)).map_err(malformed)?;
         match &work {
-            Self::Query(program) => program.check(plan, task_memory)?,
-            Self::Scans(night) => {
+            Self::Query(physical) => physical.check(plan, task_memory)?,
+            Self::Scans(dataset) => {
                 let is_direct =
                     matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
                 let has_files =
-                    night.rows_per_file > 0 && night.files() == u64::from(plan.exchanges[0].ranges);
+                    dataset.rows_per_file > 0 && dataset.files() == u64::from(plan.exchanges[0].ranges);
                 require(is_direct && has_files, "its tasks are not its files")?;
             }
         }
@@ -31,39 +31,39 @@ impl Work {
     }
 }
 
-impl Program {
+impl PhysicalPlan {
     fn check(&self, plan: &JobPlan, task_memory: ByteCount) -> Result<(), Failure> {
         self.query.check()?;
-        Overhead::of(&self.query).check_task(task_memory)?;
+        QueryOverhead::of(&self.query).check_task(task_memory)?;
         let dictionaries = (self.key_dictionaries.len(), self.argument_dictionaries.len());
         let columns = (self.query.keys().len(), self.query.arguments().len());
         require(dictionaries == columns, "its dictionaries are not of its columns")?;
-        let carries = |column: usize| matches!(self.routes.get(column), Some(Route::ByValue { .. }));
+        let carries = |column: usize| matches!(self.routes.get(column), Some(DistinctRoute::ByValue { .. }));
         let has_routes =
-            self.routes.len() == self.grouping().distinct_columns() && self.carrier.is_none_or(carries);
+            self.routes.len() == self.grouping().distinct_columns() && self.measure_carrier.is_none_or(carries);
         require(has_routes, "its routes are not of its DISTINCT columns")?;
         let is_in_range = self.budget.available >= TaskBudget::MIN && (0.0..=1.0).contains(&self.hot_share);
         require(is_in_range, "a setting is out of range")?;
 
-        let purposes = [
-            (!self.routes.is_empty()).then_some(Purpose::Distinct),
-            Some(Purpose::Group),
-            self.query.is_ordered().then_some(Purpose::Order),
+        let kinds = [
+            (!self.routes.is_empty()).then_some(ExchangeKind::Distinct),
+            Some(ExchangeKind::Group),
+            self.query.is_ordered().then_some(ExchangeKind::Order),
         ];
         let are_as_needed =
-            self.exchanges.iter().map(|exchange| exchange.purpose).eq(purposes.into_iter().flatten());
+            self.exchanges.iter().map(|exchange| exchange.kind).eq(kinds.into_iter().flatten());
         require(
             are_as_needed && self.exchanges.len() == plan.exchanges.len(),
             "its exchanges do not fit its query",
         )?;
         for (exchange, shape) in self.exchanges.iter().zip(&plan.exchanges) {
-            let ExchangeProgram { purpose, buckets_per_range: per_range, sub_buckets } = *exchange;
-            let may_subdivide = purpose == Purpose::Distinct && shape.merges_on_reducers;
+            let ExchangeSpec { kind, buckets_per_range: per_range, sub_buckets } = *exchange;
+            let may_subdivide = kind == ExchangeKind::Distinct && shape.merges_on_reducers;
             require(sub_buckets == 1 || may_subdivide, "only a reduce-side merge sorts into sub-buckets")?;
             let is_divided =
-                shape.ranges as usize == self.dividers.len() + 1 && per_range == 1 && shape.merges.is_empty();
-            require(purpose != Purpose::Order || is_divided, "the tasks that sort do not fit its dividers")?;
-            require(purpose != Purpose::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
+                shape.ranges as usize == self.range_bounds.len() + 1 && per_range == 1 && shape.merges.is_empty();
+            require(kind != ExchangeKind::Order || is_divided, "the tasks that sort do not fit its dividers")?;
+            require(kind != ExchangeKind::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
             let buckets = shape
                 .ranges
                 .checked_mul(per_range)

@@ -3,7 +3,7 @@
 use tidewater_aggregate::{Encoded, Grouping, Stream};
 use tidewater_record::{Batch, Codebook, Preset, PresetFields, StreamId, encoded_bytes};
 
-use crate::Program;
+use crate::PhysicalPlan;
 
 /// Each doubling of a map's buckets saves a bit of every row's hash. Beyond this many, the ends of the buckets
 /// no longer stay in the processor's cache.
@@ -20,7 +20,7 @@ pub struct RowEncoding {
 
 impl RowEncoding {
     pub fn learn(
-        program: &Program,
+        physical: &PhysicalPlan,
         grouping: &Grouping,
         column: usize,
         sample: &[Encoded],
@@ -35,8 +35,8 @@ impl RowEncoding {
         };
         let batches: Vec<_> = sample.iter().map(without_nulls).collect();
         let common = |lane| grouping.common(lane).cloned();
-        let preset = PresetFields::learn(&batches, grouping.value_range(column), program.compresses, common);
-        let presets = preset.iter().filter_map(|fields| program.preset(grouping, column, fields));
+        let preset = PresetFields::learn(&batches, grouping.value_range(column), physical.compresses, common);
+        let presets = preset.iter().filter_map(|fields| physical.preset(grouping, column, fields));
         let codebook =
             Codebook { presets: presets.map(|it| (stream, it.into())).collect(), uses_classes: false };
         let hashed = batches.iter().map(|batch| {
@@ -58,7 +58,7 @@ pub fn packed_bytes(batch: &Batch) -> usize {
     encoded_bytes(StreamId(0), [(batch, vec![0; batch.rows])].into_iter(), &Codebook::default(), 1)
 }
 
-impl Program {
+impl PhysicalPlan {
     /// Returns `None` if the fields make no sense, as those of a forged plan may not.
     fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
         let stream = grouping.id(Stream::Rows { column });
@@ -78,7 +78,7 @@ impl Program {
     pub(crate) fn subdivide_map_buckets(&mut self, buckets: u32, rows_per_split: f64, row_bytes: f64) {
         let codebook = self.codebook(&self.grouping());
         if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
-            let spill_rows = rows_per_split.min(self.map_shares().buffer as f64 / row_bytes);
+            let spill_rows = rows_per_split.min(self.map_budget().buffer as f64 / row_bytes);
             let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
             // Only passing a power of two saves a bit.
             let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;

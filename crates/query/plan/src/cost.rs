@@ -39,7 +39,7 @@ const LOOPBACK: NetworkCost = NetworkCost { byte_s: 1e-9, request_s: 0.3e-3 };
 
 /// The planner's expectation for a whole job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Estimate {
+pub struct CostEstimate {
     pub seconds: f64,
     /// Shuffle data that crosses the network.
     pub network_bytes: u64,
@@ -114,7 +114,7 @@ impl Load {
 
 /// The workers that a job is planned for.
 #[derive(Clone, Copy, Debug)]
-pub struct Cluster {
+pub struct ClusterModel {
     pub workers: u32,
     pub slots: u32,
     /// The smallest worker's cap.
@@ -125,7 +125,7 @@ pub struct Cluster {
     pub shares_one_host: bool,
 }
 
-impl Cluster {
+impl ClusterModel {
     /// Fetching bytes that are spread evenly over the workers, so that a few of them are the reader's own.
     pub fn fetch(self, bytes: f64, requests: f64) -> Load {
         let NetworkCost { byte_s, request_s } = if self.shares_one_host { LOOPBACK } else { BETWEEN_HOSTS };

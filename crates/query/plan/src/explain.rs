@@ -4,14 +4,14 @@ use arrow::datatypes::{DataType, TimeUnit};
 use tidewater_sql::Sieve;
 use tidewater_types::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Speeds};
 
-use crate::cost::{Cluster, Estimate};
-use crate::sample::Sample;
-use crate::shape::{Shaped, Topology};
+use crate::cost::{ClusterModel, CostEstimate};
+use crate::sample::SampleStats;
+use crate::shape::{PlannedExchange, Topology};
 use crate::strategy::{Strategy, size};
-use crate::{Program, Purpose, Shares};
+use crate::{PhysicalPlan, ExchangeKind, Shares};
 
 /// A count, to about three digits.
-pub fn amount(count: f64) -> String {
+pub fn format_count(count: f64) -> String {
     match count {
         ..1e4 => format!("{count:.0}"),
         ..1e6 => format!("{:.0} thousand", count / 1e3),
@@ -20,43 +20,43 @@ pub fn amount(count: f64) -> String {
     }
 }
 
-fn counted(count: u32, what: &str) -> String {
+fn pluralize(count: u32, what: &str) -> String {
     format!("{count} {what}{}", if count == 1 { "" } else { "s" })
 }
 
 pub struct Explanation<'a> {
     pub plan: &'a JobPlan,
-    pub program: &'a Program,
-    pub sample: &'a Sample,
+    pub physical: &'a PhysicalPlan,
+    pub sample: &'a SampleStats,
     pub strategy: &'a Strategy,
-    pub shaped: &'a [Shaped<'a>],
+    pub planned: &'a [PlannedExchange<'a>],
     /// The worker with the least memory for a task.
     pub worker: &'a Member,
-    pub cluster: Cluster,
+    pub cluster: ClusterModel,
     pub splits: u32,
-    pub estimate: Estimate,
+    pub estimate: CostEstimate,
 }
 
 impl Explanation<'_> {
     pub fn text(&self) -> String {
-        let &Self { plan, program, sample, strategy, shaped, worker, cluster, splits, estimate } = self;
+        let &Self { plan, physical, sample, strategy, planned, worker, cluster, splits, estimate } = self;
         let mut lines = vec![
             format!(
                 "Input: {} in {}, about {} rows",
                 sample.input_bytes,
-                counted(plan.input.files.len() as u32, "file"),
-                amount(sample.input_rows)
+                pluralize(plan.input.files.len() as u32, "file"),
+                format_count(sample.input_rows)
             ),
             format!(
                 "Cluster: {} on {} to take tasks, running {} at once",
-                counted(cluster.workers, "worker"),
+                pluralize(cluster.workers, "worker"),
                 if cluster.shares_one_host { "one machine" } else { "separate machines" },
-                counted(cluster.slots, "task")
+                pluralize(cluster.slots, "task")
             ),
             speeds(cluster.speeds),
             format!(
                 "Estimates come from a sample of {} rows. The job needs about {} of disk.",
-                amount(sample.sampled_rows as f64),
+                format_count(sample.sampled_rows as f64),
                 plan.disk
             ),
             format!(
@@ -66,27 +66,27 @@ impl Explanation<'_> {
                 ByteCount(estimate.spilled_bytes)
             ),
             String::new(),
-            format!("Stage map: {} of about {}", counted(splits, "split"), plan.input.split_size),
+            format!("Stage map: {} of about {}", pluralize(splits, "split"), plan.input.split_size),
             "  Splits are many to a worker, so that fast workers take more and lost work is redone by many."
                 .into(),
         ];
         lines.extend(
-            inferred_types(&plan.input, program)
+            inferred_types(&plan.input, physical)
                 .into_iter()
-                .chain(pruning(&plan.input, program))
-                .chain(groups(program, sample))
+                .chain(pruning(&plan.input, physical))
+                .chain(groups(physical, sample))
                 .chain(strategy.reasons.iter().cloned())
                 .map(|line| format!("  {line}")),
         );
-        lines.push(match program.compresses {
+        lines.push(match physical.compresses {
         true => {
             "  Runs are compressed, which costs processor time and spares the network and the disk.".into()
         }
         false => "  Runs are packed, but not compressed: that pays only for whole rows that go to a disk or a network. See --compress.".into(),
     });
-        lines.push(memory(program.map_shares()));
-        for shaped in shaped {
-            lines.extend(exchange(shaped, cluster));
+        lines.push(memory(physical.map_budget()));
+        for planned in planned {
+            lines.extend(exchange(planned, cluster));
         }
         let MemoryPlan { process, frames, serving, store, runs, slots, task } =
             MemoryPlan::divide(worker.memory, worker.cores);
@@ -94,7 +94,7 @@ impl Explanation<'_> {
         "\nMemory: of each worker's {}, {slots} x {task} is for tasks, {runs} for runs and their indexes, \
          {serving} for serving runs, {store} for table files, {frames} for messages and {process} for the program.\n  \
          This job's tasks use up to {} each, and spill what does not fit.",
-        worker.memory, program.budget.available,
+        worker.memory, physical.budget.available,
     ));
         lines.join("\n") + "\n"
     }
@@ -105,13 +105,13 @@ fn speeds(speeds: Speeds) -> String {
         "Each worker's limits: link {}/s, disk {}/s and {} operations a second",
         speeds.link(),
         speeds.disk(),
-        amount(speeds.iops() as f64)
+        format_count(speeds.iops() as f64)
     )
 }
 
 /// The types of the columns that the query reads from CSV or from the names of folders.
-fn inferred_types(input: &Input, program: &Program) -> Option<String> {
-    let columns = program.query.columns();
+fn inferred_types(input: &Input, physical: &PhysicalPlan) -> Option<String> {
+    let columns = physical.query.columns();
     let inferred = columns
         .fields()
         .iter()
@@ -138,17 +138,17 @@ fn sql_name(data_type: &DataType) -> String {
     }
 }
 
-fn pruning(input: &Input, program: &Program) -> Vec<String> {
+fn pruning(input: &Input, physical: &PhysicalPlan) -> Vec<String> {
     let Folders { columns, pruned_files, pruned_bytes } = &*input.folders;
     let mut lines = Vec::new();
     if !columns.is_empty() {
-        let files = counted((pruned_files + input.files.len() as u64) as u32, "file");
+        let files = pluralize((pruned_files + input.files.len() as u64) as u32, "file");
         let columns = columns.join(", ");
         lines.push(format!(
             "Folders give {columns}, by which the filter prunes {pruned_files} of {files} ({pruned_bytes})."
         ));
     }
-    let mut bounded = Sieve::new(&program.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
+    let mut bounded = Sieve::new(&physical.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
     bounded.retain(|column| !columns.contains(column));
     if input.format == Format::Parquet && !bounded.is_empty() {
         let columns = bounded.join(", ");
@@ -159,25 +159,25 @@ fn pruning(input: &Input, program: &Program) -> Vec<String> {
     lines
 }
 
-fn groups(program: &Program, sample: &Sample) -> Vec<String> {
-    const MOST_SHOWN: usize = 8;
-    let (keys, sets) = (program.query.keys(), program.query.sets());
-    let describe = |(set, spread): (&Vec<usize>, &crate::sample::Spread)| {
+fn groups(physical: &PhysicalPlan, sample: &SampleStats) -> Vec<String> {
+    const MAX_SHOWN: usize = 8;
+    let (keys, sets) = (physical.query.keys(), physical.query.sets());
+    let describe = |(set, key_stats): (&Vec<usize>, &crate::sample::KeyStats)| {
         let names: Vec<_> = set.iter().map(|&key| keys[key].name().as_str()).collect();
-        let groups = spread.distinct_in(sample.rows);
+        let groups = key_stats.distinct_in(sample.rows);
         format!(
             "Grouping set ({}): about {} group{}.",
             names.join(", "),
-            amount(groups),
+            format_count(groups),
             if groups < 1.5 { "" } else { "s" }
         )
     };
-    let mut lines: Vec<_> = sets.iter().zip(&sample.groups).take(MOST_SHOWN).map(describe).collect();
+    let mut lines: Vec<_> = sets.iter().zip(&sample.groups).take(MAX_SHOWN).map(describe).collect();
     lines.extend(
-        (sets.len() > MOST_SHOWN).then(|| format!("And {} more grouping sets.", sets.len() - MOST_SHOWN)),
+        (sets.len() > MAX_SHOWN).then(|| format!("And {} more grouping sets.", sets.len() - MAX_SHOWN)),
     );
     for (key, dictionary) in
-        keys.iter().zip(&program.key_dictionaries).filter(|(_, dictionary)| dictionary.entries() > 0)
+        keys.iter().zip(&physical.key_dictionaries).filter(|(_, dictionary)| dictionary.entries() > 0)
     {
         lines.push(format!(
             "The {} commonest values of {} travel as numbers.",
@@ -185,40 +185,40 @@ fn groups(program: &Program, sample: &Sample) -> Vec<String> {
             key.name()
         ));
     }
-    for (key, _) in keys.iter().zip(&program.key_dictionaries).filter(|(_, it)| it.has_pattern()) {
+    for (key, _) in keys.iter().zip(&physical.key_dictionaries).filter(|(_, it)| it.has_pattern()) {
         lines.push(format!("Values of {} that follow its usual pattern travel as numbers.", key.name()));
     }
     lines
 }
 
-fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
-    let (exchange, flow) = (&shaped.exchange, shaped.flow);
+fn exchange(planned: &PlannedExchange, cluster: ClusterModel) -> Vec<String> {
+    let (exchange, flow) = (&planned.exchange, planned.flow);
     let mut lines = Vec::new();
-    for (number, (level, bytes)) in (1..).zip(exchange.merges.iter().zip(&shaped.level_bytes)) {
+    for (number, (level, bytes)) in (1..).zip(exchange.merges.iter().zip(&planned.level_bytes)) {
         lines.push(format!(
             "\nStage {} merge {number}: fan-in {}, {}, batches of {}, reads about {}",
             exchange.name,
             level.fan_in,
-            counted(level.parts, "part"),
-            counted(level.batch_pieces, "piece"),
+            pluralize(level.parts, "part"),
+            pluralize(level.batch_pieces, "piece"),
             size(*bytes),
         ));
         lines.push(memory(flow.merger));
     }
     let fan_in = exchange.merges.first().map_or(cluster.workers, |level| level.fan_in);
-    let (ranges, levels) = (counted(exchange.ranges, "range"), counted(exchange.levels(), "level"));
-    let bytes = size(shaped.level_bytes[exchange.merges.len()]);
+    let (ranges, levels) = (pluralize(exchange.ranges, "range"), pluralize(exchange.levels(), "level"));
+    let bytes = size(planned.level_bytes[exchange.merges.len()]);
     lines
         .push(format!("\nStage {}: {ranges}, {levels}, fan-in {fan_in}, reads about {bytes}", exchange.name));
-    lines.push(format!("  {}", levels_reason(shaped)));
-    lines.push(match (flow.purpose, shaped.is_one_pass) {
-        (Purpose::Order, _) if exchange.ranges > 1 => "  The sort keys of the sample's groups divide the rows among the ranges.".into(),
-        (Purpose::Order, _) => "  Each task of the stage before sends only the rows that could be among the first.".into(),
-        (_, true) => format!("  A range comes as {}, each small enough to finish in memory.", counted(shaped.program.buckets_per_range, "bucket")),
+    lines.push(format!("  {}", levels_reason(planned)));
+    lines.push(match (flow.kind, planned.is_one_pass) {
+        (ExchangeKind::Order, _) if exchange.ranges > 1 => "  The sort keys of the sample's groups divide the rows among the ranges.".into(),
+        (ExchangeKind::Order, _) => "  Each task of the stage before sends only the rows that could be among the first.".into(),
+        (_, true) => format!("  A range comes as {}, each small enough to finish in memory.", pluralize(planned.spec.buckets_per_range, "bucket")),
         (_, false) => "  A range is sorted again on its worker's disk: buckets that fit memory would make reads too small.".into(),
     });
     lines.extend(
-        shaped
+        planned
             .disk_read_size
             .map(|size| format!("  What does not stay in memory is read from disk about {size} at a time.")),
     );
@@ -226,8 +226,8 @@ fn exchange(shaped: &Shaped, cluster: Cluster) -> Vec<String> {
     lines
 }
 
-fn levels_reason(shaped: &Shaped) -> String {
-    let kind = match (shaped.topology, shaped.exchange.ranges) {
+fn levels_reason(planned: &PlannedExchange) -> String {
+    let kind = match (planned.topology, planned.exchange.ranges) {
         (Topology::Direct, _) => "A direct exchange",
         (Topology::ReduceSideMerge, _) => {
             "A reduce-side merge, in which each worker fetches its part in waves and reduces it from its own disk"
@@ -235,15 +235,15 @@ fn levels_reason(shaped: &Shaped) -> String {
         (Topology::Levels(_), 1) => "A tree",
         (Topology::Levels(_), _) => "A grid",
     };
-    if shaped.flow.purpose == Purpose::Order {
+    if planned.flow.kind == ExchangeKind::Order {
         return format!("{kind} to one task, which writes the result in order.");
     }
-    if shaped.is_overruled && shaped.considered.len() == 1 {
+    if planned.is_overridden && planned.considered.len() == 1 {
         return format!("{kind}, as --levels, --fan-in or --merge-on-reducers asked.");
     }
     let times: Vec<_> =
-        shaped.considered.iter().map(|(topology, seconds)| format!("{topology} {seconds:.2} s")).collect();
-    let has_one_hop = shaped.considered[0].0 == Topology::Direct;
+        planned.considered.iter().map(|(topology, seconds)| format!("{topology} {seconds:.2} s")).collect();
+    let has_one_hop = planned.considered[0].0 == Topology::Direct;
     let others = if has_one_hop { "" } else { " One hop would open too many connections." };
     format!("{kind}, which the model finds quickest: {}.{others}", times.join(", "))
 }

@@ -9,11 +9,11 @@ mod cardinality;
 mod check;
 mod compression;
 mod cost;
-mod dividers;
+mod range_bounds;
 mod explain;
 mod memory;
 mod overhead;
-mod program;
+mod physical;
 mod sample;
 mod scans;
 mod shape;
@@ -27,22 +27,22 @@ use tidewater_types::{
     MemoryPlan, Speeds, Splits, TaskBudget,
 };
 
-pub use cost::Estimate;
+pub use cost::CostEstimate;
 pub use memory::task_budget;
-pub use program::{ExchangeProgram, Program, Purpose, Route, Work};
+pub use physical::{ExchangeSpec, PhysicalPlan, ExchangeKind, DistinctRoute, JobKind};
 pub use scans::plan_scans;
 pub use tidewater_types::Shares;
 
-use crate::cost::{Cluster, Load};
+use crate::cost::{ClusterModel, Load};
 use crate::explain::Explanation;
-use crate::overhead::{Overhead, refusal};
-use crate::sample::Sample;
+use crate::overhead::{QueryOverhead, refusal};
+use crate::sample::SampleStats;
 use crate::shape::Phase;
 use crate::strategy::Strategy;
 
 /// The user's word against the planner's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Overrides {
+pub struct PlanOverrides {
     pub fan_in: Option<u32>,
     pub levels: Option<u32>,
     /// Whether an exchange of one level is a reduce-side merge.
@@ -57,7 +57,7 @@ pub struct Overrides {
     pub input_size: Option<ByteCount>,
 }
 
-pub struct Request<'a> {
+pub struct PlanRequest<'a> {
     pub sql: &'a str,
     pub query: Query,
     pub source: &'a Source,
@@ -69,52 +69,52 @@ pub struct Request<'a> {
     /// Whether they use TLS.
     pub is_encrypted: bool,
     pub destination: Destination,
-    pub overrides: Overrides,
+    pub overrides: PlanOverrides,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Planned {
+pub struct PlannedJob {
     pub plan: JobPlan,
     /// What `EXPLAIN` prints.
     pub explanation: String,
-    pub estimate: Estimate,
+    pub estimate: CostEstimate,
 }
 
 /// Reads a sample of the input, so it blocks.
-pub fn plan(request: Request) -> Result<Planned, Failure> {
-    let Request { sql, query, source, open, workers, speeds, is_encrypted, destination, overrides } = request;
+pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
+    let PlanRequest { sql, query, source, open, workers, speeds, is_encrypted, destination, overrides } = request;
     overrides.check()?;
     // A worker with less memory than most runs the tasks that it can, and the scheduler does without it otherwise.
     let mut by_memory: Vec<_> = workers.iter().collect();
     by_memory.sort_by_key(|worker| (worker.memory, memory_of(worker).task));
     let median = by_memory.get(workers.len() / 2);
     let typical = *median.ok_or_else(|| Failure::invalid("the cluster has no worker to plan for"))?;
-    let reads_far = source.files.iter().any(|file| file.is_far());
+    let reads_object_store = source.files.iter().any(|file| file.is_far());
     let list = source.files.iter().cloned().collect::<FileList>().packed_size();
     let memory_with =
         |cap| MemoryPlan::divide(cap, typical.cores).beside_encryption(is_encrypted).beside_plans(list);
     let memory = memory_with(typical.memory);
     check_memory(&query, source, open, typical.memory, memory_with)?;
-    let task_memory = task_budget(memory.task, &query, reads_far)
+    let task_memory = task_budget(memory.task, &query, reads_object_store)
         .available
         .min(overrides.task_memory.unwrap_or(ByteCount(u64::MAX)));
     let working = &workers[usize::from(workers.len() >= LEADER_RESTS_FROM)..];
-    let cluster = Cluster {
+    let cluster = ClusterModel {
         workers: working.len() as u32,
         slots: working.iter().map(Member::slots).sum(),
         memory: typical.memory,
         run_memory: memory.runs,
         speeds: overrides.speeds.or(speeds),
-        shares_one_host: !are_apart(workers),
+        shares_one_host: !spans_hosts(workers),
     };
 
     let size = overrides.input_size.unwrap_or_else(|| source.files.iter().map(|file| file.size).sum());
     let spills = size.0 > memory.runs.0 * u64::from(cluster.workers);
-    let compresses = overrides.compress.unwrap_or_else(|| spills || are_apart(workers));
-    let mut program = Program::new(query, task_memory, cluster.workers, compresses);
-    program.reads_far = reads_far;
-    let sample = Sample::take(&mut program, source, open, cluster.workers)?.scaled_to(size);
-    program.budget = program.budget.beside_long_rows(sample.longest_row_bytes);
+    let compresses = overrides.compress.unwrap_or_else(|| spills || spans_hosts(workers));
+    let mut physical = PhysicalPlan::new(query, task_memory, cluster.workers, compresses);
+    physical.reads_object_store = reads_object_store;
+    let sample = SampleStats::take(&mut physical, source, open, cluster.workers)?.scaled_to(size);
+    physical.budget = physical.budget.beside_long_rows(sample.max_row_bytes);
 
     let split_size = overrides.split_size.unwrap_or_else(|| {
         cluster.split_size(size, sample.input_rows, task_memory).max(sample.min_split_size)
@@ -125,38 +125,38 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
         None => Splits::of(&input).count(),
     };
 
-    let strategy = Strategy::choose(&sample, &mut program, splits);
+    let strategy = Strategy::choose(&sample, &mut physical, splits);
     // Records that have been combined shrink too little to pay for it.
-    program.compresses &= program.routes_by_value() || overrides.compress.is_some();
-    let result = if program.query.limit().is_some() { 0.0 } else { sample.result_bytes() };
-    let values = sample.input_rows * program.query.columns().fields().len() as f64;
+    physical.compresses &= physical.routes_by_value() || overrides.compress.is_some();
+    let result = if physical.query.limit().is_some() { 0.0 } else { sample.result_bytes() };
+    let values = sample.input_rows * physical.query.columns().fields().len() as f64;
     let map = Phase { load: Load::scan(values, sample.column_bytes), tasks: splits };
-    let shaped = shape::exchanges(&strategy.flows, cluster, map, overrides);
-    let estimate = shape::estimate(&shaped, cluster, result);
-    program.exchanges = shaped.iter().map(|shaped| shaped.program).collect();
-    let first = &shaped[0];
-    let reduce_buckets = first.exchange.ranges * first.program.buckets_per_range;
-    program.subdivide_map_buckets(
+    let planned = shape::exchanges(&strategy.flows, cluster, map, overrides);
+    let estimate = shape::estimate(&planned, cluster, result);
+    physical.exchanges = planned.iter().map(|planned| planned.spec).collect();
+    let first = &planned[0];
+    let reduce_buckets = first.exchange.ranges * first.spec.buckets_per_range;
+    physical.subdivide_map_buckets(
         first.exchange.merges.first().map_or(reduce_buckets, |_| first.exchange.level_buckets(0)),
         sample.rows / f64::from(splits.max(1)),
-        first.flow.parts.iter().filter(|part| part.spread.is_none()).map(|part| part.record_bytes).sum(),
+        first.flow.parts.iter().filter(|part| part.key_stats.is_none()).map(|part| part.record_bytes).sum(),
     );
-    if let Some(order) = shaped.last().filter(|last| last.flow.purpose == Purpose::Order) {
-        program.dividers = sample.sort_keys.dividers(order.exchange.ranges);
+    if let Some(order) = planned.last().filter(|last| last.flow.kind == ExchangeKind::Order) {
+        physical.range_bounds = sample.sort_keys.range_bounds(order.exchange.ranges);
     }
 
-    program.job_seed = tidewater_aggregate::random_seed();
+    physical.job_seed = tidewater_aggregate::random_seed();
 
     // A job that lacks this much disk is refused, and none should be for a guess.
-    let runs: f64 = shaped.iter().map(|shaped| shaped.stored_bytes).sum();
-    let disk = if sample.is_guess { 0.0 } else { runs + result * f64::from(destination.copies) };
+    let runs: f64 = planned.iter().map(|planned| planned.stored_bytes).sum();
+    let disk = if sample.ignores_filter { 0.0 } else { runs + result * f64::from(destination.copies) };
     let mut plan = JobPlan {
         sql: sql.into(),
         input,
-        exchanges: shaped.iter().map(|shaped| shaped.exchange.clone()).collect(),
-        program: Work::Query(program.clone().into()).to_bytes().into(),
-        result_schema: tidewater_datasource::encode_schema(&program.query.result_schema()),
-        grouping_sets: program.query.sets().len() as u32,
+        exchanges: planned.iter().map(|planned| planned.exchange.clone()).collect(),
+        program: JobKind::Query(physical.clone().into()).to_bytes().into(),
+        result_schema: tidewater_datasource::encode_schema(&physical.query.result_schema()),
+        grouping_sets: physical.query.sets().len() as u32,
         disk: ByteCount(disk as u64),
         expected: Expected {
             rows: sample.rows as u64,
@@ -167,10 +167,10 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     };
     let explanation = Explanation {
         plan: &plan,
-        program: &program,
+        physical: &physical,
         sample: &sample,
         strategy: &strategy,
-        shaped: &shaped,
+        planned: &planned,
         worker: typical,
         cluster,
         splits,
@@ -179,7 +179,7 @@ pub fn plan(request: Request) -> Result<Planned, Failure> {
     .text();
     plan.expected.explanation =
         explanation[..explanation.floor_char_boundary(JobReport::MAX_PLAN_BYTES)].into();
-    Ok(Planned { explanation, plan, estimate })
+    Ok(PlannedJob { explanation, plan, estimate })
 }
 
 /// Refuses a query that cannot run on workers with this `cap`. `memory_with` divides any cap as they would.
@@ -190,11 +190,11 @@ fn check_memory(
     cap: ByteCount,
     memory_with: impl Fn(ByteCount) -> MemoryPlan,
 ) -> Result<(), Failure> {
-    let overhead = Overhead::of(query);
+    let overhead = QueryOverhead::of(query);
     overhead.check(cap, |cap| memory_with(cap).task)?;
     let columns = query.columns();
-    let reads_far = source.files.iter().any(|file| file.is_far());
-    let input_with = |cap| task_budget(memory_with(cap).task, query, reads_far).max_input();
+    let reads_object_store = source.files.iter().any(|file| file.is_far());
+    let input_with = |cap| task_budget(memory_with(cap).task, query, reads_object_store).max_input();
     let is_ample = |cap| input_with(cap) >= TaskBudget::ample_input(columns.fields().len());
     // Columns with small pages need far less than what is ample, and only the file can tell.
     if is_ample(cap) || tidewater_datasource::has_room_for_columns(source, &columns, input_with(cap), open) {
@@ -205,7 +205,7 @@ fn check_memory(
 }
 
 /// Whether there is a network between any of them.
-fn are_apart(workers: &[Member]) -> bool {
+fn spans_hosts(workers: &[Member]) -> bool {
     let hosts = || workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
     hosts().zip(hosts().skip(1)).any(|(one, next)| one != next)
 }
@@ -214,18 +214,18 @@ fn memory_of(worker: &Member) -> MemoryPlan {
     MemoryPlan::divide(worker.memory, worker.cores)
 }
 
-impl Overrides {
-    const SMALLEST_SPLIT: ByteCount = ByteCount::kib(1);
+impl PlanOverrides {
+    const MIN_SPLIT_SIZE: ByteCount = ByteCount::kib(1);
 
     fn check(&self) -> Result<(), Failure> {
         let refusal = if self.fan_in.is_some_and(|fan_in| fan_in < 2) {
             "--fan-in must be at least 2".into()
-        } else if self.levels.is_some_and(|levels| !(1..=shape::MOST_LEVELS).contains(&levels)) {
-            format!("--levels must be from 1 to {}", shape::MOST_LEVELS)
+        } else if self.levels.is_some_and(|levels| !(1..=shape::MAX_LEVELS).contains(&levels)) {
+            format!("--levels must be from 1 to {}", shape::MAX_LEVELS)
         } else if self.task_memory.is_some_and(|memory| memory < TaskBudget::MIN) {
             format!("--task-memory is too small to work: give at least {}", TaskBudget::MIN)
-        } else if self.split_size.is_some_and(|size| size < Self::SMALLEST_SPLIT) {
-            format!("--split-size must be at least {}", Self::SMALLEST_SPLIT)
+        } else if self.split_size.is_some_and(|size| size < Self::MIN_SPLIT_SIZE) {
+            format!("--split-size must be at least {}", Self::MIN_SPLIT_SIZE)
         } else {
             return Ok(());
         };

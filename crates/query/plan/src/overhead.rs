@@ -30,7 +30,7 @@ pub(crate) fn key_lane_bytes(streams: usize) -> usize {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Overhead {
+pub(crate) struct QueryOverhead {
     lanes: usize,
     aggregates: usize,
     result: usize,
@@ -39,7 +39,7 @@ pub(crate) struct Overhead {
     program_text: usize,
 }
 
-impl Overhead {
+impl QueryOverhead {
     pub fn of(query: &Query) -> Self {
         let sets = query.sets().len();
         let StateSize { lanes: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());

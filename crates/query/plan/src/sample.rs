@@ -8,19 +8,19 @@ use tidewater_datasource::{Open, Source, longest_value};
 use tidewater_sql::{Query, RowEvaluator, Rows};
 use tidewater_types::{ByteCount, Failure, Hottest};
 
-use crate::Program;
-use crate::cardinality::{Cardinality, Spectrum};
+use crate::PhysicalPlan;
+use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
 use crate::compression::{RowEncoding, packed_bytes};
-use crate::dividers::SortKeys;
+use crate::range_bounds::SortKeys;
 use crate::overhead::key_lane_bytes;
 
-const MOST_ROWS: usize = 128 << 10;
+const MAX_ROWS: usize = 128 << 10;
 /// Over all streams, so that a query with many grouping sets is still planned at once.
-const MOST_RECORDS: usize = 1 << 20;
+const MAX_RECORDS: usize = 1 << 20;
 /// Over all keys and arguments, so that a query with many of them is planned within the planner's memory limit.
 const MAX_VALUES: usize = 4 << 20;
 /// Fewer sightings than this may be chance.
-const HOT_SIGHTINGS: usize = 8;
+const MIN_HOT_OCCURRENCES: usize = 8;
 /// What all of a plan's dictionaries may take on a worker. A column that gets none only costs time.
 const MAX_DICTIONARY_BYTES: usize = 2 << 20;
 /// The common words of all keys together. Doubling those of a skewed key saves a bit or two of each row, but the
@@ -32,14 +32,14 @@ const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
 const MAX_COMMON_WORDS_PER_KEY: usize = 8 << 10;
 const MANY_KEYS: usize = 1024;
 /// What is taken to pass a filter that none of the sample passed.
-const GUESSED_SHARE: f64 = 0.1;
+const DEFAULT_SELECTIVITY: f64 = 0.1;
 /// A sample cannot tell unique values from those that repeat far apart, as in input that is in time order. A
 /// query counts distinct values because they do repeat, so each is then assumed to be in this many rows.
 const ASSUMED_ROWS_PER_VALUE: f64 = 4.0;
 /// A sample of more than this share of the rows would have seen the repeats.
 const MAX_SHARE_THAT_MISSES_REPEATS: f64 = 0.1;
 
-pub struct Sample {
+pub struct SampleStats {
     pub sampled_rows: usize,
     pub input_rows: f64,
     /// The size of the input, and of the columns that the query reads.
@@ -51,24 +51,24 @@ pub struct Sample {
     pub rows: f64,
     /// Whether the filter let none of the sample through, as one day of many does. It may still let much
     /// of the input through, so the rows that it refused stand in for those.
-    pub is_guess: bool,
+    pub ignores_filter: bool,
     /// For each grouping set.
-    pub groups: Vec<Spread>,
-    pub columns: Vec<DistinctColumn>,
+    pub groups: Vec<KeyStats>,
+    pub columns: Vec<DistinctColumnStats>,
     pub sort_keys: SortKeys,
     /// With their rows in the whole input.
     pub hottest: Hottest,
     /// The most that the strings of one input row, or of one group's keys and aggregates, could take.
-    pub longest_row_bytes: usize,
+    pub max_row_bytes: usize,
 }
 
-pub struct DistinctColumn {
+pub struct DistinctColumnStats {
     /// As rows without measures.
-    pub values: Spread,
-    pub bare: RowEncoding,
+    pub values: KeyStats,
+    pub without_measures: RowEncoding,
     pub with_measures: RowEncoding,
     /// For each grouping set.
-    pub pairs: Vec<Spread>,
+    pub pairs: Vec<KeyStats>,
     /// The hashes of the values that are too common to route by, and their share of the rows.
     pub hot: Vec<u64>,
     pub hot_share: f64,
@@ -76,16 +76,16 @@ pub struct DistinctColumn {
 
 /// How varied the keys of one stream are, and how large its records.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Spread {
+pub struct KeyStats {
     records: f64,
-    cardinality: Cardinality,
+    cardinality: CardinalityEstimate,
     /// One record, packed, as an input row gives it.
     pub packed_bytes: f64,
     /// One record, as a group in a table.
     pub table_bytes: f64,
 }
 
-impl Spread {
+impl KeyStats {
     /// How many different keys this many records have.
     pub fn distinct_in(&self, records: f64) -> f64 {
         self.cardinality.keys_in(records)
@@ -93,12 +93,12 @@ impl Spread {
 
     /// How many records are left of this many, after a combiner with `memory`.
     pub fn combined(&self, records: f64, memory: f64) -> f64 {
-        let room = memory / self.table_bytes.max(1.0);
-        if self.distinct_in(records) <= room {
+        let capacity = memory / self.table_bytes.max(1.0);
+        if self.distinct_in(records) <= capacity {
             return self.distinct_in(records);
         }
-        let mut per_fill = room.max(1.0);
-        while per_fill < records && self.distinct_in(per_fill) < room {
+        let mut per_fill = capacity.max(1.0);
+        while per_fill < records && self.distinct_in(per_fill) < capacity {
             per_fill *= 1.25;
         }
         records * self.distinct_in(per_fill) / per_fill
@@ -106,12 +106,12 @@ impl Spread {
 }
 
 /// The sorted hashes of a stream's keys, and their spread.
-fn survey(
+fn analyze(
     grouping: &Grouping,
     seed: u64,
     stream: Stream,
     batches: impl Iterator<Item = Batch>,
-) -> (Vec<u64>, Spread) {
+) -> (Vec<u64>, KeyStats) {
     // A sighting is a hash with the number of its batch in the low bits, so that one sort orders both.
     const BATCH_MASK: u64 = 0xffff;
     let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
@@ -123,89 +123,89 @@ fn survey(
         if !seen.insert(hashes.clone()) && hashes.iter().collect::<HashSet<_>>().len() > MANY_KEYS {
             continue;
         }
-        all.extend(hashes.iter().map(|&hash| Program::hot_mark(hash) | number & BATCH_MASK));
+        all.extend(hashes.iter().map(|&hash| PhysicalPlan::fingerprint(hash) | number & BATCH_MASK));
         packed += packed_bytes(&batch);
         table += batch.group_bytes() * batch.rows;
     }
     all.sort_unstable();
-    let mut spectrum = Spectrum::default();
-    for sightings in all.chunk_by(|a, b| a ^ b <= BATCH_MASK) {
-        spectrum.add_key(sightings.len(), sightings[sightings.len() - 1] - sightings[0] <= 1);
+    let mut spectrum = FrequencySpectrum::default();
+    for occurrences in all.chunk_by(|a, b| a ^ b <= BATCH_MASK) {
+        spectrum.add_key(occurrences.len(), occurrences[occurrences.len() - 1] - occurrences[0] <= 1);
     }
     let records = all.len() as f64;
-    let spread = Spread {
+    let key_stats = KeyStats {
         records,
         cardinality: spectrum.cardinality(),
         packed_bytes: packed as f64 / records.max(1.0),
         table_bytes: table as f64 / records.max(1.0),
     };
-    (all.into_iter().map(Program::hot_mark).collect(), spread)
+    (all.into_iter().map(PhysicalPlan::fingerprint).collect(), key_stats)
 }
 
 /// The key, in words, of the first of these partials whose hash has this mark.
-fn key_with_mark(
+fn key_with_fingerprint(
     grouping: &Grouping,
     seed: u64,
     set: usize,
     mut batches: impl Iterator<Item = Batch>,
-    mark: u64,
+    fingerprint: u64,
 ) -> String {
     let (stream, mut hashes) = (grouping.id(Stream::Partials { set }), Vec::new());
     let found = batches.find_map(|batch| {
         hash_lanes(grouping.routing_lanes(stream, &batch), batch.rows, seed, &mut hashes);
-        let row = hashes.iter().position(|&hash| Program::hot_mark(hash) == mark)?;
+        let row = hashes.iter().position(|&hash| PhysicalPlan::fingerprint(hash) == fingerprint)?;
         Some(grouping.key_in_words(set, &batch, row))
     });
     found.unwrap_or_default()
 }
 
-impl Sample {
+impl SampleStats {
     /// Also gives the program its dictionaries.
     pub fn take(
-        program: &mut Program,
+        physical: &mut PhysicalPlan,
         source: &Source,
         open: &dyn Open,
         workers: u32,
     ) -> Result<Self, Failure> {
-        let computed = program.query.keys().len() + program.query.arguments().len();
-        let wanted = (MOST_RECORDS / program.grouping().streams()).min(MAX_VALUES / computed.max(1));
-        let wanted = wanted.clamp(1024, MOST_ROWS);
-        let sample = tidewater_datasource::sample(source, &program.query.columns(), wanted, open)?;
-        program.input_dictionaries = sample.dictionary_bytes;
+        let computed = physical.query.keys().len() + physical.query.arguments().len();
+        let wanted = (MAX_RECORDS / physical.grouping().streams()).min(MAX_VALUES / computed.max(1));
+        let wanted = wanted.clamp(1024, MAX_ROWS);
+        let sample = tidewater_datasource::sample(source, &physical.query.columns(), wanted, open)?;
+        physical.input_dictionaries = sample.dictionary_bytes;
         let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
         // A value that the query cannot take is for the job to report.
         let evaluate = |evaluator: RowEvaluator| -> Vec<Rows> {
             let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
             evaluated.filter(|rows| rows.count > 0).collect()
         };
-        let mut evaluated = evaluate(RowEvaluator::new(&program.query)?);
+        let mut evaluated = evaluate(RowEvaluator::new(&physical.query)?);
         let kept: usize = evaluated.iter().map(|rows| rows.count).sum();
-        let is_guess = kept == 0 && sample.estimated_rows > sampled_rows as u64;
-        if is_guess {
-            evaluated = evaluate(RowEvaluator::unfiltered(&program.query)?);
+        let ignores_filter = kept == 0 && sample.estimated_rows > sampled_rows as u64;
+        if ignores_filter {
+            evaluated = evaluate(RowEvaluator::unfiltered(&physical.query)?);
         }
-        learn_dictionaries(program, &evaluated, workers);
+        learn_dictionaries(physical, &evaluated, workers);
 
-        let grouping = program.grouping();
-        let seed = program.hot_seed();
+        let grouping = physical.grouping();
+        let seed = physical.sample_seed();
         let mut encoder = Encoder::new(&grouping, usize::MAX);
         let encode = |rows: &Rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
         let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
-            let (hashes, spread) = survey(&grouping, seed, Stream::Partials { set }, partials());
+            let (hashes, key_stats) = analyze(&grouping, seed, Stream::Partials { set }, partials());
             // In a sample that is the whole input, nothing is chance.
-            let least = if scale > 1.0 { HOT_SIGHTINGS } else { 1 };
-            for sightings in hashes.chunk_by(u64::eq).filter(|it| it.len() >= least && grouping.has_key(set))
+            let min = if scale > 1.0 { MIN_HOT_OCCURRENCES } else { 1 };
+            for occurrences in hashes.chunk_by(u64::eq).filter(|it| it.len() >= min && grouping.has_key(set))
             {
-                let rows = (sightings.len() as f64 * scale) as u64;
-                hottest.offer(rows, || key_with_mark(&grouping, seed, set, partials(), sightings[0]));
+                let rows = (occurrences.len() as f64 * scale) as u64;
+                hottest.offer(rows, || key_with_fingerprint(&grouping, seed, set, partials(), occurrences[0]));
             }
-            spread
+            key_stats
         };
         let groups = (0..grouping.sets()).map(groups).collect();
-        let column = |column| DistinctColumn::survey(&grouping, column, &encoded, program);
+        let column = |column| DistinctColumnStats::analyze(&grouping, column, &encoded, physical);
         Ok(Self {
             sampled_rows,
             input_rows: sample.estimated_rows as f64,
@@ -213,13 +213,13 @@ impl Sample {
             column_bytes: sample.column_bytes.0 as f64,
             // A little less than a row group, so that no split gets two where one would do.
             min_split_size: ByteCount(sample.row_group_bytes.0 / 4 * 3),
-            is_guess,
-            longest_row_bytes: longest_row_bytes(&program.query, &sample.batches, &evaluated),
+            ignores_filter,
+            max_row_bytes: max_row_bytes(&physical.query, &sample.batches, &evaluated),
             rows: sample.estimated_rows as f64
-                * if kept == 0 { GUESSED_SHARE } else { kept as f64 / sampled_rows as f64 },
+                * if kept == 0 { DEFAULT_SELECTIVITY } else { kept as f64 / sampled_rows as f64 },
             groups,
-            sort_keys: SortKeys::of(&program.query, &grouping, &encoded),
-            hottest: if is_guess { Hottest::default() } else { hottest },
+            sort_keys: SortKeys::of(&physical.query, &grouping, &encoded),
+            hottest: if ignores_filter { Hottest::default() } else { hottest },
             columns: (0..grouping.distinct_columns()).map(column).collect(),
         })
     }
@@ -242,7 +242,7 @@ impl Sample {
 }
 
 /// The longest strings of different columns may be in different rows, but a group can bring them together.
-fn longest_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -> usize {
+fn max_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -> usize {
     let fields = query.arguments();
     let holders = query.aggregates().iter().filter(|aggregate| aggregate.holds_values(&fields));
     let held = Vec::from_iter(holders.flat_map(|aggregate| &aggregate.arguments));
@@ -255,27 +255,27 @@ fn longest_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -
     evaluated.iter().map(of_group).chain(input.iter().map(of_input)).max().unwrap_or(0)
 }
 
-fn learn_dictionaries(program: &mut Program, sample: &[Rows], workers: u32) {
+fn learn_dictionaries(physical: &mut PhysicalPlan, sample: &[Rows], workers: u32) {
     let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
-    for (at, field) in program.query.keys().iter().enumerate() {
+    for (at, field) in physical.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
-        program.key_dictionaries[at] = Dictionary::learn(field, &arrays);
-        if program.compresses && program.query.aggregates().iter().any(|aggregate| aggregate.distinct) {
-            program.key_dictionaries[at].learn_words(field, &arrays, MAX_COMMON_WORDS_PER_KEY);
+        physical.key_dictionaries[at] = Dictionary::learn(field, &arrays);
+        if physical.compresses && physical.query.aggregates().iter().any(|aggregate| aggregate.distinct) {
+            physical.key_dictionaries[at].learn_words(field, &arrays, MAX_COMMON_WORDS_PER_KEY);
         }
     }
-    let sharing = program.key_dictionaries.iter().filter(|dictionary| dictionary.has_words()).count();
+    let sharing = physical.key_dictionaries.iter().filter(|dictionary| dictionary.has_words()).count();
     let max_words = (all_keys / sharing.max(1)).max(MIN_COMMON_WORDS_PER_KEY);
-    program.key_dictionaries.iter_mut().for_each(|dictionary| dictionary.limit_words(max_words));
-    let fields = program.query.arguments();
-    let coded = program.query.aggregates().iter().flat_map(|aggregate| aggregate.coded_arguments(&fields));
+    physical.key_dictionaries.iter_mut().for_each(|dictionary| dictionary.limit_words(max_words));
+    let fields = physical.query.arguments();
+    let coded = physical.query.aggregates().iter().flat_map(|aggregate| aggregate.coded_arguments(&fields));
     for at in coded.collect::<HashSet<_>>() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
-        program.argument_dictionaries[at] = Dictionary::learn(&fields[at], &arrays);
+        physical.argument_dictionaries[at] = Dictionary::learn(&fields[at], &arrays);
     }
-    let lane_bytes = key_lane_bytes(program.grouping().streams());
+    let lane_bytes = key_lane_bytes(physical.grouping().streams());
     let mut free = MAX_DICTIONARY_BYTES;
-    for dictionary in program.key_dictionaries.iter_mut().chain(&mut program.argument_dictionaries) {
+    for dictionary in physical.key_dictionaries.iter_mut().chain(&mut physical.argument_dictionaries) {
         match free.checked_sub(dictionary.memory() + dictionary.extra_lanes() * lane_bytes) {
             Some(rest) => free = rest,
             None => *dictionary = Dictionary::default(),
@@ -283,13 +283,13 @@ fn learn_dictionaries(program: &mut Program, sample: &[Rows], workers: u32) {
     }
 }
 
-impl DistinctColumn {
-    fn survey(grouping: &Grouping, column: usize, sample: &[Encoded], program: &Program) -> Self {
-        let seed = program.hot_seed();
+impl DistinctColumnStats {
+    fn analyze(grouping: &Grouping, column: usize, sample: &[Encoded], physical: &PhysicalPlan) -> Self {
+        let seed = physical.sample_seed();
         let rows = || sample.iter().map(move |rows| rows.rows(column, false));
-        let (hashes, values) = survey(grouping, seed, Stream::Rows { column }, rows());
+        let (hashes, values) = analyze(grouping, seed, Stream::Rows { column }, rows());
         let pairs = |set| {
-            survey(
+            analyze(
                 grouping,
                 seed,
                 Stream::Pairs { column, set },
@@ -297,14 +297,14 @@ impl DistinctColumn {
             )
             .1
         };
-        let least = HOT_SIGHTINGS.max((program.hot_share * values.records) as usize);
-        let hot = || hashes.chunk_by(u64::eq).filter(|sightings| sightings.len() >= least);
+        let min = MIN_HOT_OCCURRENCES.max((physical.hot_share * values.records) as usize);
+        let hot = || hashes.chunk_by(u64::eq).filter(|occurrences| occurrences.len() >= min);
         Self {
             values,
-            bare: RowEncoding::learn(program, grouping, column, sample, false),
-            with_measures: RowEncoding::learn(program, grouping, column, sample, true),
+            without_measures: RowEncoding::learn(physical, grouping, column, sample, false),
+            with_measures: RowEncoding::learn(physical, grouping, column, sample, true),
             pairs: (0..grouping.sets()).map(pairs).collect(),
-            hot: hot().map(|sightings| sightings[0]).collect(),
+            hot: hot().map(|occurrences| occurrences[0]).collect(),
             hot_share: hot().map(<[u64]>::len).sum::<usize>() as f64 / values.records.max(1.0),
         }
     }

@@ -13,13 +13,13 @@ use std::fmt;
 
 use tidewater_types::{ByteCount, Exchange, Level, RunBudget};
 
-use crate::cost::{Cluster, Estimate, Load};
-use crate::strategy::Flow;
-use crate::{ExchangeProgram, Overrides, Purpose};
+use crate::cost::{ClusterModel, CostEstimate, Load};
+use crate::strategy::ExchangeFlow;
+use crate::{ExchangeSpec, PlanOverrides, ExchangeKind};
 
-pub const MOST_LEVELS: u32 = 16;
+pub const MAX_LEVELS: u32 = 16;
 /// The planner itself considers no more than this.
-const PLANNED_LEVELS: u32 = 3;
+const MAX_AUTOMATIC_LEVELS: u32 = 3;
 /// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.
 const MEMORY_PER_PEER: u64 = 48 << 10;
 
@@ -31,11 +31,11 @@ const RANGES_PER_SLOT: f64 = 20.0;
 const RESULT_RANGES_PER_SLOT: f64 = 3.0;
 const FEW_RESULT_RANGES: f64 = 128.0;
 /// Less than this is not worth a task.
-const SMALLEST_TASK_BYTES: u64 = 8 << 20;
+const MIN_TASK_BYTES: u64 = 8 << 20;
 /// Unless it is so well compressed that it holds this many rows.
-const ROWS_WORTH_A_TASK: f64 = 1e6;
+const MIN_TASK_ROWS: f64 = 1e6;
 /// A request costs about as much as fetching and reducing this many bytes.
-const BYTES_WORTH_A_REQUEST: f64 = (150 << 10) as f64;
+const REQUEST_COST_BYTES: f64 = (150 << 10) as f64;
 /// A merge task of a grid reads about this much.
 const MERGE_BYTES: f64 = (80 << 20) as f64;
 /// A disk that reads less than this at a time is slower than one more pass over the data.
@@ -43,7 +43,7 @@ const MIN_READ_BYTES: f64 = (16 << 10) as f64;
 /// Where a worker merges its spills, reads are large anyway. But a block of less than this is slow to make and to open.
 const MIN_BLOCK_BYTES: f64 = (1 << 10) as f64;
 /// Buckets differ in size, and estimates are off, so one is meant to fill this share of its room.
-const FILL: f64 = 0.85;
+const TARGET_FILL: f64 = 0.85;
 /// One more pass can sort a bucket that is this many times too large.
 const FILLS_PER_PASS: f64 = 16.0;
 
@@ -79,7 +79,7 @@ pub struct Phase {
 }
 
 impl Phase {
-    fn seconds(self, cluster: Cluster) -> f64 {
+    fn seconds(self, cluster: ClusterModel) -> f64 {
         let tasks = f64::from(self.tasks);
         let waves = tasks / f64::from(cluster.slots);
         let tail = if waves > 1.0 { TAIL_TASKS / waves } else { 0.0 };
@@ -87,18 +87,18 @@ impl Phase {
     }
 }
 
-impl Cluster {
+impl ClusterModel {
     pub fn split_size(self, input: ByteCount, rows: f64, task_memory: ByteCount) -> ByteCount {
-        const MOST_SPLITS_PER_SLOT: u64 = 400;
+        const MAX_SPLITS_PER_SLOT: u64 = 400;
         let per_slot = input.0 / u64::from(self.slots);
         // Short tasks let small jobs in between them.
-        let largest = task_memory.0.max(128 << 20).max(per_slot / MOST_SPLITS_PER_SLOT);
-        let smallest = SMALLEST_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * ROWS_WORTH_A_TASK) as u64);
-        ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(Overrides::SMALLEST_SPLIT.0), largest))
+        let largest = task_memory.0.max(128 << 20).max(per_slot / MAX_SPLITS_PER_SLOT);
+        let smallest = MIN_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * MIN_TASK_ROWS) as u64);
+        ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(PlanOverrides::MIN_SPLIT_SIZE.0), largest))
     }
 
     /// The least fan-in with which this many levels reach every worker.
-    fn least_fan_in(self, levels: u32) -> u32 {
+    fn min_fan_in(self, levels: u32) -> u32 {
         (2..)
             .find(|fan_in: &u32| fan_in.saturating_pow(levels) >= self.workers)
             .expect("one that is large enough")
@@ -106,8 +106,8 @@ impl Cluster {
 
     /// A fan-in a little over the least, that leaves few workers over for a ragged last row.
     fn fan_in_for(self, levels: u32) -> u32 {
-        let least = self.least_fan_in(levels);
-        (least..=least + least / 4).min_by_key(|fan_in| self.workers % fan_in).expect("at least one")
+        let min = self.min_fan_in(levels);
+        (min..=min + min / 4).min_by_key(|fan_in| self.workers % fan_in).expect("at least one")
     }
 }
 
@@ -138,11 +138,11 @@ impl fmt::Display for Topology {
     }
 }
 
-pub struct Shaped<'a> {
-    pub flow: &'a Flow,
+pub struct PlannedExchange<'a> {
+    pub flow: &'a ExchangeFlow,
     pub topology: Topology,
     pub exchange: Exchange,
-    pub program: ExchangeProgram,
+    pub spec: ExchangeSpec,
     /// Whether a bucket is meant to fit its reducer's memory.
     pub is_one_pass: bool,
     /// How much of a bucket a source reads from its disk at a time, if the runs do not all fit in memory.
@@ -159,34 +159,34 @@ pub struct Shaped<'a> {
     /// The topologies that were compared, each with its modelled time.
     pub considered: Vec<(Topology, f64)>,
     /// Whether the user's options ruled some out.
-    pub is_overruled: bool,
+    pub is_overridden: bool,
 }
 
-impl Shaped<'_> {
-    fn seconds(&self, cluster: Cluster) -> f64 {
+impl PlannedExchange<'_> {
+    fn seconds(&self, cluster: ClusterModel) -> f64 {
         self.producer.seconds(cluster) + self.reducer.seconds(cluster) + self.overhead_s
     }
 }
 
 /// Chooses the topology of each exchange in turn.
-pub fn exchanges(flows: &[Flow], cluster: Cluster, map: Phase, overrides: Overrides) -> Vec<Shaped<'_>> {
+pub fn exchanges(flows: &[ExchangeFlow], cluster: ClusterModel, map: Phase, overrides: PlanOverrides) -> Vec<PlannedExchange<'_>> {
     let mut producer = map;
     let choose = |flow| {
-        let shaped = Planner { flow, cluster, producer }.choose(overrides);
-        producer = shaped.reducer;
-        shaped
+        let planned = ExchangePlanner { flow, cluster, producer }.choose(overrides);
+        producer = planned.reducer;
+        planned
     };
     flows.iter().map(choose).collect()
 }
 
 /// Each exchange's producer includes the reducer of the exchange before, so only the last reducer is added.
-pub fn estimate(exchanges: &[Shaped], cluster: Cluster, result_bytes: f64) -> Estimate {
+pub fn estimate(exchanges: &[PlannedExchange], cluster: ClusterModel, result_bytes: f64) -> CostEstimate {
     let last = exchanges.last().expect("a plan has an exchange").reducer;
     let last = Phase { load: last.load + Load::write_result(result_bytes), ..last };
-    let phases = || exchanges.iter().map(|shaped| shaped.producer).chain([last]);
-    let overhead_s: f64 = exchanges.iter().map(|shaped| shaped.overhead_s).sum();
+    let phases = || exchanges.iter().map(|planned| planned.producer).chain([last]);
+    let overhead_s: f64 = exchanges.iter().map(|planned| planned.overhead_s).sum();
     let total = phases().fold(Load::default(), |sum, phase| sum + phase.load);
-    Estimate {
+    CostEstimate {
         seconds: overhead_s + phases().map(|phase| phase.seconds(cluster)).sum::<f64>(),
         network_bytes: total.network_bytes as u64,
         spilled_bytes: total.written_bytes as u64,
@@ -195,15 +195,15 @@ pub fn estimate(exchanges: &[Shaped], cluster: Cluster, result_bytes: f64) -> Es
 
 /// Plans one exchange, whose input is one run from each task of `producer`.
 #[derive(Clone, Copy)]
-struct Planner<'a> {
-    flow: &'a Flow,
-    cluster: Cluster,
+struct ExchangePlanner<'a> {
+    flow: &'a ExchangeFlow,
+    cluster: ClusterModel,
     producer: Phase,
 }
 
 /// The runs that one level of an exchange reads.
 #[derive(Clone, Copy)]
-struct Runs {
+struct RunEstimate {
     count: f64,
     records: f64,
     bytes: f64,
@@ -213,14 +213,14 @@ struct Runs {
     buffer: f64,
 }
 
-impl Runs {
+impl RunEstimate {
     fn spills(self) -> f64 {
         (self.bytes / self.buffer).max(self.count)
     }
 }
 
-impl<'a> Planner<'a> {
-    fn choose(self, overrides: Overrides) -> Shaped<'a> {
+impl<'a> ExchangePlanner<'a> {
+    fn choose(self, overrides: PlanOverrides) -> PlannedExchange<'a> {
         let build = |topology| match topology {
             Topology::ReduceSideMerge => self.reduce_side_merge(),
             Topology::Direct => self.levels(topology, self.cluster.workers),
@@ -229,19 +229,19 @@ impl<'a> Planner<'a> {
             }
         };
         let candidates: Vec<_> = self.candidates(overrides).into_iter().map(build).collect();
-        let seconds = |shaped: &Shaped| shaped.seconds(self.cluster);
-        let considered = candidates.iter().map(|shaped| (shaped.topology, seconds(shaped))).collect();
+        let seconds = |planned: &PlannedExchange| planned.seconds(self.cluster);
+        let considered = candidates.iter().map(|planned| (planned.topology, seconds(planned))).collect();
         let best = candidates.into_iter().min_by(|a, b| seconds(a).total_cmp(&seconds(b)));
-        let is_overruled =
+        let is_overridden =
             overrides.levels.is_some() || overrides.fan_in.is_some() || overrides.merge_on_reducers.is_some();
-        Shaped { considered, is_overruled, ..best.expect("there is always a candidate") }
+        PlannedExchange { considered, is_overridden, ..best.expect("there is always a candidate") }
     }
 
-    fn candidates(self, overrides: Overrides) -> Vec<Topology> {
+    fn candidates(self, overrides: PlanOverrides) -> Vec<Topology> {
         let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         // Every worker must have enough of its own to be worth a task.
         let is_large = cluster.workers > 1
-            && self.input().bytes >= (SMALLEST_TASK_BYTES * u64::from(cluster.workers)) as f64;
+            && self.input().bytes >= (MIN_TASK_BYTES * u64::from(cluster.workers)) as f64;
         let with_levels = |levels| match (levels, overrides.merge_on_reducers) {
             (1, Some(true)) => vec![Topology::ReduceSideMerge],
             (1, None) if is_large => {
@@ -251,16 +251,16 @@ impl<'a> Planner<'a> {
             _ => vec![Topology::Levels(levels)],
         };
         match (overrides.levels, overrides.fan_in) {
-            _ if flow.purpose == Purpose::Order => vec![Topology::Direct],
+            _ if flow.kind == ExchangeKind::Order => vec![Topology::Direct],
             (Some(levels), _) => with_levels(levels),
             (None, Some(fan_in)) => {
-                let levels = (1..MOST_LEVELS).find(|&levels| cluster.least_fan_in(levels) <= fan_in);
-                with_levels(levels.unwrap_or(MOST_LEVELS))
+                let levels = (1..MAX_LEVELS).find(|&levels| cluster.min_fan_in(levels) <= fan_in);
+                with_levels(levels.unwrap_or(MAX_LEVELS))
             }
             (None, None) if overrides.merge_on_reducers == Some(true) => with_levels(1),
             (None, None) => {
-                let peers = |levels| u64::from(cluster.least_fan_in(levels).min(pieces));
-                let max_levels = PLANNED_LEVELS.min(cluster.workers.ilog2()).max(1);
+                let peers = |levels| u64::from(cluster.min_fan_in(levels).min(pieces));
+                let max_levels = MAX_AUTOMATIC_LEVELS.min(cluster.workers.ilog2()).max(1);
                 let fits = |&levels: &u32| {
                     levels == max_levels || peers(levels) <= cluster.memory.0 / MEMORY_PER_PEER
                 };
@@ -269,66 +269,66 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn input(self) -> Runs {
+    fn input(self) -> RunEstimate {
         let flow = self.flow;
         let count = f64::from(self.producer.tasks);
         let combiner = flow.producer.combiner as f64;
         let bytes = flow.bytes(count, combiner);
         let stored_bytes = bytes * flow.compression_ratio(count);
         let records = flow.records(count, combiner);
-        Runs { count, records, bytes, stored_bytes, buffer: flow.producer.buffer as f64 }
+        RunEstimate { count, records, bytes, stored_bytes, buffer: flow.producer.buffer as f64 }
     }
 
     /// The producer's load, with that of combining its records and writing them as `input`.
-    fn produce(self, input: Runs) -> Load {
+    fn produce(self, input: RunEstimate) -> Load {
         self.producer.load + Load::aggregate(self.flow.combinable_records()) + self.write(input)
     }
 
-    fn write(self, runs: Runs) -> Load {
+    fn write(self, runs: RunEstimate) -> Load {
         let spilled = runs.stored_bytes * self.cluster.spilled_share(runs.stored_bytes);
         Load::encode(runs.records, runs.stored_bytes) + Load::disk_write(spilled)
     }
 
     /// The size of a read of one bucket of `runs`, if each run has this many buckets.
-    fn read_size(self, runs: Runs, buckets: f64) -> f64 {
+    fn read_size(self, runs: RunEstimate, buckets: f64) -> f64 {
         let spills_each = runs.spills() / f64::from(self.cluster.workers);
         let budget = RunBudget::new(self.cluster.run_memory.as_usize());
         budget.read_size(spills_each, runs.stored_bytes / runs.spills(), buckets)
     }
 
     /// The same, unless the runs all stay in memory.
-    fn disk_read_size(self, runs: Runs, buckets: f64) -> Option<ByteCount> {
+    fn disk_read_size(self, runs: RunEstimate, buckets: f64) -> Option<ByteCount> {
         (self.cluster.spilled_share(runs.stored_bytes) > 0.0)
             .then(|| ByteCount(self.read_size(runs, buckets) as u64))
     }
 
     /// Reading and decoding runs, each of which has this many buckets.
-    fn read(self, runs: Runs, buckets: f64) -> Load {
+    fn read(self, runs: RunEstimate, buckets: f64) -> Load {
         let spilled = runs.stored_bytes * self.cluster.spilled_share(runs.stored_bytes);
         Load::decode(runs.records, runs.stored_bytes)
             + Load::disk_read(spilled, spilled / self.read_size(runs, buckets).max(1.0))
     }
 
     /// The work of reduce tasks on the records that they have read. Buckets that do not fit are spilled again.
-    fn reduce(self, runs: Runs, is_one_pass: bool) -> Load {
+    fn reduce(self, runs: RunEstimate, is_one_pass: bool) -> Load {
         let bytes = runs.stored_bytes;
         let second_pass = Load::disk_write(bytes) + Load::disk_read(bytes, 0.0);
         Load::aggregate(runs.records) + if is_one_pass { Load::default() } else { second_pass }
     }
 
     /// A direct exchange, a grid or a tree.
-    fn levels(self, topology: Topology, fan_in: u32) -> Shaped<'a> {
+    fn levels(self, topology: Topology, fan_in: u32) -> PlannedExchange<'a> {
         let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         let levels = topology.levels();
         let workers = f64::from(cluster.workers);
         let slots = f64::from(cluster.slots);
         let mut runs = self.input();
-        let least_bytes = match levels {
+        let min_bytes = match levels {
             1 => runs.bytes,
             _ => flow.bytes(workers / f64::from(fan_in), f64::INFINITY).min(runs.bytes),
         };
         let sources = (workers / f64::from(fan_in).powi(levels as i32 - 1)).clamp(1.0, pieces.into());
-        let wanted_ranges = self.ranges_for(least_bytes, sources);
+        let wanted_ranges = self.ranges_for(min_bytes, sources);
 
         let mut merges = Vec::new();
         let mut level_bytes = Vec::new();
@@ -370,19 +370,19 @@ impl<'a> Planner<'a> {
             + self.reduce(runs, is_one_pass);
         let overhead_s = listed_sources * LISTING_S + STAGE_S * merges.len() as f64;
         let exchange = Exchange {
-            name: flow.purpose.name().into(),
+            name: flow.kind.name().into(),
             ranges,
             merges,
             merges_on_reducers: false,
-            is_splittable: flow.purpose != Purpose::Order,
+            is_splittable: flow.kind != ExchangeKind::Order,
         };
-        let program = ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets: 1 };
+        let spec = ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets: 1 };
         let considered = Vec::new();
-        Shaped {
+        PlannedExchange {
             flow,
             topology,
             exchange,
-            program,
+            spec,
             is_one_pass,
             disk_read_size: self.disk_read_size(runs, ways * buckets),
             level_bytes,
@@ -391,13 +391,13 @@ impl<'a> Planner<'a> {
             reducer: Phase { load: reduce, tasks: ranges },
             overhead_s,
             considered,
-            is_overruled: false,
+            is_overridden: false,
         }
     }
 
     /// Each worker owns one part. The sources are divided into sets, and each merge task fetches one wave
     /// of one set's runs. Source sets make the tasks small without adding requests.
-    fn reduce_side_merge(self) -> Shaped<'a> {
+    fn reduce_side_merge(self) -> PlannedExchange<'a> {
         let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         let parts = cluster.workers;
         let workers = f64::from(cluster.workers);
@@ -422,7 +422,7 @@ impl<'a> Planner<'a> {
             if is_one_pass { self.sub_buckets_for(ranges * buckets_per_range, parts) } else { 1 };
 
         // Merged runs are written and read by one worker.
-        let merged = Runs { stored_bytes: merged.bytes, ..merged };
+        let merged = RunEstimate { stored_bytes: merged.bytes, ..merged };
         let requests = batches * workers * f64::from(fan_in);
         let load = self.produce(input)
             + self.read(input, workers)
@@ -434,17 +434,17 @@ impl<'a> Planner<'a> {
         let reducer = Phase { load, tasks: ranges };
         let even_s = producer.seconds(cluster) + reducer.seconds(cluster);
         let overhead_s = requests * LISTING_S + STAGE_S + even_s * (FIXED_SHARE_SLOWDOWN - 1.0);
-        Shaped {
+        PlannedExchange {
             flow,
             topology: Topology::ReduceSideMerge,
             exchange: Exchange {
-                name: flow.purpose.name().into(),
+                name: flow.kind.name().into(),
                 ranges,
                 merges: vec![level],
                 merges_on_reducers: true,
-                is_splittable: flow.purpose != Purpose::Order,
+                is_splittable: flow.kind != ExchangeKind::Order,
             },
-            program: ExchangeProgram { purpose: flow.purpose, buckets_per_range, sub_buckets },
+            spec: ExchangeSpec { kind: flow.kind, buckets_per_range, sub_buckets },
             is_one_pass,
             disk_read_size: self.disk_read_size(merged, buckets_per_part),
             level_bytes: vec![input.bytes, merged.bytes],
@@ -453,16 +453,16 @@ impl<'a> Planner<'a> {
             reducer,
             overhead_s,
             considered: Vec::new(),
-            is_overruled: false,
+            is_overridden: false,
         }
     }
 
     /// What a merge level makes of `runs`, if it has this many batches and parts.
-    fn merged(self, runs: Runs, batches: f64, parts: u32) -> Runs {
+    fn merged(self, runs: RunEstimate, batches: f64, parts: u32) -> RunEstimate {
         let merger = self.flow.merger;
         let bytes = self.flow.bytes(batches, merger.combiner as f64 * f64::from(parts)).min(runs.bytes);
         let share = bytes / runs.bytes.max(1.0);
-        Runs {
+        RunEstimate {
             count: batches * f64::from(parts),
             records: runs.records * share,
             bytes,
@@ -473,13 +473,13 @@ impl<'a> Planner<'a> {
 
     /// The buckets in each range, and whether one fits a reducer's memory. It does not if buckets that small
     /// would make the reads of `runs` too small.
-    fn buckets_for(self, runs: Runs, ranges: u32, parts: u32) -> (u32, bool) {
-        let fills = self.flow.fills() / FILL / f64::from(ranges);
-        let buckets = f64::from(ranges / parts) * fills.ceil();
+    fn buckets_for(self, runs: RunEstimate, ranges: u32, parts: u32) -> (u32, bool) {
+        let memory_fills = self.flow.memory_fills() / TARGET_FILL / f64::from(ranges);
+        let buckets = f64::from(ranges / parts) * memory_fills.ceil();
         let packed_read = self.read_size(runs, buckets) * runs.bytes / runs.stored_bytes;
         let block = runs.bytes / runs.spills() / buckets;
-        let is_one_pass = fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
-        let buckets = if is_one_pass { fills } else { fills / FILLS_PER_PASS };
+        let is_one_pass = memory_fills <= 1.0 || packed_read >= MIN_READ_BYTES && block >= MIN_BLOCK_BYTES;
+        let buckets = if is_one_pass { memory_fills } else { memory_fills / FILLS_PER_PASS };
         (buckets.ceil().max(1.0) as u32, is_one_pass)
     }
 
@@ -490,7 +490,7 @@ impl<'a> Planner<'a> {
             .flow
             .parts
             .iter()
-            .filter(|part| part.spread.is_none() && self.flow.purpose == Purpose::Distinct);
+            .filter(|part| part.key_stats.is_none() && self.flow.kind == ExchangeKind::Distinct);
         let wanted: f64 = rows
             .map(|part| part.records * (part.record_bytes / SUB_BUCKET_BYTES).max(1.0 / SUB_BUCKET_ROWS))
             .sum();
@@ -502,23 +502,23 @@ impl<'a> Planner<'a> {
     fn ranges_for(self, bytes: f64, sources: f64) -> u32 {
         let Self { flow, cluster, .. } = self;
         // Small tasks make small runs, whose blocks are small whatever the memory.
-        let smallest = (SMALLEST_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
+        let smallest = (MIN_TASK_BYTES as f64).min(flow.reducer.table.max(flow.reducer.rows) as f64);
         let tasks = (bytes / smallest).ceil().max(1.0);
         let slots = f64::from(cluster.slots);
         if tasks <= slots {
-            return (tasks as u32).min(flow.most_ranges);
+            return (tasks as u32).min(flow.max_ranges);
         }
         // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
-        let most = match flow.purpose {
-            Purpose::Group | Purpose::Order => {
+        let max = match flow.kind {
+            ExchangeKind::Group | ExchangeKind::Order => {
                 (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT)
             }
-            Purpose::Distinct => RANGES_PER_SLOT,
+            ExchangeKind::Distinct => RANGES_PER_SLOT,
         };
         // One more range for each slot costs a request to every source, and shortens the stage's last task.
-        let affordable = (bytes / slots / (sources * BYTES_WORTH_A_REQUEST)).sqrt().max(1.0);
-        let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(most);
-        ((per_slot * slots) as u32).min(flow.most_ranges)
+        let affordable = (bytes / slots / (sources * REQUEST_COST_BYTES)).sqrt().max(1.0);
+        let per_slot = (tasks / slots).sqrt().mul_add(1.7, -0.7).min(affordable).round().min(max);
+        ((per_slot * slots) as u32).min(flow.max_ranges)
     }
 }
 

@@ -2,60 +2,60 @@
 
 use tidewater_types::ByteCount;
 
-use crate::explain::amount;
-use crate::sample::{DistinctColumn, Sample, Spread};
-use crate::{Program, Purpose, Route, Shares};
+use crate::explain::format_count;
+use crate::sample::{DistinctColumnStats, SampleStats, KeyStats};
+use crate::{PhysicalPlan, ExchangeKind, DistinctRoute, Shares};
 
 /// Adding up a lane widens it, so a partial is about this many times the size of a row.
 const PARTIAL_GROWTH: f64 = 1.7;
 /// What compression leaves of such partials. The sample has none to measure, since its groups are so small.
 const PARTIAL_COMPRESSION_RATIO: f64 = 0.7;
 /// Pairs cost a table lookup for every set at the map, so they must at least halve the bytes.
-const PAIRS_MUST_SAVE: f64 = 2.0;
+const MIN_PAIR_REDUCTION: f64 = 2.0;
 /// A large combiner halves the run buffer, so it must leave less than this share of the bytes. A task would give up
 /// on one that left more, after the cost of filling it once.
-const COMBINER_MUST_LEAVE: f64 = 0.8;
+const MAX_COMBINER_OUTPUT_SHARE: f64 = 0.8;
 /// Each task that sorts reads from every worker, which pays for a connection from each.
-const MOST_SORTERS: u32 = 64;
+const MAX_SORT_TASKS: u32 = 64;
 
 /// One stream's part in an exchange.
 #[derive(Clone, Debug)]
-pub struct Part {
+pub struct RecordFlow {
     /// Before any combining.
     pub records: f64,
     pub record_bytes: f64,
     /// With none, records are not combined before the reduce.
-    pub spread: Option<Spread>,
+    pub key_stats: Option<KeyStats>,
     /// The size of its records in a compressed run, over `record_bytes`.
     pub compression_ratio: f64,
 }
 
 /// An estimate of what goes through an exchange.
 #[derive(Clone, Debug)]
-pub struct Flow {
-    pub purpose: Purpose,
-    pub parts: Vec<Part>,
+pub struct ExchangeFlow {
+    pub kind: ExchangeKind,
+    pub parts: Vec<RecordFlow>,
     /// Hashes can be cut into any number, and sort keys only where the sample shows how.
-    pub most_ranges: u32,
+    pub max_ranges: u32,
     /// Of the tasks that feed it, that merge it, and that reduce it.
     pub producer: Shares,
     pub merger: Shares,
     pub reducer: Shares,
 }
 
-impl Part {
+impl RecordFlow {
     /// Its bytes, when they are in `runs` runs that each came through a combiner with `memory`.
     fn bytes(&self, runs: f64, memory: f64) -> f64 {
         let records =
-            self.spread.map_or(self.records, |spread| runs * spread.combined(self.records / runs, memory));
+            self.key_stats.map_or(self.records, |key_stats| runs * key_stats.combined(self.records / runs, memory));
         records * self.record_bytes
     }
 }
 
-fn bytes(parts: &[Part], runs: f64, memory: f64) -> f64 {
+fn bytes(parts: &[RecordFlow], runs: f64, memory: f64) -> f64 {
     // Tables that need less than an equal share leave the rest to the others, as in the combiner itself.
     let table_bytes =
-        |part: &Part| Some(part.spread?.distinct_in(part.records / runs) * part.spread?.table_bytes);
+        |part: &RecordFlow| Some(part.key_stats?.distinct_in(part.records / runs) * part.key_stats?.table_bytes);
     let mut tables: Vec<f64> = parts.iter().filter_map(table_bytes).collect();
     tables.sort_by(|a, b| b.total_cmp(a));
     let mut free = memory;
@@ -69,99 +69,99 @@ fn bytes(parts: &[Part], runs: f64, memory: f64) -> f64 {
     parts.iter().map(|part| part.bytes(runs, share)).sum()
 }
 
-impl Flow {
+impl ExchangeFlow {
     pub fn bytes(&self, runs: f64, combiner: f64) -> f64 {
         bytes(&self.parts, runs, combiner)
     }
 
     /// How many records are in `runs` runs that each came through a combiner of this size.
     pub fn records(&self, runs: f64, combiner: f64) -> f64 {
-        let counted: Vec<_> =
-            self.parts.iter().map(|part| Part { record_bytes: 1.0, ..part.clone() }).collect();
-        bytes(&counted, runs, combiner)
+        let unit_sized: Vec<_> =
+            self.parts.iter().map(|part| RecordFlow { record_bytes: 1.0, ..part.clone() }).collect();
+        bytes(&unit_sized, runs, combiner)
     }
 
     /// How many records the producers add to their combiners.
     pub fn combinable_records(&self) -> f64 {
-        self.parts.iter().filter(|part| part.spread.is_some()).map(|part| part.records).sum()
+        self.parts.iter().filter(|part| part.key_stats.is_some()).map(|part| part.records).sum()
     }
 
     /// The size of the runs that reach the exchange, over their packed size.
     pub fn compression_ratio(&self, runs: f64) -> f64 {
         let compress =
-            |part: &Part| Part { record_bytes: part.record_bytes * part.compression_ratio, ..part.clone() };
+            |part: &RecordFlow| RecordFlow { record_bytes: part.record_bytes * part.compression_ratio, ..part.clone() };
         let compressed: Vec<_> = self.parts.iter().map(compress).collect();
         let combiner = self.producer.combiner as f64;
         bytes(&compressed, runs, combiner) / self.bytes(runs, combiner).max(1.0)
     }
 
     /// How many times over the exchange's reducers, taken together, would fill one task's memory.
-    pub fn fills(&self) -> f64 {
-        let fills = |part: &Part| match part.spread {
-            Some(spread) => spread.distinct_in(part.records) * spread.table_bytes / self.reducer.table as f64,
-            None if self.purpose == Purpose::Distinct => {
+    pub fn memory_fills(&self) -> f64 {
+        let memory_fills = |part: &RecordFlow| match part.key_stats {
+            Some(key_stats) => key_stats.distinct_in(part.records) * key_stats.table_bytes / self.reducer.table as f64,
+            None if self.kind == ExchangeKind::Distinct => {
                 part.records * part.record_bytes / self.reducer.rows as f64
             }
             None => 0.0,
         };
-        self.parts.iter().map(fills).sum()
+        self.parts.iter().map(memory_fills).sum()
     }
 }
 
 pub struct Strategy {
-    pub flows: Vec<Flow>,
+    pub flows: Vec<ExchangeFlow>,
     /// Each choice, with its reason.
     pub reasons: Vec<String>,
 }
 
 impl Strategy {
     /// Gives the program its routes and its carrier.
-    pub fn choose(sample: &Sample, program: &mut Program, splits: u32) -> Self {
-        let combined = |spread: &Spread, growth: f64| Part {
+    pub fn choose(sample: &SampleStats, physical: &mut PhysicalPlan, splits: u32) -> Self {
+        let combined = |key_stats: &KeyStats, growth: f64| RecordFlow {
             records: sample.rows,
-            record_bytes: spread.packed_bytes * growth + 1.0,
-            spread: Some(*spread),
+            record_bytes: key_stats.packed_bytes * growth + 1.0,
+            key_stats: Some(*key_stats),
             compression_ratio: 1.0,
         };
         // Until the end of this, the program has the large combiner that pairs and partials would get.
-        let combiner = program.map_shares().combiner as f64;
-        let after_map = |parts: &[Part]| bytes(parts, splits.into(), combiner);
+        let combiner = physical.map_budget().combiner as f64;
+        let after_map = |parts: &[RecordFlow]| bytes(parts, splits.into(), combiner);
         let partials: Vec<_> = sample.groups.iter().map(|groups| combined(groups, PARTIAL_GROWTH)).collect();
-        let (grouping, arguments) = (program.grouping(), program.query.arguments());
+        let (grouping, arguments) = (physical.grouping(), physical.query.arguments());
         let (mut first, mut reasons) = (Vec::new(), Vec::new());
 
         for (at, column) in sample.columns.iter().enumerate() {
             let name = arguments[grouping.distinct_argument(at)].name();
             let pairs: Vec<_> = column.pairs.iter().map(|pairs| combined(pairs, 1.0)).collect();
-            let mut rows = Part {
+            let mut rows = RecordFlow {
                 records: sample.rows,
-                record_bytes: column.bare.row_bytes + 0.5,
-                spread: None,
+                record_bytes: column.without_measures.row_bytes + 0.5,
+                key_stats: None,
                 compression_ratio: 1.0,
             };
             let (as_rows, as_pairs) = (rows.bytes(1.0, 0.0), after_map(&pairs));
-            if as_pairs * PAIRS_MUST_SAVE < as_rows || column.hot_share > 0.5 {
+            if as_pairs * MIN_PAIR_REDUCTION < as_rows || column.hot_share > 0.5 {
                 reasons.push(by_pair_reason(name, column, as_pairs, as_rows));
-                program.routes.push(Route::ByPair);
-                program.presets.push(None);
+                physical.routes.push(DistinctRoute::ByPair);
+                physical.presets.push(None);
                 first.extend(pairs);
                 continue;
             }
             reasons.push(by_value_reason(name, column, as_pairs, as_rows));
-            program.routes.push(Route::ByValue { hot: column.hot.clone() });
-            let measure_bytes = column.with_measures.row_bytes - column.bare.row_bytes;
+            physical.routes.push(DistinctRoute::ByValue { hot: column.hot.clone() });
+            let measure_bytes = column.with_measures.row_bytes - column.without_measures.row_bytes;
             let (carried, at_map) = (sample.rows * measure_bytes, after_map(&partials));
-            if program.carrier.is_none() && carried <= at_map * PAIRS_MUST_SAVE {
+            if physical.measure_carrier.is_none() && carried <= at_map * MIN_PAIR_REDUCTION {
                 let (carried, at_map) = (size(carried), size(at_map));
                 reasons.push(format!("The other aggregates' inputs travel with {name}: {carried}, where combining them at the map would leave {at_map} to send twice."));
-                program.carrier = Some(at);
+                physical.measure_carrier = Some(at);
                 rows.record_bytes += measure_bytes;
             }
-            let encoding = if program.carrier == Some(at) { &column.with_measures } else { &column.bare };
-            program.presets.push(encoding.preset.clone());
+            let encoding = if physical.measure_carrier == Some(at) { &column.with_measures } else { &column.without_measures };
+            physical.presets.push(encoding.preset.clone());
             first.push(rows);
         }
-        if program.carrier.is_none() {
+        if physical.measure_carrier.is_none() {
             reasons.push(format!(
                 "Aggregates without DISTINCT are combined at the map, which leaves about {}.",
                 size(after_map(&partials))
@@ -171,56 +171,56 @@ impl Strategy {
             }
         }
         let sent = if first.is_empty() { &partials } else { &first };
-        let combinable: Vec<_> = sent.iter().filter(|part| part.spread.is_some()).cloned().collect();
+        let combinable: Vec<_> = sent.iter().filter(|part| part.key_stats.is_some()).cloned().collect();
         let uncombined: f64 = combinable.iter().map(|part| part.records * part.record_bytes).sum();
-        program.map_combines = after_map(&combinable) < uncombined * COMBINER_MUST_LEAVE;
+        physical.map_combines = after_map(&combinable) < uncombined * MAX_COMBINER_OUTPUT_SHARE;
         let partials =
-            partials.into_iter().enumerate().map(|(set, part)| after_distinct(sample, program, set, part));
-        Self { flows: flows(program, sample, first, partials.collect()), reasons }
+            partials.into_iter().enumerate().map(|(set, part)| after_distinct(sample, physical, set, part));
+        Self { flows: flows(physical, sample, first, partials.collect()), reasons }
     }
 }
 
 /// A grouping set's partials, as the tasks that count distinct values give them to their combiners. All the rows
 /// of a value come together there, so a group gets one record for each of its values, and not for each row.
-fn after_distinct(sample: &Sample, program: &Program, set: usize, partials: Part) -> Part {
+fn after_distinct(sample: &SampleStats, physical: &PhysicalPlan, set: usize, partials: RecordFlow) -> RecordFlow {
     if sample.columns.is_empty() {
         return partials;
     }
     let pairs: f64 = sample.columns.iter().map(|column| column.distinct_pairs(set, sample.rows)).sum();
     let groups = sample.groups[set].distinct_in(sample.rows);
-    let is_compressed = program.compresses && program.routes_by_value();
+    let is_compressed = physical.compresses && physical.routes_by_value();
     let compression_ratio = if is_compressed { PARTIAL_COMPRESSION_RATIO } else { 1.0 };
-    Part { records: pairs.max(groups).min(sample.rows), compression_ratio, ..partials }
+    RecordFlow { records: pairs.max(groups).min(sample.rows), compression_ratio, ..partials }
 }
 
-fn flows(program: &Program, sample: &Sample, distinct: Vec<Part>, partials: Vec<Part>) -> Vec<Flow> {
+fn flows(physical: &PhysicalPlan, sample: &SampleStats, distinct: Vec<RecordFlow>, partials: Vec<RecordFlow>) -> Vec<ExchangeFlow> {
     let groups = sample.groups.iter().map(|groups| groups.distinct_in(sample.rows)).sum::<f64>();
-    let record_bytes = 9.0 * program.query.result_schema().fields().len() as f64;
-    let result = Part {
-        records: groups.min(program.query.limit().unwrap_or(u64::MAX) as f64),
+    let record_bytes = 9.0 * physical.query.result_schema().fields().len() as f64;
+    let result = RecordFlow {
+        records: groups.min(physical.query.limit().unwrap_or(u64::MAX) as f64),
         record_bytes,
-        spread: None,
+        key_stats: None,
         compression_ratio: 1.0,
     };
-    let result = if program.query.is_ordered() { vec![result] } else { Vec::new() };
-    let mut producer = program.map_shares();
-    let flow = |(purpose, parts)| {
-        let (merger, reducer) = (program.merge_shares(purpose), program.reduce_shares(purpose));
-        let most_ranges = if purpose == Purpose::Order {
-            sample.sort_keys.most_ranges().min(MOST_SORTERS)
+    let result = if physical.query.is_ordered() { vec![result] } else { Vec::new() };
+    let mut producer = physical.map_budget();
+    let flow = |(kind, parts)| {
+        let (merger, reducer) = (physical.merge_budget(kind), physical.reduce_budget(kind));
+        let max_ranges = if kind == ExchangeKind::Order {
+            sample.sort_keys.max_ranges().min(MAX_SORT_TASKS)
         } else {
             u32::MAX
         };
-        Flow {
-            purpose,
+        ExchangeFlow {
+            kind,
             parts,
-            most_ranges,
+            max_ranges,
             producer: std::mem::replace(&mut producer, reducer),
             merger,
             reducer,
         }
     };
-    let all = [(Purpose::Distinct, distinct), (Purpose::Group, partials), (Purpose::Order, result)];
+    let all = [(ExchangeKind::Distinct, distinct), (ExchangeKind::Group, partials), (ExchangeKind::Order, result)];
     all.into_iter().filter(|(_, parts)| !parts.is_empty()).map(flow).collect()
 }
 
@@ -228,17 +228,17 @@ pub fn size(bytes: f64) -> ByteCount {
     ByteCount(bytes as u64)
 }
 
-fn by_pair_reason(name: &str, column: &DistinctColumn, as_pairs: f64, as_rows: f64) -> String {
+fn by_pair_reason(name: &str, column: &DistinctColumnStats, as_pairs: f64, as_rows: f64) -> String {
     let why = match column.hot_share {
         share if share > 0.5 => {
-            format!("{} values make {:.0}% of the rows", amount(column.hot.len() as f64), 100.0 * share)
+            format!("{} values make {:.0}% of the rows", format_count(column.hot.len() as f64), 100.0 * share)
         }
         _ => format!("they combine at the map to {}, against {} of rows", size(as_pairs), size(as_rows)),
     };
     format!("DISTINCT {name} goes as pairs of a group and a value: {why}.")
 }
 
-fn by_value_reason(name: &str, column: &DistinctColumn, as_pairs: f64, as_rows: f64) -> String {
+fn by_value_reason(name: &str, column: &DistinctColumnStats, as_pairs: f64, as_rows: f64) -> String {
     let hot = match column.hot.len() {
         0 => String::new(),
         count => {

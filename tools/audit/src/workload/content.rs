@@ -12,7 +12,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use tidewater_datagen::{Digest, Night, ROLLUP};
+use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
 
 use super::INPUT_TABLE;
 use crate::history::{Content, Millis, Run, Stamp};
@@ -54,7 +54,7 @@ pub fn stamped_rollup(run: &Run) -> String {
 }
 
 /// Gives the fingerprint of the night's rollup.
-pub fn write_night(night: &Night, folder: &Path) -> io::Result<String> {
+pub fn write_night(night: &DatasetSpec, folder: &Path) -> io::Result<String> {
     fs::create_dir_all(folder)?;
     for file in 0..night.files() {
         let written = night.write_file(file, File::create(folder.join(format!("{file}.parquet")))?)?;
@@ -67,7 +67,7 @@ pub fn write_night(night: &Night, folder: &Path) -> io::Result<String> {
 /// Writes a small table, and gives its fingerprint.
 pub fn write_numbers(stamp: Stamp, folder: &Path) -> io::Result<String> {
     let constant = |value: u32| Arc::new(Int64Array::from_value(value.into(), NUMBERS_PER_FILE as usize));
-    let mut digest = Digest::default();
+    let mut digest = ResultDigest::default();
     for file in 0..NUMBER_FILES {
         let numbers = Int64Array::from_iter_values(file * NUMBERS_PER_FILE..(file + 1) * NUMBERS_PER_FILE);
         digest = digest + digest_of_numbers(&numbers);
@@ -85,9 +85,9 @@ pub fn write_numbers(stamp: Stamp, folder: &Path) -> io::Result<String> {
     Ok(digest.to_string())
 }
 
-fn digest_of_numbers(numbers: &Int64Array) -> Digest {
+fn digest_of_numbers(numbers: &Int64Array) -> ResultDigest {
     let cube = |number: Option<i64>| (number.unwrap_or(-1) as u128).wrapping_pow(3);
-    numbers.iter().map(|number| Digest { rows: 1, hash: cube(number) }).sum()
+    numbers.iter().map(|number| ResultDigest { rows: 1, hash: cube(number) }).sum()
 }
 
 /// None if there is no such folder. One that cannot be read has a fingerprint that nothing expects.
@@ -112,7 +112,7 @@ fn try_read(
     marks: &[&str],
     sending_at: SendingAt,
 ) -> Result<Content, Box<dyn std::error::Error>> {
-    let (mut content, mut digest) = (Content::default(), Digest::default());
+    let (mut content, mut digest) = (Content::default(), ResultDigest::default());
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         if marks.iter().any(|mark| path.ends_with(mark)) {
@@ -136,7 +136,7 @@ fn try_read(
                 content.stamps.insert(Stamp { request, sending });
             }
             let part = column("number").map(|numbers| digest_of_numbers(&numbers));
-            digest = digest + part.or_else(|_| Digest::of_batch(&batch))?;
+            digest = digest + part.or_else(|_| ResultDigest::of_batch(&batch))?;
         }
     }
     content.fingerprint = digest.to_string();

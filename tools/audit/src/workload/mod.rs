@@ -22,7 +22,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tidewater_datagen::Night;
+use tidewater_datagen::DatasetSpec;
 
 pub use self::caller::{CALL_BOUND, Caller, PATIENCE, Target};
 use self::client::Client;
@@ -68,7 +68,7 @@ impl Load {
     }
 
     fn write_night(&self, number: u64, folder: &Path) -> io::Result<String> {
-        let mut night = Night::new(self.seed * 2 + number, self.rows);
+        let mut night = DatasetSpec::new(self.seed * 2 + number, self.rows);
         night.rows_per_file = self.rows.div_ceil(FILES_PER_INPUT);
         content::write_night(&night, folder)
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, JobName, Options, Overrides, Planner, PlannerLimits, Query};
-use tidewater_datagen::{Night, ROLLUP};
+use tidewater_client::{Client, JobName, Options, PlanOverrides, Planner, PlannerLimits, Query};
+use tidewater_datagen::{DatasetSpec, ROLLUP};
 use tidewater_types::Destination;
 
 use super::follow::Follower;
@@ -31,7 +31,7 @@ pub async fn demo(Demo { rows, size }: Demo) -> Result<()> {
     let scans = temporary.folder().join("scans");
     note(format!("Making {}, 30% of them at one hub.", count(rows, "sample scan")));
     interrupts
-        .guard(super::scans::write(Night { rows_per_file: ROWS_PER_FILE, ..Night::new(1, rows) }, &scans))
+        .guard(super::scans::write(DatasetSpec { rows_per_file: ROWS_PER_FILE, ..DatasetSpec::new(1, rows) }, &scans))
         .await?;
 
     let cluster = interrupts.guard(temporary.start(size)).await?;
@@ -63,7 +63,7 @@ async fn ask(
     interrupts: &Interrupts,
 ) -> Result<Follower> {
     let destination = Destination { table: save.map(String::from), copies: 3 };
-    let options = Options { destination, overrides: Overrides::default() };
+    let options = Options { destination, overrides: PlanOverrides::default() };
     let prepared = interrupts
         .guard(async {
             client.prepare(Query::check(sql, tables, Planner::new(PLANNER_LIMITS)).await?, options).await

@@ -1,7 +1,7 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
 use tidewater_client::{
-    Client, Estimate, Explain, InputState, JobName, Options, Overrides, Planner, Prepared, Query,
+    Client, CostEstimate, Explain, InputState, JobName, Options, PlanOverrides, Planner, Prepared, Query,
     check_table_names,
 };
 use tidewater_types::{Destination, Failure, FailureKind, Speeds};
@@ -159,7 +159,7 @@ impl Running {
         Ok(Some((client, Some(prepared))))
     }
 
-    fn explain(&self, text: &str, estimate: Estimate, kind: Explain) -> Result<()> {
+    fn explain(&self, text: &str, estimate: CostEstimate, kind: Explain) -> Result<()> {
         match self.follower.format() {
             Some(Format::Json) if kind == Explain::Plan => {
                 Ok(print(serde_json::json!({ "estimate": estimate, "plan": text }))?)
@@ -177,7 +177,7 @@ impl Running {
             self.args.tuning;
         Options {
             destination: Destination { table: self.args.save.clone(), copies: self.args.copies.copies },
-            overrides: Overrides {
+            overrides: PlanOverrides {
                 fan_in,
                 levels,
                 merge_on_reducers,

@@ -5,7 +5,7 @@ use std::io::{self, BufWriter};
 use std::path::Path;
 
 use tidewater_client::{JobName, Readable};
-use tidewater_datagen::{Digest, Night, ROLLUP};
+use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
 use tidewater_types::{Destination, Failure};
 use tokio::task::JoinSet;
 
@@ -25,19 +25,19 @@ pub async fn execute(command: ScansCommand) -> Result<()> {
             save(night.into(), Destination { table: Some(name), copies: copies.copies }, &target).await
         }
         ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
-        ScansCommand::Expect { night } => Ok(print(Night::from(night).reference())?),
+        ScansCommand::Expect { night } => Ok(print(DatasetSpec::from(night).reference())?),
         ScansCommand::Digest { name, target } => Ok(print(digest(name, &target).await?)?),
     }
 }
 
-impl From<NightArgs> for Night {
+impl From<NightArgs> for DatasetSpec {
     fn from(NightArgs { rows, seed, hub, rows_per_file }: NightArgs) -> Self {
         Self { seed, rows, hub, rows_per_file }
     }
 }
 
 /// Writes the files into a new folder, on every core.
-pub async fn write(night: Night, folder: &Path) -> Result<()> {
+pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
     fs::create_dir(folder).map_err(unusable(folder))?;
     let writers = usable_cores();
     let mut writing = JoinSet::new();
@@ -53,7 +53,7 @@ pub async fn write(night: Night, folder: &Path) -> Result<()> {
     writing.join_all().await.into_iter().try_for_each(|written| written.map_err(Error::from))
 }
 
-async fn save(night: Night, destination: Destination, target: &Target) -> Result<()> {
+async fn save(night: DatasetSpec, destination: Destination, target: &Target) -> Result<()> {
     let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobName::new(None));
     let prepared = interrupts.guard(client.prepare_scans(night, destination)).await?;
     let mut follower = Follower::new(name.id, Delivery::default()).await?;
@@ -65,12 +65,12 @@ async fn save(night: Night, destination: Destination, target: &Target) -> Result
     Ok(())
 }
 
-async fn digest(name: String, target: &Target) -> Result<Digest> {
+async fn digest(name: String, target: &Target) -> Result<ResultDigest> {
     let snapshot = connect(target)?.open(Readable::Table(name.clone())).await?;
     let batches = snapshot.batches();
     let not_a_rollup =
         move |error| Failure::invalid(format!("{name} is not a result of the rollup: {error}"));
-    let digesting = move || batches.map(|batch| Ok(Digest::of_batch(&batch?).map_err(&not_a_rollup)?)).sum();
+    let digesting = move || batches.map(|batch| Ok(ResultDigest::of_batch(&batch?).map_err(&not_a_rollup)?)).sum();
     let digest = tokio::task::spawn_blocking(digesting).await.map_err(io::Error::from)?;
     snapshot.close().await;
     digest

@@ -16,7 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tidewater_control::protocol::{Reply, Request};
 use tidewater_datasource::{Paths, pin};
-use tidewater_plan::Overrides;
+use tidewater_plan::PlanOverrides;
 use tidewater_rpc::{Connection, Dialer, Identity, NetError, Service};
 use tidewater_types::{Destination, Failure, JobId, JobPlan};
 
@@ -101,12 +101,12 @@ impl Forger {
         cluster
     }
 
-    fn plan(&mut self, sql: &str, path: &str, overrides: Overrides) -> JobPlan {
+    fn plan(&mut self, sql: &str, path: &str, overrides: PlanOverrides) -> JobPlan {
         let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
         let source = pin(path).unwrap();
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
         let (destination, open) = (Destination { table: None, copies: 2 }, &Paths);
-        let request = tidewater_plan::Request {
+        let request = tidewater_plan::PlanRequest {
             sql,
             query,
             source: &source,

@@ -7,7 +7,7 @@ use std::fs;
 
 use rand::prelude::*;
 use tidewater_fuzz::mutate;
-use tidewater_plan::Overrides;
+use tidewater_plan::PlanOverrides;
 use tidewater_types::{ByteCount, JobPlan};
 
 use crate::common::{Cluster, duckdb, peak_mib, scratch};
@@ -108,7 +108,7 @@ fn corrupt(sound: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
         1 | 2 => plan.program = rename(&sound.program, random).into(),
         _ => plan.program = mutate(&sound.program, random).into(),
     }
-    let is_query = matches!(postcard::from_bytes(&plan.program), Ok(tidewater_plan::Work::Query(_)));
+    let is_query = matches!(postcard::from_bytes(&plan.program), Ok(tidewater_plan::JobKind::Query(_)));
     is_query.then_some(plan)
 }
 
@@ -122,7 +122,7 @@ fn a_corrupt_plan_fails_only_its_job() {
     ));
     let mut cluster = Cluster::start(1);
     let mut forger = Forger::new(&cluster);
-    let levels = |number: usize| Overrides { levels: Some(1 + number as u32 % 2), ..Overrides::default() };
+    let levels = |number: usize| PlanOverrides { levels: Some(1 + number as u32 % 2), ..PlanOverrides::default() };
     let sound: Vec<_> =
         QUERIES.iter().enumerate().map(|(at, sql)| forger.plan(sql, &path, levels(at))).collect();
     sound.iter().for_each(|plan| assert_eq!(forger.run(plan.clone(), 1000).unwrap(), None));
@@ -150,7 +150,7 @@ fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
     let cluster = Cluster::start(1);
     let (mut forger, path) = (Forger::new(&cluster), cluster.path("trips.csv"));
     trips(&path);
-    let sound = forger.plan("SELECT count(*) FROM t WHERE fare IS NULL", &path, Overrides::default());
+    let sound = forger.plan("SELECT count(*) FROM t WHERE fare IS NULL", &path, PlanOverrides::default());
     // IS NULL, of one operand.
     let step = [2, 2, 1];
     let at = sound.program.windows(5).position(|bytes| bytes == [2, 2, 1, 0, 0]).unwrap();
@@ -162,7 +162,7 @@ fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
     assert_eq!(outcomes[..4], [None, None, None, None]);
     assert!(outcomes.last().unwrap().as_ref().unwrap().message.contains("malformed"));
 
-    let mut plan = forger.plan(TOTALS, &path, Overrides::default());
+    let mut plan = forger.plan(TOTALS, &path, PlanOverrides::default());
     let vast = tidewater_types::InputFile { size: ByteCount(1 << 40), ..plan.input.files.get(0) };
     (plan.input.format, plan.input.split_size) = (tidewater_types::Format::Parquet, ByteCount(1));
     plan.input.files = [vast].into_iter().collect();

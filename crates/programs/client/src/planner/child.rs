@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_datasource::{Allowed, Open, Paths, ReadAt, Source, decode_schema, encode_schema, pin_for};
-use tidewater_plan::Planned;
+use tidewater_plan::PlannedJob;
 use tidewater_sql::{PLANNING_STACK_BYTES, Reading, Sieve};
 use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, Folders, Format, InputFile, TaskError};
@@ -208,13 +208,13 @@ impl Session {
         Ok(binding)
     }
 
-    fn plan_job(&mut self, request: JobRequest) -> Result<Planned, Failure> {
+    fn plan_job(&mut self, request: JobRequest) -> Result<PlannedJob, Failure> {
         let (Some(Reading::Job(statement)), Some((source, open))) = (self.reading.take(), self.input.take())
         else {
             return Err(out_of_order());
         };
         let JobRequest { sql, workers, speeds, is_encrypted, destination, overrides } = request;
-        tidewater_plan::plan(tidewater_plan::Request {
+        tidewater_plan::plan(tidewater_plan::PlanRequest {
             sql: &sql,
             query: statement.query,
             source: &source,

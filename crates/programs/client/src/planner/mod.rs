@@ -21,7 +21,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tidewater_datasource::{Allowed, Open, Source, decode_schema, encode_schema};
-use tidewater_plan::Planned;
+use tidewater_plan::PlannedJob;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -123,7 +123,7 @@ impl Planner {
     }
 
     /// Samples the input, and plans the job for the statement that was bound.
-    pub(crate) async fn plan_job(&self, request: JobRequest) -> Result<Planned> {
+    pub(crate) async fn plan_job(&self, request: JobRequest) -> Result<PlannedJob> {
         self.run(Step::PlanJob(Box::new(request))).await
     }
 

@@ -9,7 +9,7 @@ use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::Allowed;
-use tidewater_plan::Overrides;
+use tidewater_plan::PlanOverrides;
 use tidewater_sql::Explain;
 use tidewater_types::{ByteCount, Destination, Failure, InputFile, Member, Speeds, TaskError};
 
@@ -66,7 +66,7 @@ pub struct Binding {
     pub csv_size: ByteCount,
 }
 
-/// As [`tidewater_plan::Request`], without the query and its input.
+/// As [`tidewater_plan::PlanRequest`], without the query and its input.
 #[derive(Serialize, Deserialize)]
 pub struct JobRequest {
     pub sql: String,
@@ -74,7 +74,7 @@ pub struct JobRequest {
     pub speeds: Speeds,
     pub is_encrypted: bool,
     pub destination: Destination,
-    pub overrides: Overrides,
+    pub overrides: PlanOverrides,
 }
 
 pub fn encode_batch(batch: &RecordBatch) -> Result<Bytes, Failure> {

@@ -15,10 +15,10 @@ use tidewater_record::{Block, BucketBuffer, Decoder};
 use tidewater_run::{Buckets, Run, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
-use super::Reduce;
-use super::complete::Completer;
-use crate::input::ExchangeReader;
-use crate::outlet::{Outlet, Spool};
+use super::ReduceContext;
+use super::external_aggregate::ExternalHashAggregate;
+use crate::reader::ShuffleReader;
+use crate::writer::{ShuffleWriter, PartitionWriter};
 use crate::services::InputStats;
 
 const PARTITION_ROWS: u64 = 4 << 10;
@@ -31,33 +31,33 @@ const MAX_PRESORTED_BYTES: u64 = 3 * PARTITION_BYTES;
 /// A partition's share of the buffer. With less, spills would be mostly headers.
 const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 
-pub fn run(reduce: Reduce) -> Result<(), TaskError> {
-    let Reduce { attempt, exchange, shares, .. } = reduce;
+pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
+    let ReduceContext { attempt, exchange, budget, .. } = reduce;
     let grouping = &attempt.job.grouping;
-    let spans = reduce.spans(if shares.rows > 0 { max_span_bytes(shares.rows) } else { shares.table / 8 });
+    let spans = reduce.spans(if budget.rows > 0 { max_span_bytes(budget.rows) } else { budget.table / 8 });
     let mut reader = reduce.read(&spans)?;
-    let mut rows = Spool::temporary(attempt, exchange, 0, Buckets::all(1), shares.rows);
-    let mut counter = Counter {
+    let mut rows = PartitionWriter::temporary(attempt, exchange, 0, Buckets::all(1), budget.rows);
+    let mut reducer = DistinctReducer {
         reduce,
         grouping,
         values: DistinctCounter::new(grouping),
-        pairs: Completer::new(reduce),
+        pairs: ExternalHashAggregate::new(reduce),
         decoder: Decoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
-        outlet: Outlet::new(attempt, exchange + 1, 0, None, shares)?,
+        output: ShuffleWriter::new(attempt, exchange + 1, 0, None, budget)?,
     };
     for span in &spans {
         let presorted = presorted_partitions(span, reduce);
         let partitions = presorted.clone().unwrap_or_else(|| partitions_for(span, reduce));
         rows.restart(partitions.clone());
-        counter.read_span(&mut reader, span, &mut rows, presorted.is_some())?;
+        reducer.read_span(&mut reader, span, &mut rows, presorted.is_some())?;
         match rows.take_spilled()? {
-            None => counter.count_partitions(&rows.partitioner.buffer, partitions.span)?,
-            Some(run) => counter.count_spilled(&run, &mut rows.partitioner.buffer)?,
+            None => reducer.count_partitions(&rows.partitioner.buffer, partitions.span)?,
+            Some(run) => reducer.count_spilled(&run, &mut rows.partitioner.buffer)?,
         }
-        counter.count_pairs()?;
+        reducer.count_pairs()?;
     }
     drop(rows);
-    counter.outlet.finish()
+    reducer.output.finish()
 }
 
 fn max_span_bytes(buffer_bytes: usize) -> usize {
@@ -69,18 +69,18 @@ fn estimated_rows(bytes: u64, input: &InputStats) -> u64 {
 }
 
 /// Cuts each of a span's buckets into partitions, by further bits of the same hash.
-fn partitions_for(span: &Range<u32>, Reduce { attempt, exchange, input, shares }: Reduce) -> Buckets {
+fn partitions_for(span: &Range<u32>, ReduceContext { attempt, exchange, input, budget }: ReduceContext) -> Buckets {
     let (buckets, _) = attempt.input_buckets(exchange, attempt.job.plan.exchanges[exchange].merges.len());
     let bytes = input.bytes_in(span);
     let wanted = (estimated_rows(bytes, input) / PARTITION_ROWS).max(bytes / PARTITION_BYTES);
-    let count = wanted.min((shares.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
+    let count = wanted.min((budget.rows / MIN_BYTES_PER_PARTITION) as u64) as u32;
     let per_bucket = count.div_ceil(span.len() as u32).clamp(1, u32::MAX / buckets.of);
     Buckets { span: span.clone(), ..buckets }.subdivided(per_bucket)
 }
 
 /// A span's sub-buckets, unless it has more rows than the planner expected and they are too large to count.
-fn presorted_partitions(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
-    let Reduce { attempt, exchange, input, shares } = reduce;
+fn presorted_partitions(span: &Range<u32>, reduce: ReduceContext) -> Option<Buckets> {
+    let ReduceContext { attempt, exchange, input, budget } = reduce;
     let level = attempt.job.plan.exchanges[exchange].merges.len();
     let (buckets, sub_buckets) = attempt.input_buckets(exchange, level);
     let partitions = Buckets { span: span.clone(), ..buckets }.subdivided(sub_buckets);
@@ -89,39 +89,39 @@ fn presorted_partitions(span: &Range<u32>, reduce: Reduce) -> Option<Buckets> {
     let are_small =
         estimated_rows(bytes, input) / count <= MAX_PRESORTED_ROWS && bytes / count <= MAX_PRESORTED_BYTES;
     // A block is moved whole, and one block may hold nearly all of its bucket.
-    let fits = bytes <= max_span_bytes(shares.rows) as u64;
-    (sub_buckets > 1 && shares.rows > 0 && are_small && fits).then_some(partitions)
+    let fits = bytes <= max_span_bytes(budget.rows) as u64;
+    (sub_buckets > 1 && budget.rows > 0 && are_small && fits).then_some(partitions)
 }
 
-struct Counter<'a> {
-    reduce: Reduce<'a>,
+struct DistinctReducer<'a> {
+    reduce: ReduceContext<'a>,
     grouping: &'a Grouping,
     values: DistinctCounter<'a>,
-    pairs: Completer<'a>,
+    pairs: ExternalHashAggregate<'a>,
     decoder: Decoder,
-    outlet: Outlet<'a>,
+    output: ShuffleWriter<'a>,
 }
 
-impl Counter<'_> {
+impl DistinctReducer<'_> {
     /// Sorts a span's rows into partitions, and takes its pairs and partials. Blocks that `are_presorted` already are
     /// moved whole.
     fn read_span(
         &mut self,
-        reader: &mut ExchangeReader,
+        reader: &mut ShuffleReader,
         span: &Range<u32>,
-        rows: &mut Spool<RunBuilder>,
+        rows: &mut PartitionWriter<RunBuilder>,
         are_presorted: bool,
     ) -> Result<(), TaskError> {
         let grouping = self.grouping;
         let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
-        let mut add = |rows: &mut Spool<RunBuilder>, id, records: Batch| match grouping.stream(id) {
+        let mut add = |rows: &mut PartitionWriter<RunBuilder>, id, records: Batch| match grouping.stream(id) {
             Stream::Rows { .. } if are_presorted => {
                 Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
                     .into())
             }
             Stream::Rows { .. } => rows.push(id, &records),
             Stream::Pairs { .. } => self.pairs.add(id, &records),
-            partials @ Stream::Partials { .. } => self.outlet.add(partials, &records),
+            partials @ Stream::Partials { .. } => self.output.add(partials, &records),
         };
         reader.read_blocks(span, |block| {
             let is_moved = match grouping.stream(block.stream) {
@@ -164,8 +164,8 @@ impl Counter<'_> {
         if !is_whole {
             return self.make_pairs(id, &rows);
         }
-        let (column, Outlet { combiner, spool }) = (self.column_of(id), &mut self.outlet);
-        self.values.count(column, &rows, combiner, &mut |id, partials| spool.push(id, &partials))
+        let (column, ShuffleWriter { combiner, partition_writer }) = (self.column_of(id), &mut self.output);
+        self.values.count(column, &rows, combiner, &mut |id, partials| partition_writer.push(id, &partials))
     }
 
     /// Brings the partitions back from the disk, as many at a time as fit the buffer.
@@ -193,7 +193,7 @@ impl Counter<'_> {
     fn make_pairs(&mut self, id: StreamId, rows: &Batch) -> Result<(), TaskError> {
         let (grouping, column) = (self.grouping, self.column_of(id));
         self.reduce.attempt.report_progress();
-        self.outlet.add_measures(column, rows)?;
+        self.output.add_measures(column, rows)?;
         (0..grouping.sets()).try_for_each(|set| {
             self.pairs.add(grouping.id(Stream::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
         })
@@ -205,7 +205,7 @@ impl Counter<'_> {
             let Stream::Pairs { column, set } = self.grouping.stream(id) else {
                 unreachable!("only pairs were added")
             };
-            self.outlet.add(Stream::Partials { set }, &self.grouping.count_pairs(column, set, &pairs))
+            self.output.add(Stream::Partials { set }, &self.grouping.count_pairs(column, set, &pairs))
         })
     }
 

@@ -4,37 +4,37 @@ use tidewater_aggregate::Stream;
 use tidewater_sql::{Finished, GroupEvaluator};
 use tidewater_types::{TaskError, TaskStats};
 
-use super::Reduce;
-use super::complete::Completer;
-use super::order::Contenders;
-use super::result::ResultFiles;
+use super::ReduceContext;
+use super::external_aggregate::ExternalHashAggregate;
+use super::order::SortWriter;
+use super::result::ResultSink;
 
 /// A group in a table is about this many times the size of a packed partial.
 const UNPACKED_GROWTH: usize = 4;
 /// Spans are kept this small where the buckets allow, so that the table stays near the processor.
-const AMPLE_SPAN_BYTES: usize = 8 << 20;
+const MAX_SPAN_BYTES: usize = 8 << 20;
 
-pub fn run(reduce: Reduce, stats: &mut TaskStats) -> Result<(), TaskError> {
-    if reduce.attempt.job.program.query.is_ordered() {
-        let mut contenders = Contenders::new(reduce)?;
-        finish_groups(reduce, stats, |finished| contenders.add(&finished))?;
-        contenders.finish()
+pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError> {
+    if reduce.attempt.job.physical.query.is_ordered() {
+        let mut sort_writer = SortWriter::new(reduce)?;
+        finish_groups(reduce, stats, |finished| sort_writer.add(&finished))?;
+        sort_writer.finish()
     } else {
-        let mut files = ResultFiles::new(reduce);
+        let mut files = ResultSink::new(reduce);
         finish_groups(reduce, stats, |finished| files.write(&finished.rows))?;
         files.finish()
     }
 }
 
 fn finish_groups(
-    reduce: Reduce,
+    reduce: ReduceContext,
     stats: &mut TaskStats,
     mut emit: impl FnMut(Finished) -> Result<(), TaskError>,
 ) -> Result<(), TaskError> {
     let job = reduce.attempt.job;
-    let spans = reduce.spans((reduce.shares.table / UNPACKED_GROWTH).min(AMPLE_SPAN_BYTES));
+    let spans = reduce.spans((reduce.budget.table / UNPACKED_GROWTH).min(MAX_SPAN_BYTES));
     let mut reader = reduce.read(&spans)?;
-    let (evaluator, mut groups) = (GroupEvaluator::new(&job.program.query)?, Completer::new(reduce));
+    let (evaluator, mut groups) = (GroupEvaluator::new(&job.physical.query)?, ExternalHashAggregate::new(reduce));
     for span in &spans {
         reader.read_span(span, &mut |id, partials| groups.add(id, &partials))?;
         groups.finish(&mut |id, groups| {

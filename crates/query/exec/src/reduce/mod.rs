@@ -1,6 +1,6 @@
 //! Reduce: one range of every run, brought to its end.
 
-mod complete;
+mod external_aggregate;
 mod distinct;
 mod group;
 mod order;
@@ -8,49 +8,49 @@ mod result;
 
 use std::ops::Range;
 
-use tidewater_plan::{Purpose, Shares};
+use tidewater_plan::{ExchangeKind, Shares};
 use tidewater_types::{Fragment, TaskError, TaskStats};
 
-use crate::attempt::Attempt;
-use crate::input::ExchangeReader;
+use crate::context::TaskContext;
+use crate::reader::ShuffleReader;
 use crate::services::InputStats;
 
-pub fn run(attempt: &Attempt, exchange: usize) -> Result<TaskStats, TaskError> {
+pub fn run(attempt: &TaskContext, exchange: usize) -> Result<TaskStats, TaskError> {
     let job = attempt.job;
-    let purpose = job.program.exchanges[exchange].purpose;
+    let kind = job.physical.exchanges[exchange].kind;
     let input = attempt.input_stats(exchange)?;
-    let shares = match attempt.task.fragment {
+    let budget = match attempt.task.fragment {
         Some(Fragment::Reduce(partitioning, _)) if partitioning.spreads_values => {
-            job.program.budget.distinct(false)
+            job.physical.budget.distinct(false)
         }
-        _ => job.program.reduce_shares(purpose),
+        _ => job.physical.reduce_budget(kind),
     };
-    let reduce = Reduce { attempt, exchange, shares, input: &input };
+    let reduce = ReduceContext { attempt, exchange, budget, input: &input };
     let mut stats = TaskStats::default();
-    match purpose {
-        Purpose::Distinct => distinct::run(reduce),
-        Purpose::Group => group::run(reduce, &mut stats),
-        Purpose::Order => order::run(reduce),
+    match kind {
+        ExchangeKind::Distinct => distinct::run(reduce),
+        ExchangeKind::Group => group::run(reduce, &mut stats),
+        ExchangeKind::Order => order::run(reduce),
     }?;
     Ok(stats)
 }
 
 #[derive(Clone, Copy)]
-struct Reduce<'a> {
-    attempt: &'a Attempt<'a>,
+struct ReduceContext<'a> {
+    attempt: &'a TaskContext<'a>,
     exchange: usize,
-    shares: Shares,
+    budget: Shares,
     input: &'a InputStats,
 }
 
-impl<'a> Reduce<'a> {
+impl<'a> ReduceContext<'a> {
     /// The range's buckets, joined into spans of up to `bytes`. Each span is finished before the next.
     fn spans(&self, bytes: usize) -> Vec<Range<u32>> {
         tidewater_run::spans(self.input.buckets.start, &self.input.packed_sizes, bytes as u64)
     }
 
-    fn read(&self, spans: &[Range<u32>]) -> Result<ExchangeReader<'a>, TaskError> {
+    fn read(&self, spans: &[Range<u32>]) -> Result<ShuffleReader<'a>, TaskError> {
         let level = self.attempt.job.plan.exchanges[self.exchange].merges.len();
-        ExchangeReader::new(self.attempt, self.exchange, level, spans, self.shares.input)
+        ShuffleReader::new(self.attempt, self.exchange, level, spans, self.budget.input)
     }
 }

@@ -4,27 +4,27 @@
 
 use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{Batch, Lane, StreamId};
-use tidewater_sort::Sorter;
+use tidewater_sort::ExternalSorter;
 use tidewater_sql::Finished;
 use tidewater_types::{Failure, TaskError};
 
-use super::Reduce;
-use super::result::ResultFiles;
-use crate::attempt::OutputSink;
-use crate::outlet::Spool;
+use super::ReduceContext;
+use super::result::ResultSink;
+use crate::context::OutputSink;
+use crate::writer::PartitionWriter;
 
 /// Keeps the rows that OFFSET and LIMIT reach.
-fn sorter(reduce: Reduce<'_>, memory: usize) -> Sorter<'_> {
-    let query = &reduce.attempt.job.program.query;
+fn sorter(reduce: ReduceContext<'_>, memory: usize) -> ExternalSorter<'_> {
+    let query = &reduce.attempt.job.physical.query;
     let attempt = reduce.attempt;
     let limit = query.limit().map(|limit| limit + query.offset());
-    Sorter::new(limit, memory, attempt.scratch, || attempt.report_progress())
+    ExternalSorter::new(limit, memory, attempt.temp_dir, || attempt.report_progress())
 }
 
 /// Visits a sorter's rows in order.
 fn drain(
-    reduce: Reduce,
-    sorter: Sorter,
+    reduce: ReduceContext,
+    sorter: ExternalSorter,
     mut visit: impl FnMut(BinaryArray, BinaryArray) -> Result<(), TaskError>,
 ) -> Result<(), TaskError> {
     let mut sorted = sorter.finish()?;
@@ -38,19 +38,19 @@ fn drain(
 }
 
 /// Those of one range's rows that may be in the result, on their way to the task that sorts them.
-pub struct Contenders<'a> {
-    reduce: Reduce<'a>,
+pub struct SortWriter<'a> {
+    reduce: ReduceContext<'a>,
     /// Without a limit every row is one, and sorting them here would gain nothing.
-    first: Option<Sorter<'a>>,
-    spool: Spool<'a, OutputSink<'a>>,
+    top_k: Option<ExternalSorter<'a>>,
+    partition_writer: PartitionWriter<'a, OutputSink<'a>>,
 }
 
-impl<'a> Contenders<'a> {
-    pub fn new(reduce: Reduce<'a>) -> Result<Self, TaskError> {
-        let Reduce { attempt, exchange, shares, .. } = reduce;
-        let spool = Spool::output(attempt, exchange + 1, 0, None, shares.buffer)?;
-        let first = attempt.job.program.query.limit().map(|_| sorter(reduce, shares.result));
-        Ok(Self { reduce, first, spool })
+impl<'a> SortWriter<'a> {
+    pub fn new(reduce: ReduceContext<'a>) -> Result<Self, TaskError> {
+        let ReduceContext { attempt, exchange, budget, .. } = reduce;
+        let partition_writer = PartitionWriter::output(attempt, exchange + 1, 0, None, budget.buffer)?;
+        let top_k = attempt.job.physical.query.limit().map(|_| sorter(reduce, budget.result));
+        Ok(Self { reduce, top_k, partition_writer })
     }
 
     pub fn add(&mut self, finished: &Finished) -> Result<(), TaskError> {
@@ -59,36 +59,36 @@ impl<'a> Contenders<'a> {
             .as_ref()
             .ok_or_else(|| Failure::internal("an ordered query has no sort keys"))?;
         let payloads = tidewater_sort::encode(&finished.rows)?;
-        match &mut self.first {
-            Some(sorter) if sorter.takes(keys, &payloads) => sorter.push(keys, &payloads),
+        match &mut self.top_k {
+            Some(sorter) if sorter.accepts(keys, &payloads) => sorter.push(keys, &payloads),
             // The task that sorts has far more memory for a giant row than can be spared here.
-            _ => send(self.reduce, &mut self.spool, keys.clone(), payloads),
+            _ => send(self.reduce, &mut self.partition_writer, keys.clone(), payloads),
         }
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {
-        if let Some(sorter) = self.first {
-            drain(self.reduce, sorter, |keys, payloads| send(self.reduce, &mut self.spool, keys, payloads))?;
+        if let Some(sorter) = self.top_k {
+            drain(self.reduce, sorter, |keys, payloads| send(self.reduce, &mut self.partition_writer, keys, payloads))?;
         }
-        self.spool.finish()
+        self.partition_writer.finish()
     }
 }
 
 fn send(
-    reduce: Reduce,
-    spool: &mut Spool<OutputSink>,
+    reduce: ReduceContext,
+    partition_writer: &mut PartitionWriter<OutputSink>,
     keys: BinaryArray,
     payloads: BinaryArray,
 ) -> Result<(), TaskError> {
-    let dividers = &reduce.attempt.job.program.dividers;
-    let range = |row| dividers.partition_point(|divider| &divider[..] <= keys.value(row)) as u32;
+    let range_bounds = &reduce.attempt.job.physical.range_bounds;
+    let range = |row| range_bounds.partition_point(|bound| &bound[..] <= keys.value(row)) as u32;
     let rows = Batch { rows: keys.len(), lanes: vec![Lane::Bytes(keys.clone()), Lane::Bytes(payloads)] };
-    spool.push_to((0..rows.rows).map(range), StreamId(0), &rows)
+    partition_writer.push_to((0..rows.rows).map(range), StreamId(0), &rows)
 }
 
-pub fn run(reduce: Reduce) -> Result<(), TaskError> {
-    let query = &reduce.attempt.job.program.query;
-    let mut sorter = sorter(reduce, reduce.shares.table);
+pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
+    let query = &reduce.attempt.job.physical.query;
+    let mut sorter = sorter(reduce, reduce.budget.table);
     let spans = [reduce.input.buckets.clone()];
     reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| {
         // Strings that are all empty may arrive as a lane of zeros.
@@ -98,7 +98,7 @@ pub fn run(reduce: Reduce) -> Result<(), TaskError> {
         };
         sorter.push(&strings(0), &strings(1))
     })?;
-    let (mut files, mut to_skip) = (ResultFiles::new(reduce), query.offset());
+    let (mut files, mut to_skip) = (ResultSink::new(reduce), query.offset());
     drain(reduce, sorter, |_, payloads| {
         let skipped = to_skip.min(payloads.len() as u64) as usize;
         to_skip -= skipped as u64;

@@ -4,14 +4,14 @@ use arrow::array::RecordBatch;
 use tidewater_datasource::ResultWriter;
 use tidewater_types::TaskError;
 
-use super::Reduce;
+use super::ReduceContext;
 use crate::services::ResultFile;
 
 /// A file ends after about this many row groups, or sooner if its footer would not fit in memory.
 const ROW_GROUPS_PER_FILE: usize = 64;
 
-pub struct ResultFiles<'a> {
-    reduce: Reduce<'a>,
+pub struct ResultSink<'a> {
+    reduce: ReduceContext<'a>,
     open: Option<OpenFile>,
 }
 
@@ -21,21 +21,21 @@ struct OpenFile {
     bytes: usize,
 }
 
-impl<'a> ResultFiles<'a> {
-    pub fn new(reduce: Reduce<'a>) -> Self {
+impl<'a> ResultSink<'a> {
+    pub fn new(reduce: ReduceContext<'a>) -> Self {
         Self { reduce, open: None }
     }
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<(), TaskError> {
-        let Reduce { attempt, shares, .. } = self.reduce;
+        let ReduceContext { attempt, budget, .. } = self.reduce;
         // A row group leaves its encoder all at once. Room for most of one lets the task go on meanwhile.
-        let leaving = shares.result / 8 * 3;
-        let encoding = shares.result - leaving + shares.wide_result;
+        let output_buffer = budget.result / 8 * 3;
+        let encoding = budget.result - output_buffer + budget.wide_result;
         let file = match &mut self.open {
             _ if rows.num_rows() == 0 => return Ok(()),
             Some(file) => file,
             None => {
-                let file = attempt.services.create_result_file(leaving)?;
+                let file = attempt.services.create_result_file(output_buffer)?;
                 let writer = ResultWriter::new(file, rows.schema(), encoding)?;
                 self.open.insert(OpenFile { writer, rows: 0, bytes: 0 })
             }

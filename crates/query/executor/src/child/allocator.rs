@@ -18,9 +18,9 @@ const MALLOC_ALIGN: usize = 16;
 static ABORTS_ON_FAILURE: AtomicBool = AtomicBool::new(false);
 
 /// A program that calls [`crate::main`] must make this its global allocator.
-pub struct Allocator;
+pub struct ExecutorAllocator;
 
-impl Allocator {
+impl ExecutorAllocator {
     /// For a child process whose parent tells from its death that it ran out of memory.
     pub fn abort_on_failure() {
         ABORTS_ON_FAILURE.store(true, Relaxed);
@@ -71,7 +71,7 @@ fn allocate_aligned(layout: Layout, allocate: impl Fn(Layout) -> *mut u8) -> *mu
 
 // SAFETY: each buffer lies in a block of its own from the system's allocator, which gets the block back with the
 // layout that it was made with. `handle_alloc_error` does not unwind.
-unsafe impl GlobalAlloc for Allocator {
+unsafe impl GlobalAlloc for ExecutorAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller promises a size above zero, and padding only adds to it.
@@ -124,14 +124,14 @@ mod tests {
                 let layout = Layout::from_size_align(size, align).unwrap();
                 // SAFETY: each buffer is used within its size, and is given back with its layout.
                 unsafe {
-                    let buffer = Allocator.alloc_zeroed(layout);
+                    let buffer = ExecutorAllocator.alloc_zeroed(layout);
                     assert!(buffer.addr().is_multiple_of(align));
                     assert!(std::slice::from_raw_parts(buffer, size).iter().all(|&byte| byte == 0));
                     buffer.write_bytes(7, size);
-                    let grown = Allocator.realloc(buffer, layout, 2 * size);
+                    let grown = ExecutorAllocator.realloc(buffer, layout, 2 * size);
                     assert!(grown.addr().is_multiple_of(align));
                     assert!(std::slice::from_raw_parts(grown, size).iter().all(|&byte| byte == 7));
-                    Allocator.dealloc(grown, Layout::from_size_align(2 * size, align).unwrap());
+                    ExecutorAllocator.dealloc(grown, Layout::from_size_align(2 * size, align).unwrap());
                 }
             }
         }

@@ -9,17 +9,17 @@ use tidewater_sys::child;
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::TaskError;
 
-use crate::protocol::{Call, Delivery, Layout};
+use crate::protocol::{ExecutorCall, Delivery, SharedLayout};
 
 /// Threads take turns to make calls. If the worker goes away during one, the process ends.
 pub struct Channel {
     socket: Mutex<UnixStream>,
     shared: SharedMemory,
-    layout: Layout,
+    layout: SharedLayout,
 }
 
 impl Channel {
-    pub fn new(socket: UnixStream, shared: SharedMemory, layout: Layout) -> Self {
+    pub fn new(socket: UnixStream, shared: SharedMemory, layout: SharedLayout) -> Self {
         Self { socket: Mutex::new(socket), shared, layout }
     }
 
@@ -34,16 +34,16 @@ impl Channel {
     }
 
     /// Makes a call that has no answer.
-    pub fn notify(&self, call: &Call) {
+    pub fn notify(&self, call: &ExecutorCall) {
         or_exit(child::send(&mut *self.socket.lock(), call));
     }
 
-    pub fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, TaskError> {
+    pub fn call<T: DeserializeOwned>(&self, call: &ExecutorCall) -> Result<T, TaskError> {
         round_trip(&mut self.socket.lock(), call)
     }
 
     /// Passes `bytes` to the worker, in as many calls as the staging area needs.
-    pub fn write(&self, bytes: &[u8], mut call: impl FnMut(usize) -> Call) -> Result<(), TaskError> {
+    pub fn write(&self, bytes: &[u8], mut call: impl FnMut(usize) -> ExecutorCall) -> Result<(), TaskError> {
         let mut socket = self.socket.lock();
         bytes.chunks(self.staging_bytes()).try_for_each(|chunk| {
             // SAFETY: we hold the lock and no call is under way, so the staging area is this thread's.
@@ -55,7 +55,7 @@ impl Channel {
     }
 
     /// Makes a call that is answered with a part of the staging area, and copies that to `buffer`.
-    pub fn read(&self, call: &Call, buffer: &mut [u8]) -> Result<(), TaskError> {
+    pub fn read(&self, call: &ExecutorCall, buffer: &mut [u8]) -> Result<(), TaskError> {
         let mut socket = self.socket.lock();
         let filled: Range<usize> = round_trip(&mut socket, call)?;
         // SAFETY: as in `write`.
@@ -65,14 +65,14 @@ impl Channel {
 
     /// # Safety
     ///
-    /// The slice must be dropped before the next [`Call::NextTransfer`] or [`Call::Finished`].
+    /// The slice must be dropped before the next [`ExecutorCall::NextTransfer`] or [`ExecutorCall::Finished`].
     pub unsafe fn delivered_bytes(&self, delivery: &Delivery) -> SharedSlice {
         // SAFETY: the worker leaves a delivery's buffer alone until then.
         unsafe { self.shared.slice(delivery.buffer.clone()) }
     }
 }
 
-fn round_trip<T: DeserializeOwned>(socket: &mut UnixStream, call: &Call) -> Result<T, TaskError> {
+fn round_trip<T: DeserializeOwned>(socket: &mut UnixStream, call: &ExecutorCall) -> Result<T, TaskError> {
     or_exit(child::send(socket, call).and_then(|()| child::receive(socket, usize::MAX)))
 }
 

@@ -17,10 +17,10 @@ use tidewater_exec::PreparedJob;
 use tidewater_sys::{SharedMemory, child, keep_spare_pages, process, spare_page_bytes};
 use tidewater_types::{ByteCount, JobPlan, MemoryPlan, TaskError};
 
-pub use self::allocator::Allocator;
+pub use self::allocator::ExecutorAllocator;
 use self::channel::Channel;
 use self::services::{RemoteServices, TableFiles};
-use crate::protocol::{Call, Launch, Layout, Setup};
+use crate::protocol::{ExecutorCall, LaunchTask, SharedLayout, ExecutorSetup};
 
 /// Runs attempts until the worker hangs up. Call it before any thread is started.
 pub fn main() -> ExitCode {
@@ -35,19 +35,19 @@ pub fn main() -> ExitCode {
 
 fn serve() -> io::Result<()> {
     let mut socket = child::attach(c"tidewater-task")?;
-    Allocator::abort_on_failure();
+    ExecutorAllocator::abort_on_failure();
     let shared = SharedMemory::map(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
     tidewater_sys::DiskUse::publish_in(shared.clone());
-    let Setup { memory, allowed, scratch } = child::receive(&mut socket, usize::MAX)?;
+    let ExecutorSetup { memory, allowed, temp_dir } = child::receive(&mut socket, usize::MAX)?;
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
-    let channel = Arc::new(Channel::new(socket, shared, Layout::new(&memory)));
+    let channel = Arc::new(Channel::new(socket, shared, SharedLayout::new(&memory)));
     let services = RemoteServices::new(channel.clone(), allowed.guard(Arc::new(TableFiles(channel.clone()))));
     let mut job = None;
     let mut last_stage = None;
     let mut socket = channel.lock();
     loop {
-        let Launch { task, is_new_plan, budget, limit } = child::receive(&mut *socket, usize::MAX)?;
+        let LaunchTask { task, is_new_plan, budget, limit } = child::receive(&mut *socket, usize::MAX)?;
         if last_stage.replace((task.job, task.stage, limit)) != Some((task.job, task.stage, limit)) {
             // Spare pages count against the limit like any others, so they need no memory of their own.
             keep_spare_pages(limit.as_usize());
@@ -68,14 +68,14 @@ fn serve() -> io::Result<()> {
         let outcome = job.prepare(&memory, budget).and_then(|job| {
             process::limit_private_memory(job.allocation_limit(limit).0)
                 .expect("a soft limit can be changed");
-            job.run(&task, &services, &scratch)
+            job.run(&task, &services, &temp_dir)
         });
         // The next task may need in one piece what this one left in the heap.
         if memory.is_tight() {
             process::release_free_memory();
         }
         socket = channel.lock();
-        child::send(&mut *socket, &Call::Finished { outcome, spare_bytes: spare_page_bytes() as u64 })?;
+        child::send(&mut *socket, &ExecutorCall::Finished { outcome, spare_bytes: spare_page_bytes() as u64 })?;
     }
 }
 

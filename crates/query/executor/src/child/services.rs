@@ -12,14 +12,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_datasource::{Open, Paths, ReadAt};
-use tidewater_exec::{InputStats, ResultFile, ShuffleInput, Transfer, WorkerServices};
+use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
 use tidewater_sys::{DirectFile, Pages, SharedSlice, align_down};
 use tidewater_types::{InputFile, Location, TaskError};
 
 use super::channel::Channel;
-use crate::protocol::{Call, Delivery};
+use crate::protocol::{ExecutorCall, Delivery};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Joins the Parquet writer's small writes into fewer calls.
@@ -44,26 +44,26 @@ impl WorkerServices for RemoteServices {
 
     fn input_stats(&self, buckets: Range<u32>, ahead: u32) -> Result<InputStats, TaskError> {
         let (packed_sizes, estimated_rows) =
-            self.channel.call(&Call::InputStats { buckets: buckets.clone(), ahead })?;
+            self.channel.call(&ExecutorCall::InputStats { buckets: buckets.clone(), ahead })?;
         Ok(InputStats { buckets, packed_sizes, estimated_rows })
     }
 
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError> {
         let reservation = Pages::sparse(memory);
-        self.channel.call::<()>(&Call::StartFetch { spans: spans.to_vec(), memory })?;
+        self.channel.call::<()>(&ExecutorCall::StartFetch { spans: spans.to_vec(), memory })?;
         Ok(Box::new(Fetch { channel: &self.channel, delivered: None, _reservation: reservation }))
     }
 
     fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError> {
         Ok((
-            self.channel.call(&Call::CreateRun(buckets))?,
+            self.channel.call(&ExecutorCall::CreateRun(buckets))?,
             Box::new(OutputRun { channel: &self.channel, appended: 0 }),
         ))
     }
 
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError> {
         let reservation = Pages::sparse(memory);
-        self.channel.call::<()>(&Call::CreateResultFile { memory })?;
+        self.channel.call::<()>(&ExecutorCall::CreateResultFile { memory })?;
         let writer = BufWriter::with_capacity(RESULT_BUFFER_BYTES, ResultBytes(self.channel.clone()));
         Ok(Box::new(RemoteResultFile { writer, _reservation: reservation }))
     }
@@ -72,7 +72,7 @@ impl WorkerServices for RemoteServices {
         let now = Instant::now();
         if now >= self.last_progress.get() + PROGRESS_INTERVAL {
             self.last_progress.set(now);
-            self.channel.notify(&Call::Progress);
+            self.channel.notify(&ExecutorCall::Progress);
         }
     }
 }
@@ -84,9 +84,9 @@ struct Fetch<'a> {
 }
 
 impl ShuffleInput for Fetch<'_> {
-    fn next_transfer(&mut self) -> Result<Option<Transfer<'_>>, TaskError> {
+    fn next_transfer(&mut self) -> Result<Option<ShuffleTransfer<'_>>, TaskError> {
         self.delivered = None;
-        let Some(delivery) = self.channel.call::<Option<Delivery>>(&Call::NextTransfer)? else {
+        let Some(delivery) = self.channel.call::<Option<Delivery>>(&ExecutorCall::NextTransfer)? else {
             return Ok(None);
         };
         // SAFETY: the slice is dropped above before the next call, or with `self` before the task finishes.
@@ -95,7 +95,7 @@ impl ShuffleInput for Fetch<'_> {
             (piece.run, bytes.split_off(..piece.bytes as usize).expect("the worker has checked the sizes"))
         });
         let Delivery { holder, is_last_of_source, .. } = delivery;
-        Ok(Some(Transfer { holder, pieces: pieces.collect(), is_last_of_source }))
+        Ok(Some(ShuffleTransfer { holder, pieces: pieces.collect(), is_last_of_source }))
     }
 }
 
@@ -108,7 +108,7 @@ struct OutputRun<'a> {
 impl SpillSink for OutputRun<'_> {
     fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
         self.appended = 0;
-        self.channel.call(&Call::ReserveSpillMemory(bytes))
+        self.channel.call(&ExecutorCall::ReserveSpillMemory(bytes))
     }
 
     fn append(&mut self, blocks: &[u8], mut bucket_ends: &[u32]) -> Result<(), TaskError> {
@@ -117,12 +117,12 @@ impl SpillSink for OutputRun<'_> {
             let passed;
             (passed, bucket_ends) =
                 bucket_ends.split_at(bucket_ends.partition_point(|&end| end as usize <= self.appended));
-            Call::AppendSpill { bytes, bucket_ends: passed.to_vec() }
+            ExecutorCall::AppendSpill { bytes, bucket_ends: passed.to_vec() }
         })
     }
 
     fn finish_spill(&mut self, spill: SpillSummary) -> Result<(), TaskError> {
-        self.channel.call(&Call::FinishSpill(spill))
+        self.channel.call(&ExecutorCall::FinishSpill(spill))
     }
 }
 
@@ -130,7 +130,7 @@ struct ResultBytes(Arc<Channel>);
 
 impl Write for ResultBytes {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes, Call::WriteResultFile).map(|()| bytes.len()).map_err(io::Error::other)
+        self.0.write(bytes, ExecutorCall::WriteResultFile).map(|()| bytes.len()).map_err(io::Error::other)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -156,7 +156,7 @@ impl Write for RemoteResultFile {
 impl ResultFile for RemoteResultFile {
     fn save(mut self: Box<Self>, rows: u64) -> Result<(), TaskError> {
         self.flush().map_err(|error| TaskError::Local(format!("cannot write the result: {error}")))?;
-        self.writer.get_ref().0.call(&Call::SaveResultFile { rows })
+        self.writer.get_ref().0.call(&ExecutorCall::SaveResultFile { rows })
     }
 }
 
@@ -166,7 +166,7 @@ pub struct TableFiles(pub Arc<Channel>);
 impl Open for TableFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         let Location::Stored { id, .. } = &file.location else { return Paths.open(file) };
-        let replica: Option<LocalReplica> = self.0.call(&Call::FindReplica(*id))?;
+        let replica: Option<LocalReplica> = self.0.call(&ExecutorCall::FindReplica(*id))?;
         let local = replica.and_then(|replica| replica.open().ok());
         Ok(Arc::new(TableFile { channel: self.0.clone(), file: file.clone(), local }))
     }
@@ -191,7 +191,7 @@ impl ReadAt for TableFile {
         while start < bytes.end {
             let end = bytes.end.min(align_down(start) + self.channel.staging_bytes() as u64);
             let chunk = unfilled.split_off_mut(..(end - start) as usize).expect("within the wanted bytes");
-            self.channel.read(&Call::ReadTableFile { file: self.file.clone(), bytes: start..end }, chunk)?;
+            self.channel.read(&ExecutorCall::ReadTableFile { file: self.file.clone(), bytes: start..end }, chunk)?;
             start = end;
         }
         Ok(filled)

@@ -1,7 +1,7 @@
 //! The worker's side: starting executors, running attempts in them, and keeping the runs that they seal.
 
-mod activity;
-mod grants;
+mod usage;
+mod permits;
 mod memory;
 mod process;
 mod session;
@@ -21,15 +21,15 @@ use tidewater_sys::{Cancel, Withheld};
 use tidewater_types::{AttemptId, ByteCount, Failure, JobId, JobPlan, MemoryPlan, Sealed, Task, TaskError};
 use tokio::runtime::Handle;
 
-pub use self::activity::Activity;
-use self::activity::ActivityMonitor;
-use self::grants::Grant;
-pub use self::grants::SlotMemory;
+pub use self::usage::ResourceUsage;
+use self::usage::UsageMonitor;
+use self::permits::MemoryPermit;
+pub use self::permits::SlotMemory;
 use self::memory::MemoryMonitor;
 pub use self::memory::MemoryUsage;
-use self::process::{Death, Executor};
-use self::session::{Output, Session};
-use crate::protocol::Setup;
+use self::process::{ExecutorLoss, Executor};
+use self::session::{AttemptOutput, AttemptSession};
+use crate::protocol::ExecutorSetup;
 
 /// Expressions are decoded and evaluated by recursion, on an executor's main thread.
 const MAX_STACK_BYTES: u64 = 4 << 20;
@@ -42,7 +42,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 /// The runs' memory is borrowed in this many steps, between which the task can be cancelled.
 const LOAN_STEPS: usize = 32;
 
-pub struct ExecutorsConfig {
+pub struct ExecutorPoolConfig {
     /// Where runs go. Whatever is there is removed, since runs do not outlive their worker's process.
     pub folder: PathBuf,
     pub memory: MemoryPlan,
@@ -55,7 +55,7 @@ pub struct ExecutorsConfig {
 }
 
 /// What all of a worker's slots share.
-pub struct Executors {
+pub struct ExecutorPool {
     folder: PathBuf,
     memory: MemoryPlan,
     slot_memory: SlotMemory,
@@ -65,15 +65,15 @@ pub struct Executors {
     shuffle: Shuffle,
     runtime: Handle,
     monitor: Arc<MemoryMonitor>,
-    activity: Arc<ActivityMonitor>,
+    usage_monitor: Arc<UsageMonitor>,
     /// Held while a run is added or a job is dropped. A job's attempts are cancelled before it is dropped,
     /// so none of them can add a run afterwards.
     sealing: Mutex<()>,
 }
 
-impl Executors {
-    pub fn new(config: ExecutorsConfig) -> io::Result<Arc<Self>> {
-        let ExecutorsConfig { folder, memory, store, allowed, dialer, runtime } = config;
+impl ExecutorPool {
+    pub fn new(config: ExecutorPoolConfig) -> io::Result<Arc<Self>> {
+        let ExecutorPoolConfig { folder, memory, store, allowed, dialer, runtime } = config;
         // Executors inherit this. If they set it themselves, the runtime would not recognise a stack overflow.
         tidewater_sys::process::limit_main_stack(MAX_STACK_BYTES)?;
         if folder.exists() {
@@ -90,7 +90,7 @@ impl Executors {
             runtime,
             folder,
             monitor: Arc::default(),
-            activity: Arc::default(),
+            usage_monitor: Arc::default(),
             sealing: Mutex::default(),
         }))
     }
@@ -120,8 +120,8 @@ impl Executors {
     }
 
     /// What the worker and its executors have done since the last call.
-    pub fn take_activity(&self) -> Activity {
-        self.activity.take()
+    pub fn take_usage(&self) -> ResourceUsage {
+        self.usage_monitor.take()
     }
 
     /// The memory of the worker and its executors together.
@@ -131,18 +131,18 @@ impl Executors {
 }
 
 /// Runs one attempt at a time. Its executor is started on demand, and dies with the thread that started it.
-pub struct Slot {
-    worker: Arc<Executors>,
+pub struct TaskSlot {
+    worker: Arc<ExecutorPool>,
     number: u32,
     executor: Option<Executor>,
     /// Held whenever there is an executor, and dropped after it.
-    grant: Option<Grant>,
+    permit: Option<MemoryPermit>,
     idle_since: Instant,
 }
 
-impl Slot {
-    pub fn new(worker: Arc<Executors>, number: u32) -> Self {
-        Self { worker, number, executor: None, grant: None, idle_since: Instant::now() }
+impl TaskSlot {
+    pub fn new(worker: Arc<ExecutorPool>, number: u32) -> Self {
+        Self { worker, number, executor: None, permit: None, idle_since: Instant::now() }
     }
 
     /// Call it while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
@@ -151,12 +151,12 @@ impl Slot {
         if self.idle_since.elapsed() >= IDLE_TIMEOUT || self.worker.slot_memory.is_claimed() {
             self.release_memory();
         }
-        self.grant.as_ref().map(|_| CLAIM_CHECK_INTERVAL)
+        self.permit.as_ref().map(|_| CLAIM_CHECK_INTERVAL)
     }
 
     fn release_memory(&mut self) {
         self.executor = None;
-        self.grant = None;
+        self.permit = None;
     }
 
     /// Runs one attempt. Its run is served from then on, until it is dropped. `plans` is the size of all
@@ -180,30 +180,30 @@ impl Slot {
         memory: MemoryPlan,
         task: &Task,
         handle: &AttemptHandle,
-    ) -> Result<Output, TaskError> {
+    ) -> Result<AttemptOutput, TaskError> {
         let Task { job, attempt, .. } = task;
         self.acquire_own_share(&handle.cancel)?;
         let mut limit = memory.task;
         let mut outcome = self.launch(plan, task, memory.task, limit, handle);
-        if let Err(Death::OutOfMemory) = outcome {
+        if let Err(ExecutorLoss::OutOfMemory) = outcome {
             // The planner's estimates were too low, or an earlier task left something in the executor.
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory, and is retried with smaller buffers");
             outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
         }
-        if matches!(outcome, Err(Death::OutOfMemory)) && memory.has_much_more_than_a_task() {
+        if matches!(outcome, Err(ExecutorLoss::OutOfMemory)) && memory.has_much_more_than_a_task() {
             let _loans;
             (limit, _loans) = self.claim_whole_worker(memory, &handle.cancel)?;
             tracing::warn!(%job, %attempt, %limit, "a task ran out of memory again, and gets all that the worker has");
             outcome = self.launch(plan, task, memory.reduced_task(), limit, handle);
             self.release_memory();
         }
-        outcome.map_err(|death| explain(death, limit))?
+        outcome.map_err(|loss| to_task_error(loss, limit))?
     }
 
     fn acquire_own_share(&mut self, cancel: &Cancel) -> Result<(), TaskError> {
-        if self.grant.is_none() || self.worker.slot_memory.is_claimed() {
+        if self.permit.is_none() || self.worker.slot_memory.is_claimed() {
             self.release_memory();
-            self.grant = Some(self.worker.shuffle.block_on(self.worker.slot_memory.own_share(), cancel)?);
+            self.permit = Some(self.worker.shuffle.block_on(self.worker.slot_memory.own_share(), cancel)?);
         }
         Ok(())
     }
@@ -217,14 +217,14 @@ impl Slot {
     ) -> Result<(ByteCount, Vec<Withheld>), TaskError> {
         // Two slots that each kept their share would wait for each other.
         self.release_memory();
-        let Executors { slot_memory, run_memory, shuffle, .. } = &*self.worker;
+        let ExecutorPool { slot_memory, run_memory, shuffle, .. } = &*self.worker;
         let claim = async {
             match tokio::time::timeout(CLAIM_TIMEOUT, slot_memory.claim(memory.slots)).await {
                 Ok(all) => all,
                 Err(_) => slot_memory.own_share().await,
             }
         };
-        let slots = self.grant.insert(shuffle.block_on(claim, cancel)?).num_permits();
+        let slots = self.permit.insert(shuffle.block_on(claim, cancel)?).num_permits();
         let step = memory.runs.as_usize() / LOAN_STEPS;
         let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.lend(step)).flatten();
         let loans: Vec<_> = (0..LOAN_STEPS).map_while(borrow).collect();
@@ -238,22 +238,22 @@ impl Slot {
         budget: ByteCount,
         limit: ByteCount,
         handle: &AttemptHandle,
-    ) -> Result<Result<Output, TaskError>, Death> {
+    ) -> Result<Result<AttemptOutput, TaskError>, ExecutorLoss> {
         let cancel = &handle.cancel;
         if cancel.is_cancelled() {
-            return Err(Death::Cancelled);
+            return Err(ExecutorLoss::Cancelled);
         }
         let worker = &*self.worker;
         let mut executor = match self.executor.take().and_then(Executor::if_alive) {
             Some(executor) => executor,
             None => {
-                let scratch = worker.folder.join(format!("slot-{}", self.number));
-                let setup = Setup { memory: worker.memory, allowed: worker.allowed.clone(), scratch };
-                Executor::start(&setup, worker.monitor.clone(), &worker.activity)
-                    .map_err(Death::NotStarted)?
+                let temp_dir = worker.folder.join(format!("slot-{}", self.number));
+                let setup = ExecutorSetup { memory: worker.memory, allowed: worker.allowed.clone(), temp_dir };
+                Executor::start(&setup, worker.monitor.clone(), &worker.usage_monitor)
+                    .map_err(ExecutorLoss::NotStarted)?
             }
         };
-        let mut session = Session::new(worker, task, handle, executor.shared_memory().clone());
+        let mut session = AttemptSession::new(worker, task, handle, executor.shared_memory().clone());
         match executor.run(plan, task, budget, limit, cancel, |call| session.answer(call)) {
             Ok(finished) => {
                 let output = session.finish(finished);
@@ -261,10 +261,10 @@ impl Slot {
                 self.executor = (output.is_ok() && !executor.is_bloated()).then_some(executor);
                 Ok(output)
             }
-            Err(death) => {
+            Err(loss) => {
                 // The executor goes first, so that it cannot create the run's file after the session removes it.
                 drop(executor);
-                Err(death)
+                Err(loss)
             }
         }
     }
@@ -273,10 +273,10 @@ impl Slot {
         &self,
         plan: &JobPlan,
         task: &Task,
-        output: Output,
+        output: AttemptOutput,
         cancel: &Cancel,
     ) -> Result<Sealed, TaskError> {
-        let Output { covers, run, files, mut stats } = output;
+        let AttemptOutput { covers, run, files, mut stats } = output;
         // Evictions belong to no task, so each is reported by the job's next attempt to end.
         stats.spilled_bytes += ByteCount(self.worker.run_memory.take_evicted_bytes(task.job));
         if let Some(run) = run {
@@ -297,21 +297,21 @@ impl Slot {
 }
 
 /// Says whose fault a death may be: the task's, or this machine's.
-fn explain(death: Death, limit: ByteCount) -> TaskError {
-    match death {
-        Death::Cancelled => TaskError::Cancelled,
-        Death::NotStarted(error) => {
+fn to_task_error(loss: ExecutorLoss, limit: ByteCount) -> TaskError {
+    match loss {
+        ExecutorLoss::Cancelled => TaskError::Cancelled,
+        ExecutorLoss::NotStarted(error) => {
             TaskError::Local(format!("could not start a process for the task: {error}"))
         }
-        Death::Killed => {
+        ExecutorLoss::Killed => {
             TaskError::Local("the task's process was killed by the system or an operator".into())
         }
-        Death::OutOfMemory => TaskError::Crashed(Failure::data(format!(
+        ExecutorLoss::OutOfMemory => TaskError::Crashed(Failure::data(format!(
             "it needs more than the {limit} of memory that a task may use: give the workers more memory, \
              or simplify the query"
         ))),
-        Death::Crashed(cause) => TaskError::Crashed(Failure::internal(format!("it crashed: {cause}"))),
-        Death::Stuck(cpu_time) => TaskError::Fatal(Failure::data(format!(
+        ExecutorLoss::Crashed(cause) => TaskError::Crashed(Failure::internal(format!("it crashed: {cause}"))),
+        ExecutorLoss::Stalled(cpu_time) => TaskError::Fatal(Failure::data(format!(
             "a task computed for {} s without finishing one batch of rows, and was stopped: an expression \
              in the query is too slow on these values",
             cpu_time.as_secs()

@@ -12,9 +12,9 @@ use tidewater_sys::child::{self, LastOutput, StandardError};
 use tidewater_sys::{Cancel, SharedMemory, process};
 use tidewater_types::{ByteCount, JobPlan, MemoryPlan, StageId, Task, TaskError, TaskStats};
 
-use super::activity::{ActivityMonitor, Registration};
+use super::usage::{UsageMonitor, Registration};
 use super::memory::MemoryMonitor;
-use crate::protocol::{Call, Launch, Layout, Setup};
+use crate::protocol::{ExecutorCall, LaunchTask, SharedLayout, ExecutorSetup};
 
 /// How often a wait for the executor is interrupted to check on it.
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,11 +31,11 @@ const SIGKILL: i32 = 9;
 
 /// Why an executor did not finish its attempt.
 #[derive(Debug)]
-pub enum Death {
+pub enum ExecutorLoss {
     NotStarted(io::Error),
     Cancelled,
     /// It used this much processor time without progress.
-    Stuck(Duration),
+    Stalled(Duration),
     OutOfMemory,
     Crashed(String),
     /// By someone other than its worker.
@@ -49,7 +49,7 @@ pub struct Executor {
     stderr: StandardError,
     shared: SharedMemory,
     memory: MemoryPlan,
-    scratch: PathBuf,
+    temp_dir: PathBuf,
     monitor: Arc<MemoryMonitor>,
     _registration: Registration,
     /// The plan that the executor holds, and the stage of its latest attempt.
@@ -60,12 +60,12 @@ pub struct Executor {
 
 impl Executor {
     pub fn start(
-        setup: &Setup,
+        setup: &ExecutorSetup,
         monitor: Arc<MemoryMonitor>,
-        activity: &Arc<ActivityMonitor>,
+        usage_monitor: &Arc<UsageMonitor>,
     ) -> io::Result<Self> {
-        std::fs::create_dir_all(&setup.scratch)?;
-        let shared = SharedMemory::create(Layout::new(&setup.memory).transfers.end)?;
+        std::fs::create_dir_all(&setup.temp_dir)?;
+        let shared = SharedMemory::create(SharedLayout::new(&setup.memory).transfers.end)?;
         let (mut command, socket, stderr) = child::command(crate::ARGUMENT)?;
         socket.set_read_timeout(Some(WATCH_INTERVAL))?;
         socket.set_write_timeout(Some(WATCH_INTERVAL))?;
@@ -75,15 +75,15 @@ impl Executor {
             .spawn()?;
         drop(command);
         monitor.add(child.id());
-        let scratch = setup.scratch.clone();
+        let temp_dir = setup.temp_dir.clone();
         let executor = Self {
-            _registration: activity.register(child.id(), shared.clone()),
+            _registration: usage_monitor.register(child.id(), shared.clone()),
             child,
             socket,
             stderr,
             shared,
             memory: setup.memory,
-            scratch,
+            temp_dir,
             monitor,
             latest: None,
             spare_bytes: 0,
@@ -119,13 +119,13 @@ impl Executor {
         budget: ByteCount,
         limit: ByteCount,
         cancel: &Cancel,
-        mut answer: impl FnMut(Call) -> Vec<u8>,
-    ) -> Result<Result<TaskStats, TaskError>, Death> {
+        mut answer: impl FnMut(ExecutorCall) -> Vec<u8>,
+    ) -> Result<Result<TaskStats, TaskError>, ExecutorLoss> {
         let previous = self.latest.replace((Arc::downgrade(plan), task.stage));
         let is_new_plan = previous.as_ref().is_none_or(|(held, _)| held.as_ptr() != Arc::as_ptr(plan));
         if previous.is_some_and(|(_, stage)| is_new_plan || stage != task.stage) {
             // SAFETY: the last attempt's session has ended, and this one's has not started to fetch.
-            unsafe { self.shared.release_from(Layout::new(&self.memory).transfers.start) };
+            unsafe { self.shared.release_from(SharedLayout::new(&self.memory).transfers.start) };
         }
         let max_call_bytes = self.memory.largest_call();
         let mut socket = WatchedSocket {
@@ -134,17 +134,17 @@ impl Executor {
             pid: self.child.id(),
             max_cpu: MAX_CPU_WITHOUT_PROGRESS + Duration::from_secs(budget.0 / SORTED_BYTES_PER_SECOND),
             cpu_at_silence: None,
-            verdict: None,
+            kill_reason: None,
         };
-        let mut converse = || -> io::Result<_> {
-            child::send(&mut socket, &Launch { task: task.clone(), is_new_plan, budget, limit })?;
+        let mut exchange_messages = || -> io::Result<_> {
+            child::send(&mut socket, &LaunchTask { task: task.clone(), is_new_plan, budget, limit })?;
             if is_new_plan {
                 child::send(&mut socket, plan)?;
             }
             loop {
                 match child::receive(&mut socket, max_call_bytes)? {
-                    Call::Progress => {}
-                    Call::Finished { outcome, spare_bytes } => {
+                    ExecutorCall::Progress => {}
+                    ExecutorCall::Finished { outcome, spare_bytes } => {
                         self.spare_bytes = spare_bytes;
                         return Ok(outcome);
                     }
@@ -152,13 +152,13 @@ impl Executor {
                 }
             }
         };
-        let outcome = converse();
-        let verdict = socket.verdict;
+        let outcome = exchange_messages();
+        let kill_reason = socket.kill_reason;
         self.monitor.record_peak_of(self.child.id());
-        outcome.map_err(|error| verdict.unwrap_or_else(|| self.cause_of_death(&error)))
+        outcome.map_err(|error| kill_reason.unwrap_or_else(|| self.loss_reason(&error)))
     }
 
-    fn cause_of_death(&mut self, error: &io::Error) -> Death {
+    fn loss_reason(&mut self, error: &io::Error) -> ExecutorLoss {
         let deadline = Instant::now() + EXIT_TIMEOUT;
         let mut status = None;
         while error.kind() != ErrorKind::InvalidData && status.is_none() && Instant::now() < deadline {
@@ -166,11 +166,11 @@ impl Executor {
             std::thread::sleep(Duration::from_millis(1));
         }
         match (self.stderr.read(), status) {
-            (LastOutput::OutOfMemory, _) => Death::OutOfMemory,
-            (LastOutput::Message(printed), _) => Death::Crashed(printed),
-            (_, Some(status)) if status.signal() == Some(SIGKILL) => Death::Killed,
-            (_, Some(status)) => Death::Crashed(status.to_string()),
-            (_, None) => Death::Crashed(error.to_string()),
+            (LastOutput::OutOfMemory, _) => ExecutorLoss::OutOfMemory,
+            (LastOutput::Message(printed), _) => ExecutorLoss::Crashed(printed),
+            (_, Some(status)) if status.signal() == Some(SIGKILL) => ExecutorLoss::Killed,
+            (_, Some(status)) => ExecutorLoss::Crashed(status.to_string()),
+            (_, None) => ExecutorLoss::Crashed(error.to_string()),
         }
     }
 }
@@ -181,7 +181,7 @@ impl Drop for Executor {
         self.monitor.remove(self.child.id());
         let _ = self.child.kill();
         let _ = self.child.wait();
-        let _ = std::fs::remove_dir_all(&self.scratch);
+        let _ = std::fs::remove_dir_all(&self.temp_dir);
     }
 }
 
@@ -193,14 +193,14 @@ struct WatchedSocket<'a> {
     max_cpu: Duration,
     /// The executor's processor time when it was first found silent, since it last said anything.
     cpu_at_silence: Option<Duration>,
-    verdict: Option<Death>,
+    kill_reason: Option<ExecutorLoss>,
 }
 
 impl WatchedSocket<'_> {
     fn watch(&mut self, mut io: impl FnMut(&UnixStream) -> io::Result<usize>) -> io::Result<usize> {
-        while self.verdict.is_none() {
+        while self.kill_reason.is_none() {
             if self.cancel.is_cancelled() {
-                self.verdict = Some(Death::Cancelled);
+                self.kill_reason = Some(ExecutorLoss::Cancelled);
                 break;
             }
             match io(self.socket) {
@@ -219,7 +219,7 @@ impl WatchedSocket<'_> {
         let Ok(cpu) = process::cpu_time(self.pid) else { return };
         let silent_cpu = cpu.saturating_sub(*self.cpu_at_silence.get_or_insert(cpu));
         if silent_cpu > self.max_cpu {
-            self.verdict = Some(Death::Stuck(silent_cpu));
+            self.kill_reason = Some(ExecutorLoss::Stalled(silent_cpu));
         }
     }
 }

@@ -15,11 +15,11 @@ use tidewater_storage::FileWriter;
 use tidewater_sys::{DirectFile, SharedMemory, SharedSlice};
 use tidewater_types::{Coverage, Failure, InputFile, Location, StoredFile, Task, TaskError, TaskStats};
 
-use super::Executors;
-use crate::protocol::{Call, Delivery, Layout};
+use super::ExecutorPool;
+use crate::protocol::{ExecutorCall, Delivery, SharedLayout};
 
 /// What an attempt produced: a run, or in the last stage the result's files.
-pub struct Output {
+pub struct AttemptOutput {
     /// For a task that reads runs, this is what those runs say that they cover.
     pub covers: Coverage,
     pub run: Option<Run>,
@@ -27,12 +27,12 @@ pub struct Output {
     pub stats: TaskStats,
 }
 
-pub struct Session<'a> {
-    worker: &'a Executors,
+pub struct AttemptSession<'a> {
+    worker: &'a ExecutorPool,
     task: &'a Task,
     attempt: &'a AttemptHandle,
     shared: SharedMemory,
-    layout: Layout,
+    layout: SharedLayout,
     input: Option<MapOutputStats>,
     fetcher: Option<Fetcher>,
     /// Counts the transfers.
@@ -56,9 +56,9 @@ fn encode<T: Serialize>(answer: Result<T, TaskError>) -> Vec<u8> {
     frame
 }
 
-impl<'a> Session<'a> {
+impl<'a> AttemptSession<'a> {
     pub fn new(
-        worker: &'a Executors,
+        worker: &'a ExecutorPool,
         task: &'a Task,
         attempt: &'a AttemptHandle,
         shared: SharedMemory,
@@ -68,7 +68,7 @@ impl<'a> Session<'a> {
             task,
             attempt,
             shared,
-            layout: Layout::new(&worker.memory),
+            layout: SharedLayout::new(&worker.memory),
             input: None,
             fetcher: None,
             traffic: TaskStats::default(),
@@ -79,29 +79,29 @@ impl<'a> Session<'a> {
     }
 
     /// Returns the frame to send back.
-    pub fn answer(&mut self, call: Call) -> Vec<u8> {
+    pub fn answer(&mut self, call: ExecutorCall) -> Vec<u8> {
         match call {
-            Call::InputStats { buckets, ahead } => encode(self.input_stats(buckets, ahead)),
-            Call::StartFetch { spans, memory } => encode(self.start_fetch(spans, memory)),
-            Call::NextTransfer => encode(self.next_transfer()),
-            Call::CreateRun(buckets) => encode(self.create_run(buckets)),
-            Call::ReserveSpillMemory(bytes) => encode(self.run().and_then(|run| run.reserve_memory(bytes))),
-            Call::AppendSpill { bytes, bucket_ends } => {
+            ExecutorCall::InputStats { buckets, ahead } => encode(self.input_stats(buckets, ahead)),
+            ExecutorCall::StartFetch { spans, memory } => encode(self.start_fetch(spans, memory)),
+            ExecutorCall::NextTransfer => encode(self.next_transfer()),
+            ExecutorCall::CreateRun(buckets) => encode(self.create_run(buckets)),
+            ExecutorCall::ReserveSpillMemory(bytes) => encode(self.run().and_then(|run| run.reserve_memory(bytes))),
+            ExecutorCall::AppendSpill { bytes, bucket_ends } => {
                 encode(self.staged(bytes).and_then(|blocks| self.run()?.append(&blocks, &bucket_ends)))
             }
-            Call::FinishSpill(spill) => encode(self.run().and_then(|run| run.finish_spill(spill))),
-            Call::FindReplica(file) => encode(Ok(self.worker.store.local_replica(file))),
-            Call::ReadTableFile { file, bytes } => encode(self.read_table_file(file, bytes)),
-            Call::CreateResultFile { memory } => encode(self.create_result_file(memory)),
-            Call::WriteResultFile(bytes) => encode(self.write_result_file(bytes)),
-            Call::SaveResultFile { rows } => encode(self.save_result_file(rows)),
-            Call::Progress | Call::Finished { .. } => encode::<()>(Err(invalid_call())),
+            ExecutorCall::FinishSpill(spill) => encode(self.run().and_then(|run| run.finish_spill(spill))),
+            ExecutorCall::FindReplica(file) => encode(Ok(self.worker.store.local_replica(file))),
+            ExecutorCall::ReadTableFile { file, bytes } => encode(self.read_table_file(file, bytes)),
+            ExecutorCall::CreateResultFile { memory } => encode(self.create_result_file(memory)),
+            ExecutorCall::WriteResultFile(bytes) => encode(self.write_result_file(bytes)),
+            ExecutorCall::SaveResultFile { rows } => encode(self.save_result_file(rows)),
+            ExecutorCall::Progress | ExecutorCall::Finished { .. } => encode::<()>(Err(invalid_call())),
         }
     }
 
-    pub fn finish(self, outcome: Result<TaskStats, TaskError>) -> Result<Output, TaskError> {
+    pub fn finish(self, outcome: Result<TaskStats, TaskError>) -> Result<AttemptOutput, TaskError> {
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
-        Ok(Output {
+        Ok(AttemptOutput {
             stats: TaskStats { received_bytes, transfers, ..outcome? },
             covers: self.fetcher.as_ref().map_or(Ok(&self.task.covers), Fetcher::covers)?.clone(),
             run: self.run.map(RunBuilder::finish),

@@ -4,27 +4,27 @@ use tidewater_types::{MemoryPlan, Speeds};
 
 use super::*;
 use crate::Shares;
-use crate::strategy::Part;
+use crate::strategy::RecordFlow;
 
 /// The first exchange's topology.
 fn choice(workers: u32, cores: u32, memory: ByteCount, rows_each: f64, speeds: Speeds) -> Topology {
     let plan = MemoryPlan::divide(memory, cores);
     let share = |percent| plan.task.as_usize() * percent / 100;
     let rows = rows_each * f64::from(workers);
-    let flows = [Flow {
-        purpose: Purpose::Distinct,
-        parts: vec![Part { records: rows, record_bytes: 24.0, spread: None, compression_ratio: 0.82 }],
-        most_ranges: u32::MAX,
+    let flows = [ExchangeFlow {
+        kind: ExchangeKind::Distinct,
+        parts: vec![RecordFlow { records: rows, record_bytes: 24.0, key_stats: None, compression_ratio: 0.82 }],
+        max_ranges: u32::MAX,
         producer: Shares { buffer: share(62), ..Shares::default() },
         merger: Shares { buffer: share(62), ..Shares::default() },
         reducer: Shares { rows: share(35), table: share(5), ..Shares::default() },
     }];
     let slots = workers * plan.slots;
-    let cluster = Cluster { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
+    let cluster = ClusterModel { workers, slots, memory, run_memory: plan.runs, speeds, shares_one_host: false };
     let bytes = ByteCount((rows * 28.0) as u64);
     let splits = (bytes.0 / cluster.split_size(bytes, rows, plan.task).0) as u32;
     let map = Phase { load: Load::scan(6.0 * rows, bytes.0 as f64), tasks: splits };
-    exchanges(&flows, cluster, map, Overrides::default())[0].topology
+    exchanges(&flows, cluster, map, PlanOverrides::default())[0].topology
 }
 
 fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> Speeds {
@@ -36,7 +36,7 @@ fn speeds(link_mb: u64, disk_mb: u64, reads: u64) -> Speeds {
 }
 
 #[test]
-fn a_disk_with_few_operations_is_spared_the_small_reads_of_a_direct_exchange() {
+fn a_low_iops_disk_avoids_the_direct_exchange() {
     let with_reads = |reads| choice(16, 1, ByteCount::mib(64), 48e6, speeds(215, 2000, reads));
     assert_eq!(with_reads(50_000), Topology::Direct);
     assert_ne!(with_reads(1000), Topology::Direct);

@@ -6,20 +6,20 @@ use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Corrupt, Decoder, Emit};
 use tidewater_run::{BlockReader, Seal};
 use tidewater_types::TaskError;
 
-use crate::attempt::Attempt;
+use crate::context::TaskContext;
 use crate::services::ShuffleInput;
 
 /// Reads a task's part of one exchange, one span of buckets at a time.
-pub struct ExchangeReader<'a> {
-    attempt: &'a Attempt<'a>,
+pub struct ShuffleReader<'a> {
+    attempt: &'a TaskContext<'a>,
     sub_buckets: u32,
     transfers: Box<dyn ShuffleInput + 'a>,
     blocks: BlockReader,
 }
 
-impl<'a> ExchangeReader<'a> {
+impl<'a> ShuffleReader<'a> {
     pub fn new(
-        attempt: &'a Attempt<'a>,
+        attempt: &'a TaskContext<'a>,
         exchange: usize,
         level: usize,
         spans: &[Range<u32>],
@@ -31,7 +31,7 @@ impl<'a> ExchangeReader<'a> {
             attempt,
             sub_buckets,
             transfers,
-            blocks: BlockReader::new(attempt.job.longest_block, attempt.job.codebook()),
+            blocks: BlockReader::new(attempt.job.max_block_bytes, attempt.job.codebook()),
         })
     }
 

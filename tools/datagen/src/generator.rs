@@ -14,7 +14,7 @@ pub(crate) const LEGS_PER_DEPOT: u64 = 2;
 pub(crate) const LEGS_PER_ROUTE: u64 = 4;
 /// Each leg starts this many shipments on from where the last did.
 const SHIFT: u64 = 982_451_653;
-const MOST_CUSTOMERS: u64 = 50_000_000;
+const MAX_CUSTOMERS: u64 = 50_000_000;
 pub(crate) const ROUTES: u32 = 200_000;
 /// The hub is the depot after these.
 pub(crate) const ORDINARY_DEPOTS: u32 = 2_000;
@@ -24,7 +24,7 @@ const DAY_MS: f64 = 86_400_000.0;
 
 /// One night's scans.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Night {
+pub struct DatasetSpec {
     pub seed: u64,
     pub rows: u64,
     /// The share of all scans that one depot makes.
@@ -35,7 +35,7 @@ pub struct Night {
 
 /// The independent streams of random numbers.
 #[derive(Clone, Copy)]
-enum Draw {
+enum RandomStream {
     ShipmentId,
     Delay,
     AtHub,
@@ -47,7 +47,7 @@ enum Draw {
     Charge,
 }
 
-impl Night {
+impl DatasetSpec {
     pub fn new(seed: u64, rows: u64) -> Self {
         Self { seed, rows, hub: 0.3, rows_per_file: 4_000_000 }
     }
@@ -64,7 +64,7 @@ impl Night {
 }
 
 /// A night, with the constants that its rows are made from.
-pub(crate) struct Model {
+pub(crate) struct Generator {
     pub rows: u64,
     pub shipments: u64,
     pub customers: u32,
@@ -79,22 +79,22 @@ pub(crate) struct Model {
     steps_per_shift: u64,
 }
 
-impl Model {
-    pub fn of(night: &Night) -> Self {
-        let shipments = (night.rows / SCANS_PER_SHIPMENT).max(1);
-        let customers = (night.rows / 50).clamp(2, MOST_CUSTOMERS) as u32;
+impl Generator {
+    pub fn of(dataset: &DatasetSpec) -> Self {
+        let shipments = (dataset.rows / SCANS_PER_SHIPMENT).max(1);
+        let customers = (dataset.rows / 50).clamp(2, MAX_CUSTOMERS) as u32;
         let (stride, inverse_stride) = (2_654_435_761u64..)
-            .find_map(|stride| Some((stride % shipments, inverse(stride % shipments, shipments)?)))
+            .find_map(|stride| Some((stride % shipments, modular_inverse(stride % shipments, shipments)?)))
             .expect("some number is coprime to any other");
         Self {
-            rows: night.rows,
+            rows: dataset.rows,
             shipments,
             customers,
-            hub: night.hub,
-            keys: std::array::from_fn(|draw| mix(mix(night.seed).wrapping_add(draw as u64))),
+            hub: dataset.hub,
+            keys: std::array::from_fn(|stream| mix(mix(dataset.seed).wrapping_add(stream as u64))),
             // Rounded, so that no platform's last bit of a logarithm can change a row.
             log_customers: (f64::from(customers).log2() * 1024.0).round() / 1024.0,
-            ms_per_row: DAY_MS / night.rows as f64,
+            ms_per_row: DAY_MS / dataset.rows as f64,
             stride,
             inverse_stride,
             steps_per_shift: (u128::from(SHIFT) * u128::from(inverse_stride) % u128::from(shipments)) as u64,
@@ -104,7 +104,7 @@ impl Model {
     /// The leg and the shipment of each of these rows.
     pub fn visits(&self, rows: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
         let (mut leg, mut step) = (rows.start / self.shipments, rows.start % self.shipments);
-        let mut shipment = self.wrap(self.times(step, self.stride) + self.first_shipment(leg));
+        let mut shipment = self.wrap(self.multiply(step, self.stride) + self.first_shipment(leg));
         rows.map(move |_| {
             let visit = (leg, shipment);
             (step, shipment) = (step + 1, self.wrap(shipment + self.stride));
@@ -115,10 +115,10 @@ impl Model {
         })
     }
 
-    /// The leg and the row of each of a shipment's scans: the inverse of [`Model::visits`].
-    pub fn journey(&self, shipment: u64) -> impl Iterator<Item = (u64, u64)> {
+    /// The leg and the row of each of a shipment's scans: the inverse of [`Generator::visits`].
+    pub fn scans_of(&self, shipment: u64) -> impl Iterator<Item = (u64, u64)> {
         let (mut step, lag) =
-            (self.times(shipment, self.inverse_stride), self.shipments - self.steps_per_shift);
+            (self.multiply(shipment, self.inverse_stride), self.shipments - self.steps_per_shift);
         (0..).map_while(move |leg| {
             let row = leg * self.shipments + step;
             step = self.wrap(step + lag);
@@ -134,68 +134,68 @@ impl Model {
         if sum >= self.shipments { sum - self.shipments } else { sum }
     }
 
-    fn times(&self, a: u64, b: u64) -> u64 {
+    fn multiply(&self, a: u64, b: u64) -> u64 {
         (u128::from(a) * u128::from(b) % u128::from(self.shipments)) as u64
     }
 
     /// A number from 0 up to 1.
-    fn uniform(&self, draw: Draw, of: u64) -> f64 {
-        (mix(self.keys[draw as usize].wrapping_add(of.wrapping_mul(GOLDEN))) >> 11) as f64
+    fn uniform(&self, stream: RandomStream, of: u64) -> f64 {
+        (mix(self.keys[stream as usize].wrapping_add(of.wrapping_mul(GOLDEN_RATIO))) >> 11) as f64
             / (1u64 << 53) as f64
     }
 
     pub fn shipment_id(&self, shipment: u64) -> i64 {
-        scatter(shipment.wrapping_add(self.keys[Draw::ShipmentId as usize]), 63) as i64
+        permute(shipment.wrapping_add(self.keys[RandomStream::ShipmentId as usize]), 63) as i64
     }
 
     pub fn scanned_at_us(&self, row: u64) -> i64 {
-        let ms = row as f64 * self.ms_per_row + 60_000.0 * self.uniform(Draw::Delay, row);
+        let ms = row as f64 * self.ms_per_row + 60_000.0 * self.uniform(RandomStream::Delay, row);
         (MIDNIGHT_MS + ms as i64) * 1000
     }
 
     pub fn depot(&self, shipment: u64, leg: u64) -> u32 {
         let stay = shipment * 8 + leg / LEGS_PER_DEPOT;
-        let place = self.uniform(Draw::Depot, stay);
+        let place = self.uniform(RandomStream::Depot, stay);
         let ordinary = (f64::from(ORDINARY_DEPOTS) * place * place) as u32;
-        if self.uniform(Draw::AtHub, stay) < self.hub { ORDINARY_DEPOTS } else { ordinary }
+        if self.uniform(RandomStream::AtHub, stay) < self.hub { ORDINARY_DEPOTS } else { ordinary }
     }
 
     /// From 1 up to [`ROUTES`]. One scan in fifty has none.
     pub fn route(&self, shipment: u64, leg: u64) -> Option<u32> {
         let haul = shipment * 8 + leg / LEGS_PER_ROUTE;
-        let route = two_to_the(LOG_ROUTES * self.uniform(Draw::Route, haul)) as u32;
-        (self.uniform(Draw::Unrouted, haul) >= 0.02).then_some(route.min(ROUTES - 1))
+        let route = portable_exp2(LOG_ROUTES * self.uniform(RandomStream::Route, haul)) as u32;
+        (self.uniform(RandomStream::Unrouted, haul) >= 0.02).then_some(route.min(ROUTES - 1))
     }
 
     /// From 1 up to `customers`.
     pub fn customer(&self, shipment: u64) -> u32 {
-        (two_to_the(self.log_customers * self.uniform(Draw::Customer, shipment)) as u32)
+        (portable_exp2(self.log_customers * self.uniform(RandomStream::Customer, shipment)) as u32)
             .min(self.customers - 1)
     }
 
     pub fn weight_g(&self, shipment: u64) -> i32 {
-        50 + two_to_the(LOG_HEAVIEST_G * self.uniform(Draw::Weight, shipment)) as i32
+        50 + portable_exp2(LOG_HEAVIEST_G * self.uniform(RandomStream::Weight, shipment)) as i32
     }
 
     pub fn charge_cents(&self, row: u64) -> i64 {
-        (5000.0 * self.uniform(Draw::Charge, row)) as i64
+        (5000.0 * self.uniform(RandomStream::Charge, row)) as i64
     }
 }
 
 const LOG_ROUTES: f64 = 17.609_640;
 const LOG_HEAVIEST_G: f64 = 14.872_675;
-const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
+const GOLDEN_RATIO: u64 = 0x9E37_79B9_7F4A_7C15;
 
 pub(crate) fn depot_name(depot: u32) -> String {
     if depot == ORDINARY_DEPOTS { "HUB-MEM".into() } else { format!("DEP-{depot:04}") }
 }
 
 pub(crate) fn route_id(route: u32) -> i32 {
-    scatter(route.into(), 30) as i32
+    permute(route.into(), 30) as i32
 }
 
 pub(crate) fn customer_id(customer: u32) -> i64 {
-    scatter(customer.into(), 40) as i64
+    permute(customer.into(), 40) as i64
 }
 
 /// SplitMix64's finaliser.
@@ -206,24 +206,24 @@ fn mix(x: u64) -> u64 {
 }
 
 /// A permutation of the numbers of so many bits. Ids look random, yet no two collide.
-fn scatter(x: u64, bits: u32) -> u64 {
+fn permute(x: u64, bits: u32) -> u64 {
     let mask = (1 << bits) - 1;
     let round = |x: u64, odd: u64| {
         let x = x.wrapping_mul(odd) & mask;
         x ^ (x >> (bits / 2))
     };
-    round(round(round(x, GOLDEN), 0xBF58_476D_1CE4_E5B9), 0x94D0_49BB_1331_11EB)
+    round(round(round(x, GOLDEN_RATIO), 0xBF58_476D_1CE4_E5B9), 0x94D0_49BB_1331_11EB)
 }
 
 /// `exp2` to about one part in 10,000. Unlike the library's, it gives the same bits on every machine.
-fn two_to_the(power: f64) -> f64 {
+fn portable_exp2(power: f64) -> f64 {
     let whole = power as u32;
     let part = power - f64::from(whole);
     f64::from(1u32 << whole) * (1.0 + part * (0.695_4 + part * (0.226_4 + part * 0.078_2)))
 }
 
 /// The number that `a` must be multiplied by to give 1, if there is one.
-fn inverse(a: u64, modulus: u64) -> Option<u64> {
+fn modular_inverse(a: u64, modulus: u64) -> Option<u64> {
     let (mut rest, mut factor) = ((i128::from(modulus), i128::from(a)), (0, 1));
     while rest.1 != 0 {
         let quotient = rest.0 / rest.1;

@@ -8,7 +8,7 @@ use tidewater_aggregate::{Batch, Combiner, Encoded, Grouping, Stream};
 use tidewater_sql::{GroupEvaluator, Query};
 
 /// The start of a sort key divides rows as well as all of it, unless many share that start.
-const LONGEST_DIVIDER: usize = 128;
+const MAX_BOUND_BYTES: usize = 128;
 const COMBINER_BYTES: usize = 32 << 20;
 
 /// The starts of the sort keys of a sample's groups, in order.
@@ -30,7 +30,7 @@ impl SortKeys {
                 for finished in evaluator.slices(set, groups.rows, keys, aggregates) {
                     let keys = finished?.sort_keys;
                     let keys = keys.iter().flatten().flatten();
-                    all.extend(keys.map(|key| key[..key.len().min(LONGEST_DIVIDER)].to_vec()));
+                    all.extend(keys.map(|key| key[..key.len().min(MAX_BOUND_BYTES)].to_vec()));
                 }
                 Ok(())
             };
@@ -45,12 +45,12 @@ impl SortKeys {
     }
 
     /// The most ranges that they can tell apart.
-    pub fn most_ranges(&self) -> u32 {
+    pub fn max_ranges(&self) -> u32 {
         self.0.len().max(1) as u32
     }
 
     /// The least key of each range but the first.
-    pub fn dividers(&self, ranges: u32) -> Vec<Vec<u8>> {
+    pub fn range_bounds(&self, ranges: u32) -> Vec<Vec<u8>> {
         let ranges = ranges as usize;
         (1..ranges).map(|range| self.0[range * self.0.len() / ranges].clone()).collect()
     }

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{Dictionary, Grouping, StreamId};
-use tidewater_datagen::Night;
+use tidewater_datagen::DatasetSpec;
 use tidewater_record::PresetFields;
 use tidewater_sql::Query;
 use tidewater_types::{ByteCount, TaskBudget};
@@ -14,38 +14,38 @@ use tidewater_types::{ByteCount, TaskBudget};
 const SAMPLE_SEED: u64 = 0x243f_6a88_85a3_08d3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Work {
-    Query(Box<Program>),
+pub enum JobKind {
+    Query(Box<PhysicalPlan>),
     /// Making sample scans.
-    Scans(Night),
+    Scans(DatasetSpec),
 }
 
-impl Work {
+impl JobKind {
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("plain data")
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Program {
+pub struct PhysicalPlan {
     pub query: Query,
     pub(crate) key_dictionaries: Vec<Dictionary>,
     pub(crate) argument_dictionaries: Vec<Dictionary>,
     /// For each DISTINCT column.
-    pub routes: Vec<Route>,
+    pub routes: Vec<DistinctRoute>,
     /// The DISTINCT column whose rows carry the measures through the first exchange. With none, they
     /// are combined at the map.
-    pub carrier: Option<usize>,
+    pub measure_carrier: Option<usize>,
     /// Whether the map is expected to combine enough to deserve a large table. If not, a small one
     /// catches hot keys, and the run buffer gets the rest.
     pub(crate) map_combines: bool,
     /// What the input's Parquet dictionaries were seen to take.
     pub(crate) input_dictionaries: ByteCount,
     /// Whether the input is in S3, whose client takes some of each task's memory.
-    pub reads_far: bool,
-    pub exchanges: Vec<ExchangeProgram>,
+    pub reads_object_store: bool,
+    pub exchanges: Vec<ExchangeSpec>,
     /// The least sort key of each range of an ordered result, but the first.
-    pub dividers: Vec<Vec<u8>>,
+    pub range_bounds: Vec<Vec<u8>>,
     /// Whether rows are given width classes and ranks, which save bytes and cost time.
     pub compresses: bool,
     /// The layout of each DISTINCT column's rows, if one suits nearly all of the sample.
@@ -62,8 +62,8 @@ pub struct Program {
 
 /// What the reduce tasks of one exchange do, and how their input is sorted for them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ExchangeProgram {
-    pub purpose: Purpose,
+pub struct ExchangeSpec {
+    pub kind: ExchangeKind,
     /// A reduce task can fetch each bucket of its range separately.
     pub buckets_per_range: u32,
     /// The last merge level sorts each bucket into this many, if that spares the reduce task from doing so.
@@ -72,7 +72,7 @@ pub struct ExchangeProgram {
 
 /// How the rows of one DISTINCT column meet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Route {
+pub enum DistinctRoute {
     /// Each row goes once, by its value. Those whose value has one of these hashes go as pairs.
     ByValue { hot: Vec<u64> },
     /// Each row makes a pair for every grouping set, and equal pairs are combined at the map.
@@ -80,7 +80,7 @@ pub enum Route {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Purpose {
+pub enum ExchangeKind {
     /// Count each value once for each group.
     Distinct,
     /// Add up each group's partials.
@@ -89,7 +89,7 @@ pub enum Purpose {
     Order,
 }
 
-impl Purpose {
+impl ExchangeKind {
     /// The name of its exchange and its stage, for people.
     pub fn name(self) -> &'static str {
         match self {
@@ -100,14 +100,14 @@ impl Purpose {
     }
 }
 
-impl Program {
-    /// The seed of the hashes in [`Route::ByValue`].
-    pub fn hot_seed(&self) -> u64 {
+impl PhysicalPlan {
+    /// The seed of the hashes in [`DistinctRoute::ByValue`].
+    pub fn sample_seed(&self) -> u64 {
         SAMPLE_SEED
     }
 
     /// The part of such a hash that is kept. A value that shares it with a hot one only goes the slow way.
-    pub fn hot_mark(hash: u64) -> u64 {
+    pub fn fingerprint(hash: u64) -> u64 {
         hash >> 16 << 16
     }
 
@@ -117,12 +117,12 @@ impl Program {
             argument_dictionaries: vec![Dictionary::default(); query.arguments().len()],
             query,
             routes: Vec::new(),
-            carrier: None,
+            measure_carrier: None,
             map_combines: true,
             input_dictionaries: ByteCount(0),
-            reads_far: false,
+            reads_object_store: false,
             exchanges: Vec::new(),
-            dividers: Vec::new(),
+            range_bounds: Vec::new(),
             compresses,
             presets: Vec::new(),
             map_sub_buckets: 1,
@@ -139,12 +139,12 @@ impl Program {
     }
 
     pub fn routes_by_value(&self) -> bool {
-        self.routes.iter().any(|route| matches!(route, Route::ByValue { .. }))
+        self.routes.iter().any(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
 
     /// Whether all of the first exchange's records are rows, but for those of hot and NULL values.
     pub fn sends_only_rows(&self) -> bool {
-        self.carrier.is_some() && self.routes.iter().all(|route| matches!(route, Route::ByValue { .. }))
+        self.measure_carrier.is_some() && self.routes.iter().all(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
 
     /// The seed that routes a stream in an exchange. A task that sorts its range again does so at a

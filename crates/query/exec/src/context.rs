@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_aggregate::Grouping;
-use tidewater_plan::Program;
+use tidewater_plan::PhysicalPlan;
 use tidewater_record::Codebook;
 use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
 use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, Ranges, Splits, Task, TaskError};
@@ -13,28 +13,28 @@ use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, Ranges, Splits
 use crate::services::{InputStats, WorkerServices};
 
 /// A job's plan, made ready once for all of its tasks on this worker.
-pub struct Job {
+pub struct JobContext {
     pub plan: Arc<JobPlan>,
-    pub program: Arc<Program>,
+    pub physical: Arc<PhysicalPlan>,
     pub grouping: Arc<Grouping>,
     /// Only the first exchange has the streams that have presets, so this serves for all.
     codebook: Codebook,
     pub splits: Splits,
     /// No sound block is longer, whichever worker made it.
-    pub longest_block: usize,
+    pub max_block_bytes: usize,
 }
 
-impl Job {
+impl JobContext {
     /// A worker that joined after the plan was made may have less memory than it counted on, and so may
     /// one that holds other jobs' long plans.
-    pub fn prepare(plan: Arc<JobPlan>, mut program: Program, task_memory: ByteCount) -> Self {
-        let longest_block = 4 * program.budget.max_record() + (256 << 10);
-        let room = tidewater_plan::task_budget(task_memory, &program.query, program.reads_far);
-        program.budget = program.budget.lowered_to(room.available);
-        let program = Arc::new(program);
-        let grouping = Arc::new(program.grouping());
-        let codebook = program.codebook(&grouping);
-        Self { grouping, codebook, splits: Splits::of(&plan.input), plan, program, longest_block }
+    pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
+        let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
+        let available_budget = tidewater_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
+        physical.budget = physical.budget.lowered_to(available_budget.available);
+        let physical = Arc::new(physical);
+        let grouping = Arc::new(physical.grouping());
+        let codebook = physical.codebook(&grouping);
+        Self { grouping, codebook, splits: Splits::of(&plan.input), plan, physical, max_block_bytes }
     }
 
     /// The buckets in which some ranges reach one level of an exchange. The reduce is its last level.
@@ -42,7 +42,7 @@ impl Job {
         let shape = &self.plan.exchanges[exchange];
         let of = match level < shape.merges.len() {
             true => shape.level_buckets(level),
-            false => shape.ranges * self.program.exchanges[exchange].buckets_per_range,
+            false => shape.ranges * self.physical.exchanges[exchange].buckets_per_range,
         };
         let bucket = |range: u32| (u64::from(range) * u64::from(of) / u64::from(shape.ranges)) as u32;
         Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
@@ -60,9 +60,9 @@ impl Job {
     /// Into how many sub-buckets each bucket of a level is sorted.
     pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
         match level {
-            0 if exchange == 0 => self.program.map_sub_buckets,
+            0 if exchange == 0 => self.physical.map_sub_buckets,
             _ if level == self.plan.exchanges[exchange].merges.len() => {
-                self.program.exchanges[exchange].sub_buckets
+                self.physical.exchanges[exchange].sub_buckets
             }
             _ => 1,
         }
@@ -81,12 +81,12 @@ impl Job {
     }
 }
 
-pub struct Attempt<'a> {
-    pub job: &'a Job,
+pub struct TaskContext<'a> {
+    pub job: &'a JobContext,
     pub task: &'a Task,
     pub services: &'a dyn WorkerServices,
     /// The folder for temporary files.
-    pub scratch: &'a Path,
+    pub temp_dir: &'a Path,
     temporary_memory: RunMemory,
     temporary_runs: Cell<u32>,
     spilled: Cell<ByteCount>,
@@ -95,14 +95,14 @@ pub struct Attempt<'a> {
 /// Where the spills of the run that an attempt seals go.
 pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
 
-impl<'a> Attempt<'a> {
-    pub fn new(job: &'a Job, task: &'a Task, services: &'a dyn WorkerServices, scratch: &'a Path) -> Self {
+impl<'a> TaskContext<'a> {
+    pub fn new(job: &'a JobContext, task: &'a Task, services: &'a dyn WorkerServices, temp_dir: &'a Path) -> Self {
         Self {
             job,
             task,
             services,
-            scratch,
-            temporary_memory: RunMemory::new(job.program.budget.temporary_runs()),
+            temp_dir,
+            temporary_memory: RunMemory::new(job.physical.budget.temporary_runs()),
             temporary_runs: Cell::new(0),
             spilled: Cell::default(),
         }
@@ -151,7 +151,7 @@ impl<'a> Attempt<'a> {
     /// Starts a run that the attempt will read back itself.
     pub fn start_temporary_run(&self, buckets: Buckets) -> RunWriter<RunBuilder> {
         let number = self.temporary_runs.replace(self.temporary_runs.get() + 1);
-        let path = self.scratch.join(format!("{}-{}-{number}.run", self.task.job, self.task.attempt));
+        let path = self.temp_dir.join(format!("{}-{}-{number}.run", self.task.job, self.task.attempt));
         RunWriter::local(path, self.seal(), buckets, self.temporary_memory.clone())
     }
 

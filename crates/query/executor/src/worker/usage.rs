@@ -9,7 +9,7 @@ use tidewater_sys::{DiskUse, SharedMemory, process};
 
 /// Either the totals of one process, or what several have added to theirs over some time.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Activity {
+pub struct ResourceUsage {
     pub cpu_time: Duration,
     /// The time for which tasks ran or waited for a core.
     pub runnable_time: Duration,
@@ -18,35 +18,35 @@ pub struct Activity {
 }
 
 #[derive(Default)]
-pub struct ActivityMonitor {
-    worker: Mutex<Activity>,
+pub struct UsageMonitor {
+    worker: Mutex<ResourceUsage>,
     /// By process id, with the totals at the last measurement.
-    executors: Mutex<BTreeMap<u32, (SharedMemory, Activity)>>,
+    executors: Mutex<BTreeMap<u32, (SharedMemory, ResourceUsage)>>,
 }
 
 /// An executor is measured until this is dropped. What it did since the last measurement is then left out.
 pub struct Registration {
-    monitor: Arc<ActivityMonitor>,
+    monitor: Arc<UsageMonitor>,
     pid: u32,
 }
 
-impl ActivityMonitor {
+impl UsageMonitor {
     pub fn register(self: &Arc<Self>, pid: u32, shared: SharedMemory) -> Registration {
-        self.executors.lock().insert(pid, (shared, Activity::default()));
+        self.executors.lock().insert(pid, (shared, ResourceUsage::default()));
         Registration { monitor: self.clone(), pid }
     }
 
     /// The activity since the last call.
-    pub fn take(&self) -> Activity {
-        let mut sum = Activity::default();
-        let worker = Activity {
+    pub fn take(&self) -> ResourceUsage {
+        let mut sum = ResourceUsage::default();
+        let worker = ResourceUsage {
             cpu_time: process::cpu_time(std::process::id()).unwrap_or_default(),
             runnable_time: Duration::ZERO,
             disk: DiskUse::of_this_process(),
         };
         sum.add_growth(&mut self.worker.lock(), worker);
         for (&pid, (shared, earlier)) in self.executors.lock().iter_mut() {
-            let executor = Activity {
+            let executor = ResourceUsage {
                 cpu_time: process::cpu_time(pid).unwrap_or_default(),
                 runnable_time: process::runnable_time(pid).unwrap_or_default(),
                 disk: DiskUse::published_in(shared),
@@ -57,7 +57,7 @@ impl ActivityMonitor {
     }
 }
 
-impl Activity {
+impl ResourceUsage {
     /// An executor may have written anything to its counters, so no sum may overflow.
     fn add_growth(&mut self, earlier: &mut Self, now: Self) {
         self.cpu_time += now.cpu_time.saturating_sub(earlier.cpu_time);

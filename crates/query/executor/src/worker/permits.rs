@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The right to some slots' memory, until it is dropped.
-pub type Grant = OwnedSemaphorePermit;
+pub type MemoryPermit = OwnedSemaphorePermit;
 
 pub struct SlotMemory {
     /// A permit for each slot. Waiters are served in order.
@@ -33,14 +33,14 @@ impl SlotMemory {
     }
 
     /// A slot's own share. It waits only for claims.
-    pub(super) async fn own_share(&self) -> Grant {
+    pub(super) async fn own_share(&self) -> MemoryPermit {
         self.shares.clone().acquire_owned().await.expect("never closed")
     }
 
     /// Waits until this many slots have given up their memory.
-    pub async fn claim(&self, slots: u32) -> Grant {
-        if let Ok(grant) = self.shares.clone().try_acquire_many_owned(slots) {
-            return grant;
+    pub async fn claim(&self, slots: u32) -> MemoryPermit {
+        if let Ok(permit) = self.shares.clone().try_acquire_many_owned(slots) {
+            return permit;
         }
         self.waiting_claims.fetch_add(1, Relaxed);
         let _waiting = WaitingClaim(&self.waiting_claims);

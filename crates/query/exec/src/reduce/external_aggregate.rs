@@ -8,58 +8,58 @@ use tidewater_record::Decoder;
 use tidewater_run::{Buckets, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
-use super::Reduce;
-use crate::outlet::Spool;
+use super::ReduceContext;
+use crate::writer::PartitionWriter;
 
 /// Each pass divides the keys, or at first the streams, by at least eight.
-const MOST_PASSES: u32 = 16;
+const MAX_PASSES: u32 = 16;
 /// Depth 0 is the exchange's own hash.
 const FIRST_DEPTH: u32 = 1;
 const BLOCK_BYTES: usize = 16 << 10;
 /// What a stream's table takes, however few groups it has.
-const LEAST_TABLE_BYTES: usize = 16 << 10;
+const MIN_TABLE_BYTES: usize = 16 << 10;
 
-pub struct Completer<'a> {
+pub struct ExternalHashAggregate<'a> {
     table: Combiner,
-    overflow: Overflow<'a>,
+    overflow: OverflowSpill<'a>,
 }
 
-struct Overflow<'a> {
-    reduce: Reduce<'a>,
+struct OverflowSpill<'a> {
+    reduce: ReduceContext<'a>,
     pass: u32,
-    spool: Option<Spool<'a, RunBuilder>>,
+    partition_writer: Option<PartitionWriter<'a, RunBuilder>>,
     /// The streams that have overflowed in this pass. The others' keys are complete in the table.
     streams: Vec<bool>,
     /// What the records that overflowed would take in the table.
     table_bytes: u64,
 }
 
-impl Overflow<'_> {
+impl OverflowSpill<'_> {
     fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
         if !std::mem::replace(&mut self.streams[stream.index()], true) {
-            self.table_bytes += LEAST_TABLE_BYTES as u64;
+            self.table_bytes += MIN_TABLE_BYTES as u64;
         }
         self.table_bytes += (batch.group_bytes() * batch.rows) as u64;
-        let Reduce { attempt, exchange, shares, .. } = self.reduce;
-        let buckets = Buckets::all((shares.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
-        let start = || Spool::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, shares.overflow);
-        let spool = self.spool.get_or_insert_with(start);
+        let ReduceContext { attempt, exchange, budget, .. } = self.reduce;
+        let buckets = Buckets::all((budget.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
+        let start = || PartitionWriter::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, budget.overflow);
+        let partition_writer = self.partition_writer.get_or_insert_with(start);
         // Every part of the keys has some of every stream. So where the streams alone would crowd the
         // table, as those of a large CUBE do, the first pass parts them and not the keys.
-        match self.pass == 0 && self.streams.len() * LEAST_TABLE_BYTES > shares.table.max(1 << 20) / 2 {
-            true => spool.push_by(&[], stream, batch),
-            false => spool.push(stream, batch),
+        match self.pass == 0 && self.streams.len() * MIN_TABLE_BYTES > budget.table.max(1 << 20) / 2 {
+            true => partition_writer.push_by(&[], stream, batch),
+            false => partition_writer.push(stream, batch),
         }
     }
 }
 
-impl<'a> Completer<'a> {
-    pub fn new(reduce: Reduce<'a>) -> Self {
+impl<'a> ExternalHashAggregate<'a> {
+    pub fn new(reduce: ReduceContext<'a>) -> Self {
         let job = reduce.attempt.job;
         let streams = vec![false; job.grouping.streams()];
         Self {
-            table: Combiner::new(&job.grouping, reduce.shares.table, job.program.hot_share),
-            overflow: Overflow { reduce, pass: 0, spool: None, streams, table_bytes: 0 },
+            table: Combiner::new(&job.grouping, reduce.budget.table, job.physical.hot_share),
+            overflow: OverflowSpill { reduce, pass: 0, partition_writer: None, streams, table_bytes: 0 },
         }
     }
 
@@ -74,23 +74,23 @@ impl<'a> Completer<'a> {
             true => overflow.push(stream, &batch),
             false => complete(stream, batch),
         })?;
-        let Some(spool) = overflow.spool.take() else { return Ok(()) };
+        let Some(partition_writer) = overflow.partition_writer.take() else { return Ok(()) };
         overflow.streams.fill(false);
-        let (run, table_bytes) = (spool.finish()?, std::mem::take(&mut overflow.table_bytes));
-        let Reduce { attempt, shares, .. } = overflow.reduce;
+        let (run, table_bytes) = (partition_writer.finish()?, std::mem::take(&mut overflow.table_bytes));
+        let ReduceContext { attempt, budget, .. } = overflow.reduce;
 
         overflow.pass += 1;
-        if overflow.pass == MOST_PASSES {
+        if overflow.pass == MAX_PASSES {
             let message = "one group is too large for the memory cap: give the workers more memory";
             return Err(Failure::data(message).into());
         }
         // Keys that are still too many after some passes are giants, and two must fit to be combined.
-        let least = if overflow.pass >= 3 { 4 * attempt.job.program.budget.max_record() } else { 0 };
+        let min_bytes = if overflow.pass >= 3 { 4 * attempt.job.physical.budget.max_record() } else { 0 };
         // The tables were shaped for other records, and would keep these from the memory that they need.
-        *table = Combiner::new(&attempt.job.grouping, shares.table.max(least), attempt.job.program.hot_share);
+        *table = Combiner::new(&attempt.job.grouping, budget.table.max(min_bytes), attempt.job.physical.hot_share);
         // What fits is only an estimate. Each pass trusts it less, or one that errs would err for ever.
         let share = 0.6 / f64::from(1 << (overflow.pass - 1));
-        let fitting = run.bytes() as f64 * share * shares.table as f64 / table_bytes as f64;
+        let fitting = run.bytes() as f64 * share * budget.table as f64 / table_bytes as f64;
         for span in run.spans(fitting as u64)? {
             attempt.report_progress();
             let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);

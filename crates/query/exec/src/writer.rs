@@ -8,15 +8,15 @@ use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Decoder, Partitioner};
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
 use tidewater_types::{Partitioning, Ranges, TaskError};
 
-use crate::attempt::{Attempt, OutputSink};
-use crate::input::ExchangeReader;
+use crate::context::{TaskContext, OutputSink};
+use crate::reader::ShuffleReader;
 
 /// Selects the hash that spreads the values of a split range. No reduce task sorts this many times.
 const SPREAD_DEPTH: u32 = 255;
 
 /// Hashes records, sorts them into buckets, and spills when its buffer is full.
-pub struct Spool<'a, S> {
-    attempt: &'a Attempt<'a>,
+pub struct PartitionWriter<'a, S> {
+    attempt: &'a TaskContext<'a>,
     pub partitioner: Partitioner,
     writer: RunWriter<S>,
     exchange: usize,
@@ -26,11 +26,11 @@ pub struct Spool<'a, S> {
     hashes: Vec<u64>,
 }
 
-impl<'a> Spool<'a, OutputSink<'a>> {
+impl<'a> PartitionWriter<'a, OutputSink<'a>> {
     /// For the run that the attempt seals, which the tasks at `level` of `exchange` read. The records all
     /// fall in `ranges`, if that is given.
     pub fn output(
-        attempt: &'a Attempt,
+        attempt: &'a TaskContext,
         exchange: usize,
         level: usize,
         ranges: Option<Ranges>,
@@ -48,7 +48,7 @@ impl<'a> Spool<'a, OutputSink<'a>> {
 
     /// For the run of a fragment that repartitions a range of `exchange`.
     pub fn repartitioned(
-        attempt: &'a Attempt,
+        attempt: &'a TaskContext,
         exchange: usize,
         partitioning: Partitioning,
         memory: usize,
@@ -66,10 +66,10 @@ impl<'a> Spool<'a, OutputSink<'a>> {
     }
 }
 
-impl<'a> Spool<'a, RunBuilder> {
-    /// For records that the attempt partitions again. See [`tidewater_plan::Program::seed`] for `exchange` and `depth`.
+impl<'a> PartitionWriter<'a, RunBuilder> {
+    /// For records that the attempt partitions again. See [`tidewater_plan::PhysicalPlan::seed`] for `exchange` and `depth`.
     pub fn temporary(
-        attempt: &'a Attempt,
+        attempt: &'a TaskContext,
         exchange: usize,
         depth: u32,
         buckets: Buckets,
@@ -120,7 +120,7 @@ impl<'a> Spool<'a, RunBuilder> {
     }
 }
 
-impl<S: SpillSink> Spool<'_, S> {
+impl<S: SpillSink> PartitionWriter<'_, S> {
     pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
         let Some(preset) = self.partitioner.codebook().preset(stream) else {
             return self.push_by(self.attempt.job.grouping.routing_lanes(stream, batch), stream, batch);
@@ -134,7 +134,7 @@ impl<S: SpillSink> Spool<'_, S> {
     /// For a stream without a preset.
     pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
         self.attempt.report_progress();
-        let seed = self.attempt.job.program.seed(self.exchange, self.depth, stream);
+        let seed = self.attempt.job.physical.seed(self.exchange, self.depth, stream);
         hash_lanes(routing, batch.rows, seed, &mut self.hashes);
         if self.depth == 0 && !routing.is_empty() {
             self.attempt.job.grouping.confine(stream, &mut self.hashes);
@@ -174,41 +174,41 @@ impl<S: SpillSink> Spool<'_, S> {
 }
 
 /// A task's output: combines what can be combined, and spools it for the next level.
-pub struct Outlet<'a> {
+pub struct ShuffleWriter<'a> {
     pub combiner: Combiner,
-    pub spool: Spool<'a, OutputSink<'a>>,
+    pub partition_writer: PartitionWriter<'a, OutputSink<'a>>,
 }
 
-impl<'a> Outlet<'a> {
+impl<'a> ShuffleWriter<'a> {
     /// For the tasks at `level` of `exchange`. The records all fall in `ranges`, if that is given.
     pub fn new(
-        attempt: &'a Attempt,
+        attempt: &'a TaskContext,
         exchange: usize,
         level: usize,
         ranges: Option<Ranges>,
-        shares: Shares,
+        budget: Shares,
     ) -> Result<Self, TaskError> {
         let job = attempt.job;
         Ok(Self {
-            combiner: Combiner::new(&job.grouping, shares.combiner, job.program.hot_share),
-            spool: Spool::output(attempt, exchange, level, ranges, shares.buffer)?,
+            combiner: Combiner::new(&job.grouping, budget.combiner, job.physical.hot_share),
+            partition_writer: PartitionWriter::output(attempt, exchange, level, ranges, budget.buffer)?,
         })
     }
 
     pub fn add(&mut self, stream: Stream, batch: &Batch) -> Result<(), TaskError> {
-        let id = self.spool.attempt.job.grouping.id(stream);
+        let id = self.partition_writer.attempt.job.grouping.id(stream);
         match stream {
             _ if batch.rows == 0 => Ok(()),
-            Stream::Rows { .. } => self.spool.push(id, batch),
-            _ => self.combiner.add(id, batch, &mut |id, batch| self.spool.push(id, &batch)),
+            Stream::Rows { .. } => self.partition_writer.push(id, batch),
+            _ => self.combiner.add(id, batch, &mut |id, batch| self.partition_writer.push(id, &batch)),
         }
     }
 
     /// Adds all the records of the reader's next span. Rows that cannot be combined are not decoded.
-    pub fn add_span(&mut self, reader: &mut ExchangeReader, span: &Range<u32>) -> Result<(), TaskError> {
-        let grouping = &self.spool.attempt.job.grouping;
+    pub fn add_span(&mut self, reader: &mut ShuffleReader, span: &Range<u32>) -> Result<(), TaskError> {
+        let grouping = &self.partition_writer.attempt.job.grouping;
         let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
-        reader.read_blocks(span, |block| match self.spool.forward(block)? {
+        reader.read_blocks(span, |block| match self.partition_writer.forward(block)? {
             true => Ok(()),
             false => decoder.feed(block, &mut |id, batch| self.add(grouping.stream(id), &batch)),
         })?;
@@ -217,7 +217,7 @@ impl<'a> Outlet<'a> {
 
     /// Adds the measures that some rows carry, if they carry any, to every grouping set.
     pub fn add_measures(&mut self, column: usize, rows: &Batch) -> Result<(), TaskError> {
-        let grouping = &self.spool.attempt.job.grouping;
+        let grouping = &self.partition_writer.attempt.job.grouping;
         (0..grouping.sets()).try_for_each(|set| {
             grouping
                 .measures_of(column, set, rows)
@@ -226,7 +226,7 @@ impl<'a> Outlet<'a> {
     }
 
     pub fn finish(mut self) -> Result<(), TaskError> {
-        self.combiner.flush(&mut |id, batch| self.spool.push(id, &batch))?;
-        self.spool.finish()
+        self.combiner.flush(&mut |id, batch| self.partition_writer.push(id, &batch))?;
+        self.partition_writer.finish()
     }
 }
