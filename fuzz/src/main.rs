@@ -13,11 +13,11 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     TARGETS.iter().find(|target| target.name == name).unwrap_or_else(|| panic!("the targets are {names:?}"))
 });
 
-fn sow() {
+fn write_seeds() {
     let Ok(corpus) = env::var("CORPUS") else { return };
     for (number, seed) in (TARGET.seeds)().iter().enumerate() {
         fs::write(format!("{corpus}/seed-{number}"), seed).expect("a folder for the corpus");
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: sow(), |input: &[u8]| (TARGET.run)(input));
+libfuzzer_sys::fuzz_target!(init: write_seeds(), |input: &[u8]| (TARGET.run)(input));

@@ -10,11 +10,11 @@ use tidewater_types::*;
 use crate::encode;
 use crate::table::manifest;
 
-const CAP: ByteCount = ByteCount::mib(64);
+const MEMORY_CAP: ByteCount = ByteCount::mib(64);
 const TICK: Duration = Duration::from_millis(100);
 /// A job of very many tasks is left unfinished.
-const MOST_ACTIONS_PER_TICK: usize = 500;
-const MOST_REQUESTS: usize = 32;
+const MAX_ACTIONS_PER_TICK: usize = 500;
+const MAX_REQUESTS: usize = 32;
 
 /// Three workers on virtual time, whose tasks all succeed at once.
 struct Cluster {
@@ -28,7 +28,7 @@ impl Cluster {
     fn start() -> Self {
         let worker = |at: u64| {
             let (address, label) = (at.to_string(), at.to_string());
-            let me = Member { id: WorkerId(0), address, label, memory: CAP, cores: 1 };
+            let me = Member { id: WorkerId(0), address, label, memory: MEMORY_CAP, cores: 1 };
             let config = Config::new(me, (0..3).map(|peer| peer.to_string()).collect(), at);
             let mut control = Control::new(config, None, Duration::ZERO);
             let vitals = Vitals { device: at, free_disk: ByteCount(1 << 40), ..Vitals::default() };
@@ -44,7 +44,7 @@ impl Cluster {
     fn tick(&mut self) {
         self.now += TICK;
         self.workers.iter_mut().for_each(|worker| worker.handle(self.now, Event::Timeout));
-        for _ in 0..MOST_ACTIONS_PER_TICK {
+        for _ in 0..MAX_ACTIONS_PER_TICK {
             let next = self.workers.iter_mut().enumerate().find_map(|(at, it)| Some((at, it.poll_action()?)));
             let Some((at, action)) = next else { return };
             if let Some((to, event)) = self.perform(at, action) {
@@ -72,9 +72,9 @@ impl Cluster {
         }
     }
 
-    fn hear(&mut self, conversation: &[u8]) {
-        let requests: Vec<Request> = decode_untrusted(conversation, CAP).unwrap_or_default();
-        for (ticket, request) in (0..).map(Ticket).zip(requests).take(MOST_REQUESTS) {
+    fn handle_requests(&mut self, conversation: &[u8]) {
+        let requests: Vec<Request> = decode_untrusted(conversation, MEMORY_CAP).unwrap_or_default();
+        for (ticket, request) in (0..).map(Ticket).zip(requests).take(MAX_REQUESTS) {
             for worker in &mut self.workers {
                 worker.handle(self.now, Event::Request { ticket, request: request.clone() });
             }
@@ -85,8 +85,8 @@ impl Cluster {
 }
 
 pub fn serve(conversation: &[u8]) {
-    if decode_untrusted::<Vec<Request>>(conversation, CAP).is_ok() {
-        Cluster::start().hear(conversation);
+    if decode_untrusted::<Vec<Request>>(conversation, MEMORY_CAP).is_ok() {
+        Cluster::start().handle_requests(conversation);
     }
 }
 
@@ -111,7 +111,7 @@ pub fn conversations() -> Vec<Vec<u8>> {
         put.into_iter().chain(leaving).collect(),
     ];
     let encoded: Vec<_> = conversations.iter().map(encode).collect();
-    assert!(encoded.iter().all(|it| decode_untrusted::<Vec<Request>>(it, CAP).is_ok()));
+    assert!(encoded.iter().all(|it| decode_untrusted::<Vec<Request>>(it, MEMORY_CAP).is_ok()));
     encoded
 }
 
@@ -156,13 +156,13 @@ pub fn decode(frame: &[u8]) {
         let again = message.encode().concat();
         assert_eq!(Message::decode(again.clone().into()).map(|it| it.encode().concat()), Some(again));
     }
-    let _ = (decode_untrusted::<Request>(frame, CAP), postcard::from_bytes::<Reply>(frame));
+    let _ = (decode_untrusted::<Request>(frame, MEMORY_CAP), postcard::from_bytes::<Reply>(frame));
 }
 
 /// One frame of each size.
 pub fn messages() -> Vec<Vec<u8>> {
     let mut cluster = Cluster::start();
-    conversations().iter().for_each(|conversation| cluster.hear(conversation));
+    conversations().iter().for_each(|conversation| cluster.handle_requests(conversation));
     cluster.frames.sort_by_key(Vec::len);
     cluster.frames.dedup_by_key(|frame| frame.len());
     cluster.frames

@@ -26,21 +26,21 @@ pub const TARGETS: [Target; 8] = [
     Target { name: "port", run: wire::call, seeds: wire::calls },
     Target { name: "messages", run: control::decode, seeds: control::messages },
     Target { name: "requests", run: control::serve, seeds: control::conversations },
-    Target { name: "blocks", run: run::unpack, seeds: run::blocks },
-    Target { name: "index", run: run::look_up, seeds: run::indexes },
+    Target { name: "blocks", run: run::decode_blocks, seeds: run::blocks },
+    Target { name: "index", run: run::read_index, seeds: run::indexes },
     Target { name: "manifest", run: table::open, seeds: table::manifests },
     Target { name: "input", run: table::scan, seeds: table::files },
     Target { name: "parquet", run: parquet::check_values, seeds: parquet_seeds::files },
 ];
 
 /// Makes one to three small changes, of the kinds that upset lengths, tags and counts.
-pub fn mutate(sound: &[u8], random: &mut impl Rng) -> Vec<u8> {
+pub fn mutate(valid: &[u8], random: &mut impl Rng) -> Vec<u8> {
     const NUMBERS: [u64; 8] = [0, 1, 200, 70_000, 1 << 31, u32::MAX as u64, 1 << 63, u64::MAX];
-    let mut bytes = sound.to_vec();
+    let mut bytes = valid.to_vec();
     for _ in 0..random.random_range(1..=3) {
         let at = random.random_range(0..bytes.len().max(1));
         let Some(&byte) = bytes.get(at) else { break };
-        let instead = match random.random_range(0..8) {
+        let replacement = match random.random_range(0..8) {
             0 => vec![random.random()],
             1 => vec![byte ^ 1 << random.random_range(0..8)],
             2 => vec![byte.wrapping_add(1)],
@@ -49,7 +49,7 @@ pub fn mutate(sound: &[u8], random: &mut impl Rng) -> Vec<u8> {
             5 => vec![byte; random.random_range(0..3)],
             _ => encode(NUMBERS.choose(random).expect("there are some")),
         };
-        bytes.splice(at..=at, instead);
+        bytes.splice(at..=at, replacement);
     }
     bytes
 }

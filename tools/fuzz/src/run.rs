@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use tidewater_record::{
-    BATCH_BYTES, BATCH_ROWS, Batch, Block, Codebook, CommonWords, Decoder, Lane, Partitioner, Preset,
-    PresetFields, StreamId, hash_lanes,
+    BATCH_BYTES, BATCH_ROWS, ColumnarBatch, RowBlock, Codebook, WordDictionary, RowDecoder, ColumnVector, HashPartitioner, Preset,
+    PresetFields, RecordKindId, hash_vectors,
 };
 use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
 use tidewater_types::{AttemptId, JobId, TaskError};
@@ -19,71 +19,71 @@ pub const ATTEMPT: AttemptId = AttemptId { term: 0, serial: 0 };
 pub const BUCKETS: u32 = 4;
 const CHECKSUM_BYTES: usize = 8;
 const SEED: u64 = 1;
-/// These streams have presets. The rows of the first hold their hashes, and those of the second do not.
-const PRESET_STREAMS: [StreamId; 2] = [StreamId(2), StreamId(3)];
+/// These kinds have presets. The rows of the first hold their hashes, and those of the second do not.
+const PRESET_KINDS: [RecordKindId; 2] = [RecordKindId(2), RecordKindId(3)];
 
-/// The second lane has a dictionary.
+/// The second vector has a dictionary.
 static CODEBOOK: LazyLock<Codebook> = LazyLock::new(|| {
-    let dictionary = |lane| CommonWords::new(&[0, -1]).filter(|_| lane == 1);
-    let preset = |stream| {
-        let sample = [0, 1 << 20, 1 << 21].map(|first| preset_batch(stream, first, 100));
+    let dictionary = |vector| WordDictionary::new(&[0, -1]).filter(|_| vector == 1);
+    let preset = |kind| {
+        let sample = [0, 1 << 20, 1 << 21].map(|first| preset_batch(kind, first, 100));
         let fields = PresetFields::learn(&sample, 0..1, true, dictionary).expect("no strings");
-        (stream, Preset::new(&fields, 0..1, SEED, dictionary).expect("valid fields").into())
+        (kind, Preset::new(&fields, 0..1, SEED, dictionary).expect("valid fields").into())
     };
-    Codebook { presets: PRESET_STREAMS.map(preset).into(), uses_classes: true }
+    Codebook { presets: PRESET_KINDS.map(preset).into(), uses_classes: true }
 });
 
 /// Records with a field of each kind.
-fn preset_batch(stream: StreamId, first: i64, rows: usize) -> Batch {
-    let lane = |word: &dyn Fn(i64) -> i64| (first..first + rows as i64).map(word).collect::<Lane>();
-    let id_bits = if stream == PRESET_STREAMS[0] { 40 } else { 20 };
-    let plain = lane(&|row| row % 3);
-    let lanes = vec![
-        lane(&|row| xxh3_64(&row.to_le_bytes()) as i64 >> (64 - id_bits)),
-        lane(&|row| if row % 5 == 0 { (row % 99 - 60) << 29 | 1 } else { 0 }),
+fn preset_batch(kind: RecordKindId, first: i64, rows: usize) -> ColumnarBatch {
+    let vector = |word: &dyn Fn(i64) -> i64| (first..first + rows as i64).map(word).collect::<ColumnVector>();
+    let id_bits = if kind == PRESET_KINDS[0] { 40 } else { 20 };
+    let plain = vector(&|row| row % 3);
+    let vectors = vec![
+        vector(&|row| xxh3_64(&row.to_le_bytes()) as i64 >> (64 - id_bits)),
+        vector(&|row| if row % 5 == 0 { (row % 99 - 60) << 29 | 1 } else { 0 }),
         plain.clone(),
-        lane(&|row| row * 1000),
+        vector(&|row| row * 1000),
         plain,
-        Lane::Constant(5),
-        lane(&|row| 1 << (row % 20)),
-        lane(&|row| -row),
+        ColumnVector::Constant(5),
+        vector(&|row| 1 << (row % 20)),
+        vector(&|row| -row),
     ];
-    Batch { rows, lanes }
+    ColumnarBatch { rows, vectors }
 }
 
 /// A run of a few batches, each of which needs another layout.
 pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     let buckets = Buckets::all(BUCKETS);
-    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
+    let mut buffer = HashPartitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
     let mut writer = RunWriter::local(path.into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(memory));
-    let strings = Lane::strings((0..rows as usize).map(|row| &b"Larkspur"[..row % 9]));
-    for (stream, step, last) in
-        [(0, 1, Lane::ZERO), (0, 1000, strings), (1, i64::MAX / 999, Lane::Constant(5))]
+    let strings = ColumnVector::strings((0..rows as usize).map(|row| &b"Larkspur"[..row % 9]));
+    for (kind, step, last) in
+        [(0, 1, ColumnVector::ZERO), (0, 1000, strings), (1, i64::MAX / 999, ColumnVector::Constant(5))]
     {
-        let words: Lane = (0..rows).map(|row| row * step).collect();
-        let lanes = vec![words.clone(), (0..rows).map(|row| -row * row).collect(), words, last];
-        let (batch, mut hashes) = (Batch { rows: rows as usize, lanes }, Vec::new());
-        hash_lanes(&batch.lanes, batch.rows, 1, &mut hashes);
-        writer.add(&mut buffer, StreamId(stream), &batch, &hashes).expect("room on the disk");
+        let words: ColumnVector = (0..rows).map(|row| row * step).collect();
+        let vectors = vec![words.clone(), (0..rows).map(|row| -row * row).collect(), words, last];
+        let (batch, mut hashes) = (ColumnarBatch { rows: rows as usize, vectors }, Vec::new());
+        hash_vectors(&batch.vectors, batch.rows, 1, &mut hashes);
+        writer.add(&mut buffer, RecordKindId(kind), &batch, &hashes).expect("room on the disk");
     }
     writer.spill(&mut buffer).expect("room on the disk");
     writer.finish()
 }
 
 /// A run of blocks in a preset's layout.
-fn write_preset(stream: StreamId) -> Run {
+fn write_preset(kind: RecordKindId) -> Run {
     let buckets = Buckets::all(BUCKETS);
-    let mut buffer = Partitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
+    let mut buffer = HashPartitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
     let mut writer = RunWriter::local("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
-    let batch = preset_batch(stream, 1 << 20, 60);
+    let batch = preset_batch(kind, 1 << 20, 60);
     let mut hashes = Vec::new();
-    CODEBOOK.preset(stream).expect("a preset").hash(&batch, &mut hashes);
-    writer.add(&mut buffer, stream, &batch, &hashes).expect("in memory");
+    CODEBOOK.preset(kind).expect("a preset").hash(&batch, &mut hashes);
+    writer.add(&mut buffer, kind, &batch, &hashes).expect("in memory");
     writer.spill(&mut buffer).expect("in memory");
     writer.finish()
 }
 
-fn put_checksum_right(bytes: &mut [u8]) {
+fn fix_checksum(bytes: &mut [u8]) {
     if let Some((body, checksum)) = bytes.split_last_chunk_mut() {
         *checksum = xxh3_64(body).to_le_bytes();
     }
@@ -96,15 +96,15 @@ fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
     while let Some(length @ 1..) = rest.first_chunk().map(|length| u32::from_le_bytes(*length) as usize)
         && let Some(block) = rest.split_off_mut(..length)
     {
-        put_checksum_right(block);
+        fix_checksum(block);
     }
     let mut reader = BlockReader::new(1 << 20, CODEBOOK.clone());
-    let mut merged = Partitioner::new(Buckets::all(3 * BUCKETS), 16 << 10, CODEBOOK.clone());
-    let mut decoder = Decoder::new([3, BATCH_ROWS][input.len() % 2], BATCH_BYTES);
+    let mut merged = HashPartitioner::new(Buckets::all(3 * BUCKETS), 16 << 10, CODEBOOK.clone());
+    let mut decoder = RowDecoder::new([3, BATCH_ROWS][input.len() % 2], BATCH_BYTES);
     let mut rows = 0;
-    let mut count = |_, batch: Batch| {
-        // This visits every value, so a lane of the wrong length shows.
-        hash_lanes(&batch.lanes, batch.rows, 1, &mut Vec::new());
+    let mut count = |_, batch: ColumnarBatch| {
+        // This visits every value, so a vector of the wrong length shows.
+        hash_vectors(&batch.vectors, batch.rows, 1, &mut Vec::new());
         rows += batch.rows;
         Ok(())
     };
@@ -116,12 +116,12 @@ fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
     }
     reader.end()?;
     decoder.flush(&mut count)?;
-    let mut decode = |block: Block| decoder.feed(block, &mut |_, _| Ok(()));
+    let mut decode = |block: RowBlock| decoder.feed(block, &mut |_, _| Ok(()));
     (0..3 * BUCKETS).flat_map(|bucket| merged.buffer.blocks(bucket)).try_for_each(&mut decode)?;
     Ok(rows)
 }
 
-pub fn unpack(input: &[u8]) {
+pub fn decode_blocks(input: &[u8]) {
     let _ = count_rows(input);
 }
 
@@ -137,16 +137,16 @@ pub fn blocks() -> Vec<Vec<u8>> {
         blocks
     };
     let fitted = [1, 6, 40, 70].map(|rows| write(Path::new(""), 1 << 20, rows));
-    fitted.into_iter().chain(PRESET_STREAMS.map(write_preset)).map(blocks_of).collect()
+    fitted.into_iter().chain(PRESET_KINDS.map(write_preset)).map(blocks_of).collect()
 }
 
 /// Reads a run whose stored index starts with these bytes.
-pub fn look_up(input: &[u8]) {
+pub fn read_index(input: &[u8]) {
     let file = tempfile::NamedTempFile::new().expect("a temporary file");
     let run = write(file.path(), 0, 6);
     let mut index = input.to_vec();
     index.resize(4 * BUCKETS as usize + CHECKSUM_BYTES, 0);
-    put_checksum_right(&mut index);
+    fix_checksum(&mut index);
     file.as_file().write_all_at(&index, run.bytes()).expect("room on the disk");
     if let Ok(spans) = run.spans(100) {
         spans.iter().for_each(|span| drop(run.read(span, &CODEBOOK, |_| Ok(()))));
@@ -159,9 +159,9 @@ pub fn indexes() -> Vec<Vec<u8>> {
     let file = tempfile::NamedTempFile::new().expect("a temporary file");
     let run = write(file.path(), 0, 6);
     let stored = fs::read(file.path()).expect("the run's file");
-    let sound = &stored[run.bytes() as usize..][..4 * BUCKETS as usize + CHECKSUM_BYTES];
-    let mut index = sound.to_vec();
-    put_checksum_right(&mut index);
-    assert_eq!(index, sound, "this must follow the format");
+    let valid = &stored[run.bytes() as usize..][..4 * BUCKETS as usize + CHECKSUM_BYTES];
+    let mut index = valid.to_vec();
+    fix_checksum(&mut index);
+    assert_eq!(index, valid, "this must follow the format");
     vec![index]
 }

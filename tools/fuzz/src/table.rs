@@ -15,7 +15,7 @@ use tidewater_types::{ByteCount, FileId, Manifest, Splits, StoredFile, WorkerId}
 use crate::encode;
 
 /// A few bytes can stand for billions of rows.
-const MOST_BATCHES: usize = 8;
+const MAX_BATCHES: usize = 8;
 
 fn rows(types: &[DataType]) -> RecordBatch {
     let numbers = Int64Array::from_iter((0..40).map(|row| (row % 7 != 0).then_some(row % 11 * 9)));
@@ -54,8 +54,8 @@ pub fn scan(input: &[u8]) {
     let Ok(input) = cut(&source, ByteCount::mib(1), &Paths) else { return };
     let split = Splits::of(&input).get(&input, 0);
     let batches = tidewater_datasource::scan(&input, split, source.schema.clone(), 0, Arc::new(Paths));
-    for batch in batches.map_while(Result::ok).take(MOST_BATCHES) {
-        batch.columns().iter().for_each(|column| column.to_data().validate_full().expect("a sound array"));
+    for batch in batches.map_while(Result::ok).take(MAX_BATCHES) {
+        batch.columns().iter().for_each(|column| column.to_data().validate_full().expect("a valid array"));
         let _ = conform(&batch, &source.schema);
     }
 }

@@ -81,7 +81,7 @@ fn exchange(address: SocketAddr, bytes: &[u8]) -> Vec<u8> {
     answer
 }
 
-fn converse(input: &[u8]) -> Vec<u8> {
+fn send_input(input: &[u8]) -> Vec<u8> {
     static HELLO: LazyLock<Vec<u8>> = LazyLock::new(|| exchange(WORKER.open, b"TIDEWR\xff\xff"));
     let answer = match input {
         [service @ ..=STORE, rest @ ..] => {
@@ -95,7 +95,7 @@ fn converse(input: &[u8]) -> Vec<u8> {
 }
 
 pub fn call(input: &[u8]) {
-    converse(input);
+    send_input(input);
 }
 
 pub fn calls() -> Vec<Vec<u8>> {
@@ -108,14 +108,14 @@ pub fn calls() -> Vec<Vec<u8>> {
     let shuffle = [vec![SHUFFLE], frame(describe), frame(transfer)].concat();
     let store =
         [vec![STORE], frame(put), frame(encode(&(9u64, true))), body, frame(digest), frame(read)].concat();
-    assert!(converse(&shuffle).len() > 900, "this must follow the protocol");
-    assert!(converse(&store).windows(5).any(|bytes| bytes == b"34567"), "this must follow the protocol");
-    let hello = [&[NO_HELLO], &converse(&[0])[..HELLO_BYTES], &frame(vec![1; 300])].concat();
-    vec![shuffle, store, hello, [vec![HANDSHAKE], first_words()].concat()]
+    assert!(send_input(&shuffle).len() > 900, "this must follow the protocol");
+    assert!(send_input(&store).windows(5).any(|bytes| bytes == b"34567"), "this must follow the protocol");
+    let hello = [&[NO_HELLO], &send_input(&[0])[..HELLO_BYTES], &frame(vec![1; 300])].concat();
+    vec![shuffle, store, hello, [vec![HANDSHAKE], client_hello()].concat()]
 }
 
 /// What a caller with credentials says before it has heard anything.
-fn first_words() -> Vec<u8> {
+fn client_hello() -> Vec<u8> {
     let listener = TcpListener::bind("127.0.0.1:0").expect("a port");
     let (address, dialer) = (listener.local_addr().expect("a port").to_string(), secured(&WORKER.folder));
     WORKER.runtime.spawn(async move { dialer.connect_to(&address, Service::Client).await });

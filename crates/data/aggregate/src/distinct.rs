@@ -7,7 +7,7 @@
 use tidewater_types::TaskError;
 
 use crate::duplicates::DuplicateFinder;
-use crate::{Batch, Combiner, Emit, Grouping, Lane, Stream};
+use crate::{ColumnarBatch, Combiner, BatchSink, Grouping, ColumnVector, RecordKind};
 
 pub struct DistinctCounter<'a> {
     grouping: &'a Grouping,
@@ -19,41 +19,41 @@ impl<'a> DistinctCounter<'a> {
         Self { grouping, duplicates: DuplicateFinder::new() }
     }
 
-    /// Adds a batch of [`Stream::Rows`] to the partial aggregates in `groups`.
+    /// Adds a batch of [`RecordKind::Rows`] to the partial aggregates in `groups`.
     ///
     /// The batch must hold *every* row of each value that it holds, and no NULL value.
     pub fn count(
         &mut self,
         column: usize,
-        rows: &Batch,
+        rows: &ColumnarBatch,
         groups: &mut Combiner,
-        emit: Emit,
+        emit: BatchSink,
     ) -> Result<(), TaskError> {
-        self.duplicates.set_values(self.grouping.value_lanes(column, rows), rows.rows);
+        self.duplicates.set_values(self.grouping.value_vectors(column, rows), rows.rows);
         for set in 0..self.grouping.sets() {
             let mut partials = self.grouping.partials_to_count(column, set, rows);
-            let stream = self.grouping.id(Stream::Partials { set });
-            let key = self.grouping.routing_lanes(stream, &partials);
+            let kind = self.grouping.id(RecordKind::Partials { set });
+            let key = self.grouping.routing_vectors(kind, &partials);
             let duplicates = self.duplicates.find(key);
             let first_state = key.len();
-            for lane in &mut partials.lanes[first_state..][self.grouping.distinct_lanes(column)] {
-                *lane = only_in_first_rows(lane, &duplicates.first_of);
+            for vector in &mut partials.vectors[first_state..][self.grouping.distinct_vectors(column)] {
+                *vector = only_in_first_rows(vector, &duplicates.first_of);
             }
-            groups.add_with_duplicates(stream, &partials, duplicates, emit)?;
+            groups.add_with_duplicates(kind, &partials, duplicates, emit)?;
         }
         Ok(())
     }
 }
 
-/// A lane of a sum, with zero in every row that repeats an earlier one.
-fn only_in_first_rows(lane: &Lane, first_of: &[u16]) -> Lane {
+/// A vector of a sum, with zero in every row that repeats an earlier one.
+fn only_in_first_rows(vector: &ColumnVector, first_of: &[u16]) -> ColumnVector {
     let masks = first_of.iter().enumerate().map(|(row, &first)| -i64::from(first == row as u16));
-    match lane {
-        Lane::Constant(0) => Lane::ZERO,
-        Lane::Constant(word) => masks.map(|mask| word & mask).collect(),
-        Lane::Words(words) => masks.zip(words).map(|(mask, word)| word & mask).collect(),
-        Lane::Bytes(_) => {
-            Lane::strings(masks.enumerate().map(|(row, mask)| if mask == 0 { &[] } else { lane.string(row) }))
+    match vector {
+        ColumnVector::Constant(0) => ColumnVector::ZERO,
+        ColumnVector::Constant(word) => masks.map(|mask| word & mask).collect(),
+        ColumnVector::Words(words) => masks.zip(words).map(|(mask, word)| word & mask).collect(),
+        ColumnVector::Bytes(_) => {
+            ColumnVector::strings(masks.enumerate().map(|(row, mask)| if mask == 0 { &[] } else { vector.string(row) }))
         }
     }
 }

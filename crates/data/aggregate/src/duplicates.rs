@@ -8,7 +8,7 @@
 use arrow::array::BinaryArray;
 use wide::i16x16;
 
-use crate::{Lane, hash_lanes, random_seed};
+use crate::{ColumnVector, hash_vectors, random_seed};
 
 /// Row numbers and slot numbers take 16 bits, so that the slots stay in the first-level cache.
 const MAX_SLOTS: usize = 1 << 16;
@@ -49,13 +49,13 @@ impl DuplicateFinder {
     }
 
     /// Starts on a batch. Its values are the same for every key, so wide ones are compared only here.
-    pub fn set_values(&mut self, values: &[Lane], rows: usize) {
+    pub fn set_values(&mut self, values: &[ColumnVector], rows: usize) {
         assert!(rows <= MAX_ROWS, "a batch of {rows} rows is too large to count");
-        let Varying { lanes, words, strings } = Varying::of(values);
+        let Varying { vectors, words, strings } = Varying::of(values);
         let word = if words.len() == 1 && strings.is_empty() {
-            lanes[0].clone()
+            vectors[0].clone()
         } else {
-            hash_lanes(&lanes, rows, self.seed, &mut self.hashes);
+            hash_vectors(&vectors, rows, self.seed, &mut self.hashes);
             let hashes = &self.hashes[..rows];
             let are_equal =
                 |one, other| have_same_words(&words, one, other) && have_same_strings(&strings, one, other);
@@ -63,11 +63,11 @@ impl DuplicateFinder {
             self.table.found.first_of.iter().map(|&first| i64::from(first)).collect()
         };
         // The hash of a single word is a bijection.
-        hash_lanes(&[word], rows, !self.seed, &mut self.values);
+        hash_vectors(&[word], rows, !self.seed, &mut self.values);
     }
 
-    pub fn find(&mut self, key: &[Lane]) -> &Duplicates {
-        let Varying { lanes, words, strings } = Varying::of(key);
+    pub fn find(&mut self, key: &[ColumnVector]) -> &Duplicates {
+        let Varying { vectors, words, strings } = Varying::of(key);
         let values = &self.values[..];
         let rows = values.len();
         if let (&[keys], []) = (&words[..], &strings[..]) {
@@ -79,7 +79,7 @@ impl DuplicateFinder {
                 move |one: usize, other: usize| values[one] == values[other] && keys[one] == keys[other];
             return self.table.classify(rows, hash, are_equal);
         }
-        hash_lanes(&lanes, rows, self.seed, &mut self.hashes);
+        hash_vectors(&vectors, rows, self.seed, &mut self.hashes);
         self.hashes.iter_mut().zip(values).for_each(|(hash, &value)| *hash = hash.wrapping_add(value));
         let hashes = &self.hashes[..rows];
         // Where the keys are equal, so are their hashes, and then these sums differ just as the values do.
@@ -92,39 +92,39 @@ impl DuplicateFinder {
     }
 }
 
-/// The lanes that differ between rows, all together and by kind.
+/// The vectors that differ between rows, all together and by kind.
 #[derive(Default)]
 struct Varying<'a> {
-    lanes: Vec<Lane>,
+    vectors: Vec<ColumnVector>,
     words: Vec<&'a [i64]>,
     strings: Vec<&'a BinaryArray>,
 }
 
 impl<'a> Varying<'a> {
-    fn of(lanes: &'a [Lane]) -> Self {
+    fn of(vectors: &'a [ColumnVector]) -> Self {
         let mut varying = Self::default();
-        for lane in lanes {
-            match lane {
-                Lane::Constant(_) => continue,
-                Lane::Words(words) => varying.words.push(words),
-                Lane::Bytes(strings) => varying.strings.push(strings),
+        for vector in vectors {
+            match vector {
+                ColumnVector::Constant(_) => continue,
+                ColumnVector::Words(words) => varying.words.push(words),
+                ColumnVector::Bytes(strings) => varying.strings.push(strings),
             }
-            varying.lanes.push(lane.clone());
+            varying.vectors.push(vector.clone());
         }
         varying
     }
 }
 
 #[inline(always)]
-fn have_same_words(lanes: &[&[i64]], one: usize, other: usize) -> bool {
-    lanes.iter().all(|words| words[one] == words[other])
+fn have_same_words(vectors: &[&[i64]], one: usize, other: usize) -> bool {
+    vectors.iter().all(|words| words[one] == words[other])
 }
 
 #[inline(always)]
-fn have_same_strings(lanes: &[&BinaryArray], one: usize, other: usize) -> bool {
+fn have_same_strings(vectors: &[&BinaryArray], one: usize, other: usize) -> bool {
     // Most are empty where a dictionary has missed a few, and `==` would call `memcmp` even for those.
     let are_equal = |a: &[u8], b: &[u8]| a.len() == b.len() && (a.is_empty() || a == b);
-    lanes.iter().all(|strings| are_equal(strings.value(one), strings.value(other)))
+    vectors.iter().all(|strings| are_equal(strings.value(one), strings.value(other)))
 }
 
 /// A hash table of row numbers, probed linearly.
@@ -200,11 +200,11 @@ mod tests {
 
     use super::*;
 
-    /// The same numbers as a lane of each kind.
-    fn lane(kind: u8, numbers: impl ExactSizeIterator<Item = u16>) -> Lane {
+    /// The same numbers as a vector of each kind.
+    fn vector(kind: u8, numbers: impl ExactSizeIterator<Item = u16>) -> ColumnVector {
         match kind {
-            0 => Lane::Constant(7),
-            1 => Lane::strings(
+            0 => ColumnVector::Constant(7),
+            1 => ColumnVector::strings(
                 Vec::from_iter(numbers.map(|n| "x".repeat(n.into()))).iter().map(String::as_bytes),
             ),
             2 => numbers.map(|number| i64::from(number) << 48).collect(),
@@ -217,15 +217,15 @@ mod tests {
         fn every_row_finds_the_first_that_is_equal_to_it(
             numbers in prop::collection::vec([0..3u16, 0..2u16, 0..9u16, 0..2u16, 0..200u16], 1..3000),
             kinds in [0..6u8, 0..6u8, 0..6u8, 0..6u8, 0..6u8],
-            key_lanes in 0..5usize,
+            key_vectors in 0..5usize,
         ) {
-            let lanes: Vec<_> = (0..5).map(|at| lane(kinds[at], numbers.iter().map(|row| row[at]))).collect();
+            let vectors: Vec<_> = (0..5).map(|at| vector(kinds[at], numbers.iter().map(|row| row[at]))).collect();
             let record = |row: usize| Vec::from_iter((0..5).map(|at| (kinds[at] > 0).then_some(numbers[row][at])));
             let mut finder = DuplicateFinder::new();
-            finder.set_values(&lanes[key_lanes..], numbers.len());
+            finder.set_values(&vectors[key_vectors..], numbers.len());
             // What one key leaves in the slots must not affect the next.
             finder.find(&[]);
-            let found = finder.find(&lanes[..key_lanes]);
+            let found = finder.find(&vectors[..key_vectors]);
             let mut firsts = HashMap::new();
             for (row, &first) in found.first_of.iter().enumerate() {
                 prop_assert_eq!(*firsts.entry(record(row)).or_insert(row as u32), u32::from(first));

@@ -1,6 +1,6 @@
 //! The least and the greatest of strings, as integers where the plan's dictionary allows.
 //!
-//! The state of such an aggregate is two lanes. The first is for the strings in the dictionary, and holds
+//! The state of such an aggregate is two vectors. The first is for the strings in the dictionary, and holds
 //! a code that is in the same order as they are (order-preserving dictionary encoding). The second is for
 //! all other strings, and costs nothing while there are none. The two are compared once, at the end.
 
@@ -10,12 +10,12 @@ use arrow::datatypes::Field;
 use tidewater_types::Failure;
 
 use crate::function::Opaque;
-use crate::key::{FIRST_ENTRY, KeyCodec, LITERAL, Recoding};
-use crate::state::Op;
-use crate::{Dictionary, Lane, ordinal};
+use crate::key::{FIRST_ENTRY, KeyCodec, LITERAL, DictionaryRemap};
+use crate::state::MergeOp;
+use crate::{KeyDictionary, ColumnVector, ordinal};
 
-pub static LEAST_STRING: Opaque = Opaque { merge: keep_better::<false>, max_bytes: 0, is_idempotent: true };
-pub static GREATEST_STRING: Opaque = Opaque { merge: keep_better::<true>, max_bytes: 0, is_idempotent: true };
+pub static MIN_STRING: Opaque = Opaque { merge: keep_better::<false>, max_bytes: 0, is_idempotent: true };
+pub static MAX_STRING: Opaque = Opaque { merge: keep_better::<true>, max_bytes: 0, is_idempotent: true };
 
 fn keep_better<const GREATEST: bool>(held: &mut [u8], other: &[u8], replacement: &mut Vec<u8>) {
     if if GREATEST { *other > *held } else { *other < *held } {
@@ -28,31 +28,31 @@ pub struct StringExtremes(KeyCodec);
 
 /// Input rows, from which the state of either extreme can be made.
 pub struct Coded {
-    codes: Lane,
-    others: Lane,
+    codes: ColumnVector,
+    others: ColumnVector,
     rows: usize,
 }
 
 impl StringExtremes {
-    pub fn new(field: Field, dictionary: &Dictionary) -> Self {
+    pub fn new(field: Field, dictionary: &KeyDictionary) -> Self {
         Self(KeyCodec::new(field, &dictionary.sorted()))
     }
 
-    pub fn encode(&self, array: &dyn Array, recoding: &mut Recoding) -> Result<Coded, Failure> {
-        let mut lanes = Vec::new();
-        self.0.encode(array, recoding, &mut lanes)?;
-        let [codes, literals] = <[Lane; 2]>::try_from(lanes).expect("a sorted dictionary has no template");
+    pub fn encode(&self, array: &dyn Array, remap: &mut DictionaryRemap) -> Result<Coded, Failure> {
+        let mut vectors = Vec::new();
+        self.0.encode(array, remap, &mut vectors)?;
+        let [codes, literals] = <[ColumnVector; 2]>::try_from(vectors).expect("a sorted dictionary has no template");
         let rows = array.len();
         let others = if literals.is_zero() { literals } else { marked(&codes.words(rows), &literals) };
         Ok(Coded { codes, others, rows })
     }
 
-    /// The state of each row, for [`Op::Min`] or [`Op::Max`].
-    pub fn lanes(&self, coded: &Coded, op: Op) -> [Lane; 2] {
+    /// The state of each row, for [`MergeOp::Min`] or [`MergeOp::Max`].
+    pub fn vectors(&self, coded: &Coded, op: MergeOp) -> [ColumnVector; 2] {
         // A code that is not an entry's is below all entries, so it changes no maximum.
         let codes = match &coded.codes {
-            _ if op == Op::Max || self.0.entries().is_empty() => coded.codes.clone(),
-            Lane::Words(codes) if codes.iter().fold(true, |all, &code| all & (code >= FIRST_ENTRY)) => {
+            _ if op == MergeOp::Max || self.0.entries().is_empty() => coded.codes.clone(),
+            ColumnVector::Words(codes) if codes.iter().fold(true, |all, &code| all & (code >= FIRST_ENTRY)) => {
                 coded.codes.clone()
             }
             codes => {
@@ -67,13 +67,13 @@ impl StringExtremes {
         [codes, coded.others.clone()]
     }
 
-    pub fn finish(&self, lanes: &[Lane], rows: usize, op: Op) -> ArrayRef {
-        let codes = lanes[0].words(rows);
+    pub fn finish(&self, vectors: &[ColumnVector], rows: usize, op: MergeOp) -> ArrayRef {
+        let codes = vectors[0].words(rows);
         let extreme = |row: usize| {
             let position = codes[row].checked_sub(FIRST_ENTRY).and_then(|at| usize::try_from(at).ok());
             let entry = position.and_then(|at| self.0.entries().get(at)).map(|entry| &entry[..]);
-            match (entry, lanes[1].string(row).get(1..)) {
-                (Some(entry), Some(other)) if op == Op::Min => Some(entry.min(other)),
+            match (entry, vectors[1].string(row).get(1..)) {
+                (Some(entry), Some(other)) if op == MergeOp::Min => Some(entry.min(other)),
                 (entry, other) => entry.max(other),
             }
         };
@@ -82,7 +82,7 @@ impl StringExtremes {
 }
 
 /// Puts a byte before each literal, since an empty string stands for no value.
-fn marked(codes: &[i64], literals: &Lane) -> Lane {
+fn marked(codes: &[i64], literals: &ColumnVector) -> ColumnVector {
     let mut bytes = Vec::with_capacity(literals.string_bytes() + codes.len());
     let mut offsets = Vec::with_capacity(codes.len() + 1);
     offsets.push(0);
@@ -93,5 +93,5 @@ fn marked(codes: &[i64], literals: &Lane) -> Lane {
         }
         offsets.push(bytes.len() as i32);
     }
-    Lane::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
+    ColumnVector::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
 }

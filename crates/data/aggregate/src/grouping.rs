@@ -1,4 +1,4 @@
-//! A query's records: the streams that they travel in, and how one kind is made from another.
+//! A query's records: the kinds that they travel in, and how one kind is made from another.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,16 +8,16 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field, Int32Type};
 use tidewater_types::{ByteCount, Failure};
 
-use crate::key::{Dictionary, KeyCodec, Recoding};
-use crate::ordinal::{self, Class};
-use crate::state::States;
+use crate::key::{KeyDictionary, KeyCodec, DictionaryRemap};
+use crate::ordinal::{self, StorageClass};
+use crate::state::StateLayout;
 use crate::sum::Sum;
-use crate::table::Shape;
-use crate::{Aggregate, BATCH_BYTES, Batch, CommonWords, Lane, StreamId};
+use crate::table::TableSchema;
+use crate::{AggregateExpr, BATCH_BYTES, ColumnarBatch, WordDictionary, ColumnVector, RecordKindId};
 
 /// A kind of record. `column` counts among the query's DISTINCT columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stream {
+pub enum RecordKind {
     /// Partial aggregates of one grouping set, routed by their key.
     Partials { set: usize },
     /// One set's key and a value, routed by both. Equal pairs can be combined on the way, and even one
@@ -30,55 +30,55 @@ pub enum Stream {
 #[derive(Debug)]
 pub struct Grouping {
     keys: Vec<KeyCodec>,
-    /// Where each key's lanes start, and after the last, how many there are.
+    /// Where each key's vectors start, and after the last, how many there are.
     key_starts: Vec<usize>,
     sets: Vec<Vec<usize>>,
-    states: States,
+    states: StateLayout,
     distinct: Vec<DistinctColumn>,
-    shapes: Arc<[Shape]>,
+    schemas: Arc<[TableSchema]>,
 }
 
 #[derive(Debug)]
 struct DistinctColumn {
     argument: usize,
     codec: KeyCodec,
-    /// Its lanes in a group's state: the count, and then the limbs of any sum.
+    /// Its vectors in a group's state: the count, and then the limbs of any sum.
     states: Range<usize>,
 }
 
 impl DistinctColumn {
     /// In a record, the value is followed by what it adds to the sum.
-    fn lanes(&self) -> usize {
-        self.codec.lanes() + self.states.len() - 1
+    fn vectors(&self) -> usize {
+        self.codec.vectors() + self.states.len() - 1
     }
 }
 
 impl Grouping {
     /// `keys` and `arguments` each come with the dictionary that the plan holds for them.
     pub fn new(
-        keys: impl IntoIterator<Item = (Field, Dictionary)>,
+        keys: impl IntoIterator<Item = (Field, KeyDictionary)>,
         sets: &[Vec<usize>],
-        arguments: impl IntoIterator<Item = (Field, Dictionary)>,
-        aggregates: &[Aggregate],
+        arguments: impl IntoIterator<Item = (Field, KeyDictionary)>,
+        aggregates: &[AggregateExpr],
     ) -> Self {
         let keys: Vec<_> =
             keys.into_iter().map(|(field, dictionary)| KeyCodec::new(field, &dictionary)).collect();
-        let key_starts = (0..=keys.len()).map(|end| keys[..end].iter().map(KeyCodec::lanes).sum()).collect();
+        let key_starts = (0..=keys.len()).map(|end| keys[..end].iter().map(KeyCodec::vectors).sum()).collect();
         let (arguments, dictionaries): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
-        let states = States::new(&arguments, &dictionaries, aggregates);
+        let states = StateLayout::new(&arguments, &dictionaries, aggregates);
         let column = |(argument, states): (usize, _)| DistinctColumn {
             argument,
             codec: KeyCodec::new(arguments[argument].clone(), &dictionaries[argument]),
             states,
         };
         let distinct: Vec<_> = states.distinct_columns().map(column).collect();
-        let set_lanes = || sets.iter().map(|set| set.iter().map(|&key| keys[key].lanes()).sum::<usize>());
-        let partials = set_lanes().map(|keys| Shape { keys, ops: states.ops.clone() });
+        let set_vectors = || sets.iter().map(|set| set.iter().map(|&key| keys[key].vectors()).sum::<usize>());
+        let partials = set_vectors().map(|keys| TableSchema { keys, ops: states.ops.clone() });
         let pairs = distinct
             .iter()
-            .flat_map(|column| set_lanes().map(|keys| Shape::keys_only(keys + column.lanes())));
-        let shapes = partials.chain(pairs).collect();
-        Self { keys, key_starts, sets: sets.to_vec(), states, distinct, shapes }
+            .flat_map(|column| set_vectors().map(|keys| TableSchema::keys_only(keys + column.vectors())));
+        let schemas = partials.chain(pairs).collect();
+        Self { keys, key_starts, sets: sets.to_vec(), states, distinct, schemas }
     }
 
     pub fn sets(&self) -> usize {
@@ -94,36 +94,36 @@ impl Grouping {
         self.distinct[column].argument
     }
 
-    pub fn streams(&self) -> usize {
-        self.shapes.len() + self.distinct.len()
+    pub fn kinds(&self) -> usize {
+        self.schemas.len() + self.distinct.len()
     }
 
-    pub fn id(&self, stream: Stream) -> StreamId {
-        StreamId::at(match stream {
-            Stream::Partials { set } => set,
-            Stream::Pairs { column, set } => (column + 1) * self.sets() + set,
-            Stream::Rows { column } => self.shapes.len() + column,
+    pub fn id(&self, kind: RecordKind) -> RecordKindId {
+        RecordKindId::at(match kind {
+            RecordKind::Partials { set } => set,
+            RecordKind::Pairs { column, set } => (column + 1) * self.sets() + set,
+            RecordKind::Rows { column } => self.schemas.len() + column,
         })
     }
 
-    pub fn stream(&self, id: StreamId) -> Stream {
+    pub fn kind(&self, id: RecordKindId) -> RecordKind {
         match (id.index() / self.sets(), id.index() % self.sets()) {
-            _ if id.index() >= self.shapes.len() => Stream::Rows { column: id.index() - self.shapes.len() },
-            (0, set) => Stream::Partials { set },
-            (after, set) => Stream::Pairs { column: after - 1, set },
+            _ if id.index() >= self.schemas.len() => RecordKind::Rows { column: id.index() - self.schemas.len() },
+            (0, set) => RecordKind::Partials { set },
+            (after, set) => RecordKind::Pairs { column: after - 1, set },
         }
     }
 
-    /// The shapes of the streams that can be combined, which are numbered first.
-    pub(crate) fn shapes(&self) -> Arc<[Shape]> {
-        self.shapes.clone()
+    /// The schemas of the kinds that can be combined, which are numbered first.
+    pub(crate) fn schemas(&self) -> Arc<[TableSchema]> {
+        self.schemas.clone()
     }
 
-    /// The lanes whose hash decides where a record goes.
-    pub fn routing_lanes<'a>(&self, id: StreamId, records: &'a Batch) -> &'a [Lane] {
-        match self.stream(id) {
-            Stream::Rows { column } => self.value_lanes(column, records),
-            _ => &records.lanes[..self.shapes[id.index()].keys],
+    /// The vectors whose hash decides where a record goes.
+    pub fn routing_vectors<'a>(&self, id: RecordKindId, records: &'a ColumnarBatch) -> &'a [ColumnVector] {
+        match self.kind(id) {
+            RecordKind::Rows { column } => self.value_vectors(column, records),
+            _ => &records.vectors[..self.schemas[id.index()].keys],
         }
     }
 
@@ -131,156 +131,156 @@ impl Grouping {
     ///
     /// A reader needs a table for every set that it meets, and thousands do not fit. The stretches are
     /// spread evenly and overlap many times over, so that large sets and small ones still even out.
-    pub fn confine(&self, id: StreamId, hashes: &mut [u64]) {
-        const SETS_AT_ONCE: usize = 64;
+    pub fn cluster_by_set(&self, id: RecordKindId, hashes: &mut [u64]) {
+        const MAX_OVERLAPPING_SETS: usize = 64;
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-        let shift = (self.sets() / SETS_AT_ONCE).max(1).ilog2();
-        if shift > 0 && !matches!(self.stream(id), Stream::Rows { .. }) {
+        let shift = (self.sets() / MAX_OVERLAPPING_SETS).max(1).ilog2();
+        if shift > 0 && !matches!(self.kind(id), RecordKind::Rows { .. }) {
             let start = u64::from(id.0).wrapping_mul(GOLDEN_RATIO);
             hashes.iter_mut().for_each(|hash| *hash = start.wrapping_add(*hash >> shift));
         }
     }
 
-    /// The common words of the key that starts at this lane of [`Stream::Rows`].
-    pub fn common(&self, lane: usize) -> Option<&CommonWords> {
-        self.keys.get(self.key_starts.binary_search(&lane).ok()?)?.common.as_ref()
+    /// The common words of the key that starts at this vector of [`RecordKind::Rows`].
+    pub fn common(&self, vector: usize) -> Option<&WordDictionary> {
+        self.keys.get(self.key_starts.binary_search(&vector).ok()?)?.common.as_ref()
     }
 
-    // A record of `Stream::Rows` is: every key, the value, what it adds to a sum, and any measures.
+    // A record of `RecordKind::Rows` is: every key, the value, what it adds to a sum, and any measures.
 
-    fn key_lanes(&self) -> usize {
+    fn key_vectors(&self) -> usize {
         self.key_starts[self.keys.len()]
     }
 
-    /// Which lanes of [`Stream::Rows`] hold the value.
+    /// Which vectors of [`RecordKind::Rows`] hold the value.
     pub fn value_range(&self, column: usize) -> Range<usize> {
-        self.key_lanes()..self.key_lanes() + self.distinct[column].codec.lanes()
+        self.key_vectors()..self.key_vectors() + self.distinct[column].codec.vectors()
     }
 
-    pub(crate) fn value_lanes<'a>(&self, column: usize, rows: &'a Batch) -> &'a [Lane] {
-        &rows.lanes[self.value_range(column)]
+    pub(crate) fn value_vectors<'a>(&self, column: usize, rows: &'a ColumnarBatch) -> &'a [ColumnVector] {
+        &rows.vectors[self.value_range(column)]
     }
 
-    pub(crate) fn distinct_lanes(&self, column: usize) -> Range<usize> {
+    pub(crate) fn distinct_vectors(&self, column: usize) -> Range<usize> {
         self.distinct[column].states.clone()
     }
 
-    fn key_of(&self, set: usize, keys: &[Lane]) -> Vec<Lane> {
-        let lanes =
+    fn key_of(&self, set: usize, keys: &[ColumnVector]) -> Vec<ColumnVector> {
+        let vectors =
             self.sets[set].iter().flat_map(|&key| &keys[self.key_starts[key]..self.key_starts[key + 1]]);
-        lanes.cloned().collect()
+        vectors.cloned().collect()
     }
 
-    /// Partials with these measures, and nothing in the lanes after them.
-    fn partials(&self, mut key: Vec<Lane>, measures: &[Lane], rows: usize) -> Batch {
+    /// Partials with these measures, and nothing in the vectors after them.
+    fn partials(&self, mut key: Vec<ColumnVector>, measures: &[ColumnVector], rows: usize) -> ColumnarBatch {
         key.extend_from_slice(measures);
-        key.extend(self.states.ops[measures.len()..].iter().map(|op| Lane::Constant(op.identity())));
-        Batch { rows, lanes: key }
+        key.extend(self.states.ops[measures.len()..].iter().map(|op| ColumnVector::Constant(op.identity())));
+        ColumnarBatch { rows, vectors: key }
     }
 
     /// Makes partials count a value once each. `sum` is what the value adds to a DISTINCT sum.
-    fn counting(&self, column: usize, mut partials: Batch, sum: &[Lane]) -> Batch {
-        let count = partials.lanes.len() - self.states.ops.len() + self.distinct[column].states.start;
-        partials.lanes[count] = Lane::Constant(1);
-        partials.lanes[count + 1..][..sum.len()].clone_from_slice(sum);
+    fn counting(&self, column: usize, mut partials: ColumnarBatch, sum: &[ColumnVector]) -> ColumnarBatch {
+        let count = partials.vectors.len() - self.states.ops.len() + self.distinct[column].states.start;
+        partials.vectors[count] = ColumnVector::Constant(1);
+        partials.vectors[count + 1..][..sum.len()].clone_from_slice(sum);
         partials
     }
 
     /// A group that no row is in. With no key, SQL wants one even from an empty input.
-    pub fn empty_group(&self, set: usize) -> Option<Batch> {
+    pub fn empty_group(&self, set: usize) -> Option<ColumnarBatch> {
         self.sets[set].is_empty().then(|| self.partials(Vec::new(), &[], 1))
     }
 
-    /// The measures that records of [`Stream::Rows`] carry, if they carry any, as one set's partials.
-    pub fn measures_of(&self, column: usize, set: usize, rows: &Batch) -> Option<Batch> {
-        let measures = &rows.lanes[self.key_lanes() + self.distinct[column].lanes()..];
-        (!measures.is_empty()).then(|| self.partials(self.key_of(set, &rows.lanes), measures, rows.rows))
+    /// The measures that records of [`RecordKind::Rows`] carry, if they carry any, as one set's partials.
+    pub fn measures_of(&self, column: usize, set: usize, rows: &ColumnarBatch) -> Option<ColumnarBatch> {
+        let measures = &rows.vectors[self.key_vectors() + self.distinct[column].vectors()..];
+        (!measures.is_empty()).then(|| self.partials(self.key_of(set, &rows.vectors), measures, rows.rows))
     }
 
-    /// Records of [`Stream::Rows`] as one set's [`Stream::Pairs`], leaving their measures behind.
-    pub fn pairs_of(&self, column: usize, set: usize, rows: &Batch) -> Batch {
-        let mut lanes = self.key_of(set, &rows.lanes);
-        lanes.extend_from_slice(&rows.lanes[self.key_lanes()..][..self.distinct[column].lanes()]);
-        Batch { rows: rows.rows, lanes }
+    /// Records of [`RecordKind::Rows`] as one set's [`RecordKind::Pairs`], leaving their measures behind.
+    pub fn pairs_of(&self, column: usize, set: usize, rows: &ColumnarBatch) -> ColumnarBatch {
+        let mut vectors = self.key_of(set, &rows.vectors);
+        vectors.extend_from_slice(&rows.vectors[self.key_vectors()..][..self.distinct[column].vectors()]);
+        ColumnarBatch { rows: rows.rows, vectors }
     }
 
     /// Pairs that are known to be unique, as partials that count each once.
-    pub fn count_pairs(&self, column: usize, set: usize, pairs: &Batch) -> Batch {
-        let (key, value) = pairs.lanes.split_at(self.shapes[set].keys);
+    pub fn count_pairs(&self, column: usize, set: usize, pairs: &ColumnarBatch) -> ColumnarBatch {
+        let (key, value) = pairs.vectors.split_at(self.schemas[set].keys);
         let partials = self.partials(key.to_vec(), &[], pairs.rows);
-        self.counting(column, partials, &value[self.distinct[column].codec.lanes()..])
+        self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
     }
 
-    /// Records of [`Stream::Rows`] as partials, as if each were the first of its group and value.
-    pub(crate) fn partials_to_count(&self, column: usize, set: usize, rows: &Batch) -> Batch {
-        let (value, measures) = rows.lanes[self.key_lanes()..].split_at(self.distinct[column].lanes());
-        let partials = self.partials(self.key_of(set, &rows.lanes), measures, rows.rows);
-        self.counting(column, partials, &value[self.distinct[column].codec.lanes()..])
+    /// Records of [`RecordKind::Rows`] as partials, as if each were the first of its group and value.
+    pub(crate) fn partials_to_count(&self, column: usize, set: usize, rows: &ColumnarBatch) -> ColumnarBatch {
+        let (value, measures) = rows.vectors[self.key_vectors()..].split_at(self.distinct[column].vectors());
+        let partials = self.partials(self.key_of(set, &rows.vectors), measures, rows.rows);
+        self.counting(column, partials, &value[self.distinct[column].codec.vectors()..])
     }
 
     /// How many input rows some partials stand for.
-    pub fn rows_in(&self, set: usize, partials: &Batch) -> u64 {
+    pub fn rows_in(&self, set: usize, partials: &ColumnarBatch) -> u64 {
         self.row_counts(set, partials).iter().sum::<i64>() as u64
     }
 
-    pub(crate) fn row_counts(&self, set: usize, partials: &Batch) -> ScalarBuffer<i64> {
-        partials.lanes[self.shapes[set].keys].words(partials.rows)
+    pub(crate) fn row_counts(&self, set: usize, partials: &ColumnarBatch) -> ScalarBuffer<i64> {
+        partials.vectors[self.schemas[set].keys].words(partials.rows)
     }
 
     pub fn has_key(&self, set: usize) -> bool {
         !self.sets[set].is_empty()
     }
 
-    pub(crate) fn keys_of(&self, set: usize, partials: &Batch) -> impl Iterator<Item = (&Field, ArrayRef)> {
-        let mut lanes = &partials.lanes[..];
+    pub(crate) fn keys_of(&self, set: usize, partials: &ColumnarBatch) -> impl Iterator<Item = (&Field, ArrayRef)> {
+        let mut vectors = &partials.vectors[..];
         self.sets[set].iter().map(move |&key| {
             let codec = &self.keys[key];
             (
                 &codec.field,
-                codec.decode(lanes.split_off(..codec.lanes()).expect("the key's lanes"), partials.rows),
+                codec.decode(vectors.split_off(..codec.vectors()).expect("the key's vectors"), partials.rows),
             )
         })
     }
 
     /// The keys and the aggregates' results of complete groups.
-    pub fn finish(&self, set: usize, groups: &Batch) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>), Failure> {
+    pub fn finish(&self, set: usize, groups: &ColumnarBatch) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>), Failure> {
         let keys = self.keys_of(set, groups).map(|(_, key)| key).collect();
-        Ok((keys, self.states.finish(&groups.lanes[self.shapes[set].keys..], groups.rows)?))
+        Ok((keys, self.states.finish(&groups.vectors[self.schemas[set].keys..], groups.rows)?))
     }
 }
 
-/// Turns evaluated input rows into lanes.
-pub struct Encoder<'a> {
+/// Turns evaluated input rows into vectors.
+pub struct InputEncoder<'a> {
     grouping: &'a Grouping,
-    recodings: Vec<Recoding>,
+    remaps: Vec<DictionaryRemap>,
     /// For each argument and derived column, in case its minimum or maximum is wanted.
-    argument_recodings: Vec<Recoding>,
-    longest_value: usize,
+    argument_remaps: Vec<DictionaryRemap>,
+    max_value_bytes: usize,
 }
 
-/// Input rows as lanes, from which the records of any stream are put together without copying.
-pub struct Encoded<'a> {
+/// Input rows as vectors, from which the records of any kind are put together without copying.
+pub struct EncodedInput<'a> {
     grouping: &'a Grouping,
     rows: usize,
-    keys: Vec<Lane>,
-    measures: Vec<Lane>,
-    /// For each DISTINCT column, its lanes and its NULLs.
-    values: Vec<(Vec<Lane>, Option<NullBuffer>)>,
+    keys: Vec<ColumnVector>,
+    measures: Vec<ColumnVector>,
+    /// For each DISTINCT column, its vectors and its NULLs.
+    values: Vec<(Vec<ColumnVector>, Option<NullBuffer>)>,
 }
 
-impl<'a> Encoder<'a> {
+impl<'a> InputEncoder<'a> {
     /// No record made from what this accepts has more than `record_bytes` of strings.
     pub fn new(grouping: &'a Grouping, record_bytes: usize) -> Self {
-        let is_string = |field: &&Field| ordinal::class(field.data_type()) == Class::Bytes;
+        let is_string = |field: &&Field| ordinal::class(field.data_type()) == StorageClass::Bytes;
         let codecs = grouping.keys.iter().chain(grouping.distinct.iter().map(|column| &column.codec));
         let strings = codecs.clone().map(|codec| &codec.field).filter(is_string).count()
             + grouping.states.ops.iter().filter(|op| op.holds_strings()).count();
-        let recodings = codecs.map(|_| Recoding::default()).collect();
-        let argument_recodings = grouping.states.fields().map(|_| Recoding::default()).collect();
-        Self { grouping, recodings, argument_recodings, longest_value: record_bytes / strings.max(1) }
+        let remaps = codecs.map(|_| DictionaryRemap::default()).collect();
+        let argument_remaps = grouping.states.fields().map(|_| DictionaryRemap::default()).collect();
+        Self { grouping, remaps, argument_remaps, max_value_bytes: record_bytes / strings.max(1) }
     }
 
-    /// How many rows to encode at a time. Most lanes stay zero, but any may be used.
+    /// How many rows to encode at a time. Most vectors stay zero, but any may be used.
     pub fn step_rows(&self) -> usize {
         (8 * BATCH_BYTES / (8 * self.grouping.states.ops.len())).max(16)
     }
@@ -290,7 +290,7 @@ impl<'a> Encoder<'a> {
         rows: usize,
         keys: &[ArrayRef],
         arguments: &[ArrayRef],
-    ) -> Result<Encoded<'a>, Failure> {
+    ) -> Result<EncodedInput<'a>, Failure> {
         let grouping = self.grouping;
         let arguments = &grouping.states.with_derived(arguments)?;
         let fields = grouping.keys.iter().map(|codec| &codec.field).chain(grouping.states.fields());
@@ -298,19 +298,19 @@ impl<'a> Encoder<'a> {
             self.check_lengths(field, array)?;
         }
         let mut encoded =
-            Encoded { grouping, rows, keys: Vec::new(), measures: Vec::new(), values: Vec::new() };
-        let (key_recodings, value_recodings) = self.recodings.split_at_mut(keys.len());
-        for ((codec, array), recoding) in grouping.keys.iter().zip(keys).zip(key_recodings) {
-            codec.encode(array, recoding, &mut encoded.keys)?;
+            EncodedInput { grouping, rows, keys: Vec::new(), measures: Vec::new(), values: Vec::new() };
+        let (key_remaps, value_remaps) = self.remaps.split_at_mut(keys.len());
+        for ((codec, array), remap) in grouping.keys.iter().zip(keys).zip(key_remaps) {
+            codec.encode(array, remap, &mut encoded.keys)?;
         }
-        grouping.states.encode(arguments, &mut self.argument_recodings, &mut encoded.measures)?;
-        for (column, recoding) in grouping.distinct.iter().zip(value_recodings) {
-            let (field, array, mut lanes) = (&column.codec.field, &arguments[column.argument], Vec::new());
-            column.codec.encode(array, recoding, &mut lanes)?;
+        grouping.states.encode(arguments, &mut self.argument_remaps, &mut encoded.measures)?;
+        for (column, remap) in grouping.distinct.iter().zip(value_remaps) {
+            let (field, array, mut vectors) = (&column.codec.field, &arguments[column.argument], Vec::new());
+            column.codec.encode(array, remap, &mut vectors)?;
             if column.states.len() > 1 {
-                Sum::of(field.data_type()).encode_canonical(field, array, &mut lanes)?;
+                Sum::of(field.data_type()).encode_canonical(field, array, &mut vectors)?;
             }
-            encoded.values.push((lanes, ordinal::nulls(array)));
+            encoded.values.push((vectors, ordinal::nulls(array)));
         }
         Ok(encoded)
     }
@@ -318,7 +318,7 @@ impl<'a> Encoder<'a> {
     fn check_lengths(&self, field: &Field, array: &dyn Array) -> Result<(), Failure> {
         let values = array.as_any_dictionary_opt().map_or(array, |array| array.values());
         if !matches!(values.data_type(), DataType::Utf8 | DataType::Binary)
-            || ordinal::strings(values).values().len() <= self.longest_value
+            || ordinal::strings(values).values().len() <= self.max_value_bytes
         {
             return Ok(());
         }
@@ -329,28 +329,28 @@ impl<'a> Encoder<'a> {
             None => ordinal::strings(array).iter().flatten().map(<[u8]>::len).max(),
         };
         let longest = longest.unwrap_or(0);
-        if longest <= self.longest_value {
+        if longest <= self.max_value_bytes {
             return Ok(());
         }
         Err(Failure::data(format!(
             "a value of {} in {} is too large for the memory cap, which leaves room for {}: give the workers more memory",
             ByteCount(longest as u64),
             field.name(),
-            ByteCount(self.longest_value as u64),
+            ByteCount(self.max_value_bytes as u64),
         )))
     }
 }
 
-impl Encoded<'_> {
-    /// The rows' measures, as one set's [`Stream::Partials`].
-    pub fn partials(&self, set: usize) -> Batch {
+impl EncodedInput<'_> {
+    /// The rows' measures, as one set's [`RecordKind::Partials`].
+    pub fn partials(&self, set: usize) -> ColumnarBatch {
         self.grouping.partials(self.grouping.key_of(set, &self.keys), &self.measures, self.rows)
     }
 
-    /// The rows as [`Stream::Rows`], with or without their measures.
-    pub fn rows(&self, column: usize, with_measures: bool) -> Batch {
+    /// The rows as [`RecordKind::Rows`], with or without their measures.
+    pub fn rows(&self, column: usize, with_measures: bool) -> ColumnarBatch {
         let measures = if with_measures { &self.measures[..] } else { &[] };
-        Batch { rows: self.rows, lanes: [&self.keys[..], &self.values[column].0, measures].concat() }
+        ColumnarBatch { rows: self.rows, vectors: [&self.keys[..], &self.values[column].0, measures].concat() }
     }
 
     /// The rows in which a DISTINCT column is NULL, and so counts for nothing.

@@ -1,14 +1,14 @@
-//! A grouping key, or a value to be counted once, as lanes.
+//! A grouping key, or a value to be counted once, as vectors.
 //!
-//! | Class  | Lanes                                                                              |
+//! | StorageClass  | Vectors                                                                              |
 //! |--------|------------------------------------------------------------------------------------|
 //! | narrow | one: 0 for NULL, with the values from 0 upwards moved up by one                    |
 //! | wide   | the word, and a flag for NULL                                                      |
 //! | bytes  | a code, and the string itself where the code says that it is not in the dictionary |
 //!
-//! Strings may also have a [`Template`]. The first lane is then negative, the complement of the code, for a
-//! string that does not match. One that matches is its words: in the first lane if the template is short,
-//! and otherwise in lanes of their own after the string's.
+//! Strings may also have a [`Template`]. The first vector is then negative, the complement of the code, for a
+//! string that does not match. One that matches is its words: in the first vector if the template is short,
+//! and otherwise in vectors of their own after the string's.
 
 use std::sync::{Arc, Weak};
 
@@ -20,35 +20,35 @@ use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use tidewater_types::Failure;
 
-use crate::ordinal::{self, Class};
-use crate::template::{self, Packed, Position, Template};
-use crate::{CommonWords, Lane};
+use crate::ordinal::{self, StorageClass};
+use crate::template::{self, Packed, PatternByte, Template};
+use crate::{WordDictionary, ColumnVector};
 
 const NULL: i64 = 0;
 pub const LITERAL: i64 = 1;
 pub const FIRST_ENTRY: i64 = 2;
 /// The codes of a larger Arrow dictionary would take memory that nothing has set aside.
-const MOST_RECODED: usize = 32 << 10;
+const MAX_REMAPPED_ENTRIES: usize = 32 << 10;
 
 /// A column's common values, chosen from a sample and fixed in the job's plan.
 ///
 /// A string in it is a small number all through the job: cheap to hash, compare and send. One that
 /// the sample missed travels as itself, so a poor dictionary costs time and never a right answer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Dictionary {
+pub struct KeyDictionary {
     strings: Vec<Bytes>,
     /// The pattern that most of the other strings match, or nothing.
-    pattern: Vec<Position>,
+    pattern: Vec<PatternByte>,
     /// For a column whose values are single words. An encoded row names these by their ranks.
     words: Vec<i64>,
 }
 
-impl Dictionary {
+impl KeyDictionary {
     /// Every worker holds the dictionaries of every running job, so they stay small.
-    const MOST_BYTES: usize = 96 << 10;
-    const LONGEST_ENTRY: usize = 128;
+    const MAX_BYTES: usize = 96 << 10;
+    const MAX_ENTRY_BYTES: usize = 128;
     /// A column whose strings are in the dictionary this often has no template, as codes are smaller.
-    const AMPLE_COVERAGE: f64 = 0.95;
+    const MIN_COVERAGE_WITHOUT_TEMPLATE: f64 = 0.95;
     /// This many rows show a pattern. The job waits while the planner counts strings, on one core.
     const SUBSAMPLE_ROWS: usize = 8192;
     /// A string that misses the template costs more than it would without one.
@@ -57,7 +57,7 @@ impl Dictionary {
     /// Takes the commonest strings of a sample or else their pattern, unless that would cover too little
     /// of the sample to pay.
     pub fn learn(field: &Field, sample: &[ArrayRef]) -> Self {
-        if ordinal::class(field.data_type()) != Class::Bytes {
+        if ordinal::class(field.data_type()) != StorageClass::Bytes {
             return Self::default();
         }
         let arrays: Vec<_> = sample.iter().map(|array| ordinal::strings(array)).collect();
@@ -68,18 +68,18 @@ impl Dictionary {
         if subsample.len() > Self::SUBSAMPLE_ROWS / 4 && subsample.len() * 50 > total_of(&subsample) * 49 {
             return Self::with_template(&subsample).unwrap_or_default();
         }
-        let (common, coverage) = Self::of_commonest(count(strings()));
-        if coverage >= Self::AMPLE_COVERAGE {
+        let (common, coverage) = Self::from_most_frequent(count(strings()));
+        if coverage >= Self::MIN_COVERAGE_WITHOUT_TEMPLATE {
             return common;
         }
         Self::with_template(&subsample).unwrap_or(common)
     }
 
     /// Takes strings with their counts. Also gives the share of other such rows that it is likely to cover.
-    fn of_commonest(mut counts: Vec<(&[u8], usize)>) -> (Self, f64) {
+    fn from_most_frequent(mut counts: Vec<(&[u8], usize)>) -> (Self, f64) {
         let rows = total_of(&counts);
         let repeats = |counts: &[(&[u8], usize)]| counts.iter().map(|(_, count)| count - 1).sum::<usize>();
-        counts.retain(|(string, _)| string.len() <= Self::LONGEST_ENTRY);
+        counts.retain(|(string, _)| string.len() <= Self::MAX_ENTRY_BYTES);
         if repeats(&counts) * 2 < rows {
             return (Self::default(), 0.0);
         }
@@ -87,7 +87,7 @@ impl Dictionary {
         let mut bytes = 0;
         counts.retain(|(string, _)| {
             bytes += string.len() + 8;
-            bytes <= Self::MOST_BYTES
+            bytes <= Self::MAX_BYTES
         });
         if repeats(&counts) * 2 < rows {
             return (Self::default(), 0.0);
@@ -106,22 +106,22 @@ impl Dictionary {
         let missed = Vec::from_iter(missed.map(|(entry, _)| *entry));
         let coverage = 1.0 - total_of(&missed) as f64 / total_of(counts) as f64;
         let is_worthwhile = coverage >= Self::MIN_TEMPLATE_COVERAGE;
-        is_worthwhile.then(|| Self { pattern, ..Self::of_commonest(missed).0 })
+        is_worthwhile.then(|| Self { pattern, ..Self::from_most_frequent(missed).0 })
     }
 
     /// Adds the commonest words of a sample, unless they would save too little.
     pub fn learn_words(&mut self, field: &Field, sample: &[ArrayRef], max_words: usize) {
         let codec = KeyCodec::new(field.clone(), self);
         let is_one_word =
-            codec.class != Class::Bytes || codec.template.as_ref().is_some_and(Template::is_short);
+            codec.class != StorageClass::Bytes || codec.template.as_ref().is_some_and(Template::is_short);
         let mut words = Vec::new();
         for array in sample.iter().filter(|_| is_one_word) {
-            let mut lanes = Vec::new();
-            if codec.encode(array, &mut Recoding::default(), &mut lanes).is_ok() {
-                words.extend_from_slice(&lanes[0].words(array.len()));
+            let mut vectors = Vec::new();
+            if codec.encode(array, &mut DictionaryRemap::default(), &mut vectors).is_ok() {
+                words.extend_from_slice(&vectors[0].words(array.len()));
             }
         }
-        self.words = CommonWords::learn(&words, max_words);
+        self.words = WordDictionary::learn(&words, max_words);
     }
 
     pub fn has_words(&self) -> bool {
@@ -141,8 +141,8 @@ impl Dictionary {
         strings + (self.words.len() + self.pattern.len()) * WORD_BYTES
     }
 
-    /// How many more lanes its template gives a key than the usual two.
-    pub fn extra_lanes(&self) -> usize {
+    /// How many more vectors its template gives a key than the usual two.
+    pub fn extra_vectors(&self) -> usize {
         Template::new(&self.pattern).filter(|template| !template.is_short()).map_or(0, |it| it.words())
     }
 
@@ -177,25 +177,25 @@ fn total_of(counts: &[(&[u8], usize)]) -> usize {
 #[derive(Debug)]
 pub struct KeyCodec {
     pub field: Field,
-    class: Class,
+    class: StorageClass,
     entries: Vec<Bytes>,
     codes: HashMap<Bytes, i64>,
     template: Option<Template>,
-    /// Of its first lane.
-    pub common: Option<CommonWords>,
+    /// Of its first vector.
+    pub common: Option<WordDictionary>,
 }
 
 /// The codes for the entries of the last Arrow dictionary seen, which many batches in a row share.
 /// It does not keep that dictionary, whose memory the scan gives to the next.
 #[derive(Default)]
-pub struct Recoding(Option<(Weak<dyn Array>, Vec<i64>)>);
+pub struct DictionaryRemap(Option<(Weak<dyn Array>, Vec<i64>)>);
 
 impl KeyCodec {
-    pub fn new(field: Field, dictionary: &Dictionary) -> Self {
+    pub fn new(field: Field, dictionary: &KeyDictionary) -> Self {
         let codes = dictionary.strings.iter().cloned().zip(FIRST_ENTRY..).collect();
-        let (entries, common) = (dictionary.strings.clone(), CommonWords::new(&dictionary.words));
+        let (entries, common) = (dictionary.strings.clone(), WordDictionary::new(&dictionary.words));
         let class = ordinal::class(field.data_type());
-        let template = Template::new(&dictionary.pattern).filter(|_| class == Class::Bytes);
+        let template = Template::new(&dictionary.pattern).filter(|_| class == StorageClass::Bytes);
         Self { class, field, entries, codes, template, common }
     }
 
@@ -204,9 +204,9 @@ impl KeyCodec {
         &self.entries
     }
 
-    pub fn lanes(&self) -> usize {
+    pub fn vectors(&self) -> usize {
         match (self.class, &self.template) {
-            (Class::Narrow, _) => 1,
+            (StorageClass::Narrow, _) => 1,
             (_, Some(template)) if !template.is_short() => 2 + template.words(),
             _ => 2,
         }
@@ -215,23 +215,23 @@ impl KeyCodec {
     pub fn encode(
         &self,
         array: &dyn Array,
-        recoding: &mut Recoding,
-        lanes: &mut Vec<Lane>,
+        remap: &mut DictionaryRemap,
+        vectors: &mut Vec<ColumnVector>,
     ) -> Result<(), Failure> {
         let nulls = ordinal::nulls(array);
         match self.class {
-            Class::Narrow => {
+            StorageClass::Narrow => {
                 let words = ordinal::words(&self.field, array)?;
                 let moved: Vec<_> = words.iter().map(|&word| word + i64::from(word >= 0)).collect();
-                lanes.push(fill_nulls(moved.into(), nulls.as_ref(), NULL));
+                vectors.push(fill_nulls(moved.into(), nulls.as_ref(), NULL));
             }
-            Class::Wide => {
-                lanes.push(fill_nulls(ordinal::words(&self.field, array)?, nulls.as_ref(), 0));
-                lanes.push(null_flags(nulls.as_ref()));
+            StorageClass::Wide => {
+                vectors.push(fill_nulls(ordinal::words(&self.field, array)?, nulls.as_ref(), 0));
+                vectors.push(null_flags(nulls.as_ref()));
             }
-            Class::Bytes => match &self.template {
-                Some(template) => self.encode_by_template(template, array, nulls.as_ref(), lanes),
-                None => lanes.extend(self.encode_strings(array, nulls.as_ref(), recoding)),
+            StorageClass::Bytes => match &self.template {
+                Some(template) => self.encode_by_template(template, array, nulls.as_ref(), vectors),
+                None => vectors.extend(self.encode_strings(array, nulls.as_ref(), remap)),
             },
         }
         Ok(())
@@ -241,17 +241,17 @@ impl KeyCodec {
         &self,
         array: &dyn Array,
         nulls: Option<&NullBuffer>,
-        recoding: &mut Recoding,
-    ) -> [Lane; 2] {
+        remap: &mut DictionaryRemap,
+    ) -> [ColumnVector; 2] {
         if let Some(array) = array.as_dictionary_opt::<Int32Type>()
-            && array.values().len() <= MOST_RECODED
+            && array.values().len() <= MAX_REMAPPED_ENTRIES
         {
             let (keys, values) = (array.keys().values(), ordinal::strings(array.values()));
             let dictionary = Arc::downgrade(array.values());
-            if !recoding.0.as_ref().is_some_and(|(seen, _)| seen.ptr_eq(&dictionary)) {
-                recoding.0 = Some((dictionary, self.codes_of(&values)));
+            if !remap.0.as_ref().is_some_and(|(seen, _)| seen.ptr_eq(&dictionary)) {
+                remap.0 = Some((dictionary, self.codes_of(&values)));
             }
-            let (_, by_key) = recoding.0.as_ref().expect("just set");
+            let (_, by_key) = remap.0.as_ref().expect("just set");
             // The key of a NULL row may be anything.
             let codes: Vec<_> =
                 keys.iter().map(|&key| by_key.get(key as usize).copied().unwrap_or(NULL)).collect();
@@ -259,7 +259,7 @@ impl KeyCodec {
         }
         let strings = ordinal::strings(array);
         if self.codes.is_empty() && nulls.is_none() {
-            return [Lane::Constant(LITERAL), Lane::Bytes(strings)];
+            return [ColumnVector::Constant(LITERAL), ColumnVector::Bytes(strings)];
         }
         with_literals(self.codes_of(&strings), nulls, |row| strings.value(row))
     }
@@ -269,7 +269,7 @@ impl KeyCodec {
         template: &Template,
         array: &dyn Array,
         nulls: Option<&NullBuffer>,
-        lanes: &mut Vec<Lane>,
+        vectors: &mut Vec<ColumnVector>,
     ) {
         let rows = array.len();
         let dictionary = array.as_dictionary_opt::<Int32Type>();
@@ -295,10 +295,10 @@ impl KeyCodec {
             words.iter_mut().for_each(|words| words[row] = 0);
         }
         let literal = |row: usize| if first[row] == !LITERAL { string(row) } else { &[] };
-        let literals = if has_literals { Lane::strings((0..rows).map(literal)) } else { Lane::ZERO };
-        lanes.push(if first.is_empty() { Lane::ZERO } else { Lane::Words(first.into()) });
-        lanes.push(literals);
-        lanes.extend(words.into_iter().map(|words| Lane::Words(words.into())));
+        let literals = if has_literals { ColumnVector::strings((0..rows).map(literal)) } else { ColumnVector::ZERO };
+        vectors.push(if first.is_empty() { ColumnVector::ZERO } else { ColumnVector::Words(first.into()) });
+        vectors.push(literals);
+        vectors.extend(words.into_iter().map(|words| ColumnVector::Words(words.into())));
     }
 
     fn code_of(&self, string: &[u8]) -> i64 {
@@ -309,28 +309,28 @@ impl KeyCodec {
         (0..strings.len()).map(|row| self.code_of(strings.value(row))).collect()
     }
 
-    pub fn decode(&self, lanes: &[Lane], rows: usize) -> ArrayRef {
-        let (data_type, first) = (self.field.data_type(), lanes[0].words(rows));
+    pub fn decode(&self, vectors: &[ColumnVector], rows: usize) -> ArrayRef {
+        let (data_type, first) = (self.field.data_type(), vectors[0].words(rows));
         match self.class {
-            Class::Narrow => {
+            StorageClass::Narrow => {
                 let words: Vec<_> = first.iter().map(|&word| word - i64::from(word > 0)).collect();
                 ordinal::from_words(data_type, &words, valid_where(rows, |row| first[row] != NULL))
             }
-            Class::Wide => {
-                let flags = lanes[1].words(rows);
+            StorageClass::Wide => {
+                let flags = vectors[1].words(rows);
                 ordinal::from_words(data_type, &first, valid_where(rows, |row| flags[row] == 0))
             }
-            Class::Bytes => {
+            StorageClass::Bytes => {
                 let coded = |code: i64, row: usize| match code {
                     NULL => None,
-                    LITERAL => Some(lanes[1].string(row)),
+                    LITERAL => Some(vectors[1].string(row)),
                     code => Some(&self.entries[(code - FIRST_ENTRY) as usize][..]),
                 };
                 let Some(template) = &self.template else {
                     return ordinal::from_strings(data_type, (0..rows).map(|row| coded(first[row], row)));
                 };
-                let words = if template.is_short() { &lanes[..1] } else { &lanes[2..] };
-                let unpacked = template.unpack(&Vec::from_iter(words.iter().map(|lane| lane.words(rows))));
+                let words = if template.is_short() { &vectors[..1] } else { &vectors[2..] };
+                let unpacked = template.unpack(&Vec::from_iter(words.iter().map(|vector| vector.words(rows))));
                 let strings = unpacked.chunks_exact(template.length()).enumerate();
                 let string = |(row, unpacked): (usize, _)| {
                     if first[row] < 0 { coded(!first[row], row) } else { Some(unpacked) }
@@ -355,19 +355,19 @@ fn with_literals<'a>(
     codes: Vec<i64>,
     nulls: Option<&NullBuffer>,
     string: impl Fn(usize) -> &'a [u8],
-) -> [Lane; 2] {
+) -> [ColumnVector; 2] {
     let rows = codes.len();
-    let lane = fill_nulls(codes.into(), nulls, NULL);
-    let codes = lane.words(rows);
+    let vector = fill_nulls(codes.into(), nulls, NULL);
+    let codes = vector.words(rows);
     if !codes.contains(&LITERAL) {
-        return [lane, Lane::ZERO];
+        return [vector, ColumnVector::ZERO];
     }
     let literals = codes.iter().enumerate().filter(|(_, code)| **code == LITERAL);
-    [lane, Lane::sparse_strings(rows, literals.map(|(row, _)| (row, string(row))))]
+    [vector, ColumnVector::sparse_strings(rows, literals.map(|(row, _)| (row, string(row))))]
 }
 
-pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: i64) -> Lane {
-    let Some(nulls) = nulls else { return Lane::Words(words) };
+pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: i64) -> ColumnVector {
+    let Some(nulls) = nulls else { return ColumnVector::Words(words) };
     let mut words = Vec::from(words);
     for (words, valid) in words.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
         // With no branch for each row, this is a vector loop.
@@ -376,12 +376,12 @@ pub fn fill_nulls(words: ScalarBuffer<i64>, nulls: Option<&NullBuffer>, filler: 
             *word = *word & keep | filler & !keep;
         }
     }
-    Lane::Words(words.into())
+    ColumnVector::Words(words.into())
 }
 
 /// One for each NULL row.
-pub fn null_flags(nulls: Option<&NullBuffer>) -> Lane {
-    nulls.map_or(Lane::ZERO, |nulls| fill_nulls(vec![0; nulls.len()].into(), Some(nulls), 1))
+pub fn null_flags(nulls: Option<&NullBuffer>) -> ColumnVector {
+    nulls.map_or(ColumnVector::ZERO, |nulls| fill_nulls(vec![0; nulls.len()].into(), Some(nulls), 1))
 }
 
 pub fn valid_where(rows: usize, is_valid: impl Fn(usize) -> bool) -> Option<NullBuffer> {
@@ -399,7 +399,7 @@ mod tests {
     fn learn(string: impl Fn(u64) -> String) -> (usize, bool) {
         let random = |row: u64| xxhash_rust::xxh3::xxh3_64(&row.to_le_bytes());
         let sample = StringArray::from_iter_values((0..128 << 10).map(|row| string(random(row))));
-        let dictionary = Dictionary::learn(&Field::new("s", DataType::Utf8, true), &[Arc::new(sample)]);
+        let dictionary = KeyDictionary::learn(&Field::new("s", DataType::Utf8, true), &[Arc::new(sample)]);
         (dictionary.entries(), dictionary.has_pattern())
     }
 

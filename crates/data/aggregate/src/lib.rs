@@ -1,11 +1,11 @@
 //! Keys, accumulators and the combiner. No I/O.
 //!
-//! Whatever its SQL types, a record is a few *lanes* of 64-bit words or of byte strings: first its
+//! Whatever its SQL types, a record is a few *vectors* of 64-bit words or of byte strings: first its
 //! key's, then its state's. Two ideas keep the rest small:
 //!
 //! - **An input row is already a partial aggregate**, of one row. Updating a group and merging two
 //!   partials are the same operation, and passing rows by the combiner needs no conversion.
-//! - **A lane of zeros costs nothing**, in a table, in a hash or in a run. So null flags, carries and
+//! - **A vector of zeros costs nothing**, in a table, in a hash or in a run. So null flags, carries and
 //!   the limbs of an exact floating-point sum are always there, and are paid for only when used.
 //!
 //! [`Grouping`] turns Arrow arrays into records and back. [`Combiner`] adds up records with equal
@@ -18,7 +18,7 @@ mod duplicates;
 mod extremes;
 mod function;
 mod grouping;
-mod hottest;
+mod hot_keys;
 mod key;
 mod ordinal;
 mod state;
@@ -29,11 +29,11 @@ mod value_text;
 
 pub use combiner::Combiner;
 pub use distinct::DistinctCounter;
-pub use function::{Aggregate, DistinctEffect, Function, Parameter};
-pub use grouping::{Encoded, Encoder, Grouping, Stream};
-pub use key::Dictionary;
+pub use function::{AggregateExpr, DistinctEffect, AggregateFunctionRef, ParameterType};
+pub use grouping::{EncodedInput, InputEncoder, Grouping, RecordKind};
+pub use key::KeyDictionary;
 pub use state::StateSize;
 pub use tidewater_record::{
-    BATCH_BYTES, BATCH_ROWS, Batch, CommonWords, Emit, Lane, StreamId, hash_lanes, random_seed,
+    BATCH_BYTES, BATCH_ROWS, ColumnarBatch, WordDictionary, BatchSink, ColumnVector, RecordKindId, hash_vectors, random_seed,
 };
 pub use value_text::ValueFormatter;

@@ -15,19 +15,19 @@ use tidewater_types::Failure;
 pub const WORD_DIGITS: u8 = 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Class {
+pub enum StorageClass {
     /// A word with room to spare.
     Narrow,
     Wide,
     Bytes,
 }
 
-pub fn class(data_type: &DataType) -> Class {
+pub fn class(data_type: &DataType) -> StorageClass {
     match data_type {
-        DataType::Utf8 | DataType::Binary => Class::Bytes,
-        DataType::Decimal128(digits, _) if *digits > WORD_DIGITS => Class::Bytes,
-        other if other.primitive_width().is_some_and(|bytes| bytes >= 8) => Class::Wide,
-        _ => Class::Narrow,
+        DataType::Utf8 | DataType::Binary => StorageClass::Bytes,
+        DataType::Decimal128(digits, _) if *digits > WORD_DIGITS => StorageClass::Bytes,
+        other if other.primitive_width().is_some_and(|bytes| bytes >= 8) => StorageClass::Wide,
+        _ => StorageClass::Narrow,
     }
 }
 
@@ -114,7 +114,7 @@ pub fn from_words(data_type: &DataType, words: &[i64], nulls: Option<NullBuffer>
     }
 }
 
-/// The strings of an array of [`Class::Bytes`]. Those of NULL rows mean nothing.
+/// The strings of an array of [`StorageClass::Bytes`]. Those of NULL rows mean nothing.
 pub fn strings(array: &dyn Array) -> BinaryArray {
     match array.data_type() {
         DataType::Utf8 => array.as_string::<i32>().clone().into(),

@@ -1,6 +1,6 @@
-//! A group's state: which lanes a query's aggregates need, and how each is combined and finished.
+//! A group's state: which vectors a query's aggregates need, and how each is combined and finished.
 //!
-//! The first lane counts rows. Then come the *measures*, which every row adds to. Last come the lanes
+//! The first vector counts rows. Then come the *measures*, which every row adds to. Last come the vectors
 //! of each DISTINCT column, which a row adds to only if its value is new to the group.
 
 use std::ops::Range;
@@ -11,28 +11,28 @@ use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Field};
 use tidewater_types::Failure;
 
-use crate::extremes::{GREATEST_STRING, LEAST_STRING, StringExtremes};
-use crate::function::{Aggregate, Argument, Derived, Input, Opaque, State};
-use crate::key::{Recoding, fill_nulls, null_flags, valid_where};
-use crate::ordinal::{self, Class};
+use crate::extremes::{MAX_STRING, MIN_STRING, StringExtremes};
+use crate::function::{AggregateExpr, Argument, Derived, Input, Opaque, State};
+use crate::key::{DictionaryRemap, fill_nulls, null_flags, valid_where};
+use crate::ordinal::{self, StorageClass};
 use crate::sum::Sum;
-use crate::{Dictionary, Lane};
+use crate::{KeyDictionary, ColumnVector};
 
-/// How two values of a lane become one. Each is associative and commutative.
+/// How two values of a vector become one. Each is associative and commutative.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Op {
-    /// A sum that wraps gives `carry` to the next lane, or takes it.
+pub enum MergeOp {
+    /// A sum that overflows gives `carry` to the next vector, or takes it.
     Add {
         carry: i64,
     },
     Min,
     Max,
-    /// A lane of strings, in which an empty one stands for no state.
+    /// A vector of strings, in which an empty one stands for no state.
     Opaque(&'static Opaque),
 }
 
-impl Op {
-    /// For lanes that count rows, which never wrap.
+impl MergeOp {
+    /// For vectors that count rows, which never wrap.
     const COUNT: Self = Self::Add { carry: 0 };
 
     /// Whether its states are the input's own strings, whose length only the memory cap limits.
@@ -55,10 +55,10 @@ impl Op {
     }
 }
 
-/// The lanes that hold one state of one column.
+/// The vectors that hold one state of one column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Part {
-    /// NULLs are counted, and not values, so that a column without any costs no lane.
+enum StatePart {
+    /// NULLs are counted, and not values, so that a column without any costs no vector.
     Nulls,
     Sum,
     Min,
@@ -68,10 +68,10 @@ enum Part {
     DistinctSum,
 }
 
-impl Part {
+impl StatePart {
     /// A sum or an extreme of words is NULL if it has no values, so it also needs their count.
     fn needed_for(state: State, distinct: bool, field: &Field) -> Vec<Self> {
-        let are_strings = ordinal::class(field.data_type()) == Class::Bytes;
+        let are_strings = ordinal::class(field.data_type()) == StorageClass::Bytes;
         match state {
             State::Count(_) if distinct => vec![Self::DistinctCount],
             State::Count(_) => vec![Self::Nulls],
@@ -89,16 +89,16 @@ impl Part {
         matches!(self, Self::DistinctCount | Self::DistinctSum)
     }
 
-    fn ops(self, field: &Field) -> Vec<Op> {
-        let are_strings = ordinal::class(field.data_type()) == Class::Bytes;
+    fn ops(self, field: &Field) -> Vec<MergeOp> {
+        let are_strings = ordinal::class(field.data_type()) == StorageClass::Bytes;
         match self {
-            Self::Nulls | Self::DistinctCount => vec![Op::COUNT],
+            Self::Nulls | Self::DistinctCount => vec![MergeOp::COUNT],
             Self::Sum | Self::DistinctSum => Sum::of(field.data_type()).ops(),
-            Self::Min if are_strings => vec![Op::Min, Op::Opaque(&LEAST_STRING)],
-            Self::Max if are_strings => vec![Op::Max, Op::Opaque(&GREATEST_STRING)],
-            Self::Min => vec![Op::Min],
-            Self::Max => vec![Op::Max],
-            Self::Opaque(opaque) => vec![Op::Opaque(opaque)],
+            Self::Min if are_strings => vec![MergeOp::Min, MergeOp::Opaque(&MIN_STRING)],
+            Self::Max if are_strings => vec![MergeOp::Max, MergeOp::Opaque(&MAX_STRING)],
+            Self::Min => vec![MergeOp::Min],
+            Self::Max => vec![MergeOp::Max],
+            Self::Opaque(opaque) => vec![MergeOp::Opaque(opaque)],
         }
     }
 }
@@ -106,23 +106,23 @@ impl Part {
 /// How large a group's state can be.
 pub struct StateSize {
     /// Those that stay zero are among them.
-    pub lanes: usize,
+    pub vectors: usize,
     pub opaque_bytes: usize,
 }
 
 impl StateSize {
-    pub fn of(arguments: &[Field], aggregates: &[Aggregate]) -> Self {
-        let ops = States::new(arguments, &[], aggregates).ops;
-        Self { lanes: ops.len(), opaque_bytes: ops.iter().map(|op| op.max_bytes()).sum() }
+    pub fn of(arguments: &[Field], aggregates: &[AggregateExpr]) -> Self {
+        let ops = StateLayout::new(arguments, &[], aggregates).ops;
+        Self { vectors: ops.len(), opaque_bytes: ops.iter().map(|op| op.max_bytes()).sum() }
     }
 }
 
 #[derive(Debug)]
-pub struct States {
-    aggregates: Vec<Aggregate>,
+pub struct StateLayout {
+    aggregates: Vec<AggregateExpr>,
     /// The query's arguments, and then what its aggregates derive from them.
     columns: Vec<Column>,
-    pub ops: Arc<[Op]>,
+    pub ops: Arc<[MergeOp]>,
 }
 
 #[derive(Debug)]
@@ -130,8 +130,8 @@ struct Column {
     field: Field,
     /// How it is computed and from which arguments, unless it is an argument itself.
     derivation: Option<(&'static Derived, Vec<usize>)>,
-    /// Each part with its lanes, in the order in which they were first needed.
-    parts: Vec<(Part, Range<usize>)>,
+    /// Each part with its vectors, in the order in which they were first needed.
+    parts: Vec<(StatePart, Range<usize>)>,
     /// For strings whose minimum or maximum is wanted.
     extremes: Option<StringExtremes>,
 }
@@ -141,44 +141,44 @@ impl Column {
         Self { field, derivation, parts: Vec::new(), extremes: None }
     }
 
-    fn lanes_of(&self, part: Part) -> Option<Range<usize>> {
-        self.parts.iter().find(|(known, _)| *known == part).map(|(_, lanes)| lanes.clone())
+    fn vectors_of(&self, part: StatePart) -> Option<Range<usize>> {
+        self.parts.iter().find(|(known, _)| *known == part).map(|(_, vectors)| vectors.clone())
     }
 
     /// Appends the measures of input rows, each row a group of its own.
     fn encode(
         &self,
         array: &dyn Array,
-        recoding: &mut Recoding,
-        lanes: &mut Vec<Lane>,
+        remap: &mut DictionaryRemap,
+        vectors: &mut Vec<ColumnVector>,
     ) -> Result<(), Failure> {
         let field = &self.field;
         let nulls = ordinal::nulls(array);
-        // These are converted once, so that `min(x)` and `max(x)` share a lane and travel as one.
-        let strings = self.extremes.as_ref().map(|extremes| extremes.encode(array, recoding)).transpose()?;
+        // These are converted once, so that `min(x)` and `max(x)` share a vector and travel as one.
+        let strings = self.extremes.as_ref().map(|extremes| extremes.encode(array, remap)).transpose()?;
         let mut words = None;
         for (part, _) in &self.parts {
             match part {
-                Part::Nulls => lanes.push(null_flags(nulls.as_ref())),
-                Part::Sum => Sum::of(field.data_type()).encode(field, array, lanes)?,
-                Part::Min | Part::Max => {
-                    let op = if *part == Part::Min { Op::Min } else { Op::Max };
+                StatePart::Nulls => vectors.push(null_flags(nulls.as_ref())),
+                StatePart::Sum => Sum::of(field.data_type()).encode(field, array, vectors)?,
+                StatePart::Min | StatePart::Max => {
+                    let op = if *part == StatePart::Min { MergeOp::Min } else { MergeOp::Max };
                     if let Some((extremes, coded)) = self.extremes.as_ref().zip(strings.as_ref()) {
-                        lanes.extend(extremes.lanes(coded, op));
+                        vectors.extend(extremes.vectors(coded, op));
                         continue;
                     }
                     let shared = words.take().map_or_else(|| ordinal::words(field, array), Ok)?;
                     words = Some(shared.clone());
-                    lanes.push(fill_nulls(shared, nulls.as_ref(), op.identity()));
+                    vectors.push(fill_nulls(shared, nulls.as_ref(), op.identity()));
                 }
-                Part::Opaque(_) => {
+                StatePart::Opaque(_) => {
                     let states = ordinal::strings(array);
-                    lanes.push(match nulls {
-                        None => Lane::Bytes(states),
-                        Some(_) => Lane::strings(states.iter().map(Option::unwrap_or_default)),
+                    vectors.push(match nulls {
+                        None => ColumnVector::Bytes(states),
+                        Some(_) => ColumnVector::strings(states.iter().map(Option::unwrap_or_default)),
                     });
                 }
-                Part::DistinctCount | Part::DistinctSum => {}
+                StatePart::DistinctCount | StatePart::DistinctSum => {}
             }
         }
         Ok(())
@@ -186,7 +186,7 @@ impl Column {
 }
 
 /// The position of an aggregate's input among the columns, if it is there.
-fn position_of(columns: &[Column], aggregate: &Aggregate, input: Input) -> Option<usize> {
+fn position_of(columns: &[Column], aggregate: &AggregateExpr, input: Input) -> Option<usize> {
     match input {
         Input::Argument(at) => Some(aggregate.arguments[at]),
         Input::Derived(derived) => columns.iter().position(|column| {
@@ -197,9 +197,9 @@ fn position_of(columns: &[Column], aggregate: &Aggregate, input: Input) -> Optio
     }
 }
 
-impl States {
+impl StateLayout {
     /// An argument beyond the end of `dictionaries` has none.
-    pub fn new(arguments: &[Field], dictionaries: &[Dictionary], aggregates: &[Aggregate]) -> Self {
+    pub fn new(arguments: &[Field], dictionaries: &[KeyDictionary], aggregates: &[AggregateExpr]) -> Self {
         let mut columns = Vec::from_iter(arguments.iter().map(|field| Column::new(field.clone(), None)));
         let mut needed = Vec::new();
         for aggregate in aggregates {
@@ -215,21 +215,21 @@ impl States {
                     columns.push(Column::new(field, Some((derived, aggregate.arguments.clone()))));
                 }
                 let at = known.unwrap_or(columns.len() - 1);
-                let parts = Part::needed_for(state, aggregate.distinct, &columns[at].field);
+                let parts = StatePart::needed_for(state, aggregate.distinct, &columns[at].field);
                 needed.extend(parts.into_iter().map(|part| (at, part)));
             }
         }
         needed.sort_by_key(|&(at, part)| (part.is_distinct(), at));
-        let mut ops = vec![Op::COUNT];
+        let mut ops = vec![MergeOp::COUNT];
         for (at, part) in needed {
             let column = &mut columns[at];
-            if column.lanes_of(part).is_some() {
+            if column.vectors_of(part).is_some() {
                 continue;
             }
             let first = ops.len();
             ops.extend(part.ops(&column.field));
             column.parts.push((part, first..ops.len()));
-            if matches!(part, Part::Min | Part::Max) && ops[first..].iter().any(|op| op.holds_strings()) {
+            if matches!(part, StatePart::Min | StatePart::Max) && ops[first..].iter().any(|op| op.holds_strings()) {
                 let dictionary = dictionaries.get(at).cloned().unwrap_or_default();
                 column.extremes.get_or_insert_with(|| StringExtremes::new(column.field.clone(), &dictionary));
             }
@@ -242,11 +242,11 @@ impl States {
         self.columns.iter().map(|column| &column.field)
     }
 
-    /// The arguments that are counted once per value, each with its lanes: a count, then any sum.
+    /// The arguments that are counted once per value, each with its vectors: a count, then any sum.
     pub fn distinct_columns(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
         self.columns.iter().enumerate().filter_map(|(argument, column)| {
-            let count = column.lanes_of(Part::DistinctCount)?;
-            Some((argument, count.start..column.lanes_of(Part::DistinctSum).map_or(count.end, |sum| sum.end)))
+            let count = column.vectors_of(StatePart::DistinctCount)?;
+            Some((argument, count.start..column.vectors_of(StatePart::DistinctSum).map_or(count.end, |sum| sum.end)))
         })
     }
 
@@ -260,51 +260,51 @@ impl States {
         self.columns.iter().enumerate().map(array).collect()
     }
 
-    /// Appends the measures of input rows, each row a group of its own. Each column has an array and a recoding.
+    /// Appends the measures of input rows, each row a group of its own. Each column has an array and a remap.
     pub fn encode(
         &self,
         arrays: &[ArrayRef],
-        recodings: &mut [Recoding],
-        lanes: &mut Vec<Lane>,
+        remaps: &mut [DictionaryRemap],
+        vectors: &mut Vec<ColumnVector>,
     ) -> Result<(), Failure> {
-        lanes.push(Lane::Constant(1));
-        for ((column, array), recoding) in self.columns.iter().zip(arrays).zip(recodings) {
-            column.encode(array, recoding, lanes)?;
+        vectors.push(ColumnVector::Constant(1));
+        for ((column, array), remap) in self.columns.iter().zip(arrays).zip(remaps) {
+            column.encode(array, remap, vectors)?;
         }
         Ok(())
     }
 
     /// The aggregates' results, from the states of complete groups.
-    pub fn finish(&self, lanes: &[Lane], rows: usize) -> Result<Vec<ArrayRef>, Failure> {
-        let finish = |aggregate: &Aggregate| {
-            aggregate.function.finish(&Groups { columns: &self.columns, aggregate, lanes, groups: rows })
+    pub fn finish(&self, vectors: &[ColumnVector], rows: usize) -> Result<Vec<ArrayRef>, Failure> {
+        let finish = |aggregate: &AggregateExpr| {
+            aggregate.function.finish(&CompleteGroups { columns: &self.columns, aggregate, vectors, groups: rows })
         };
         self.aggregates.iter().map(finish).collect()
     }
 }
 
 /// The states of some complete groups, as one aggregate reads them. Each method gives one value for each group.
-pub struct Groups<'a> {
+pub struct CompleteGroups<'a> {
     columns: &'a [Column],
-    aggregate: &'a Aggregate,
-    lanes: &'a [Lane],
+    aggregate: &'a AggregateExpr,
+    vectors: &'a [ColumnVector],
     groups: usize,
 }
 
-impl Groups<'_> {
+impl CompleteGroups<'_> {
     pub fn argument_type(&self, position: usize) -> &DataType {
         self.column(Input::Argument(position)).field.data_type()
     }
 
     /// The input rows of each group. Every group counts those.
     pub fn rows(&self) -> ScalarBuffer<i64> {
-        self.lanes[0].words(self.groups)
+        self.vectors[0].words(self.groups)
     }
 
     /// From a [`State::Count`] or a [`State::Sum`].
     pub fn count(&self, input: Input) -> ScalarBuffer<i64> {
         if self.aggregate.distinct {
-            return self.lanes_of(input, Part::DistinctCount)[0].words(self.groups);
+            return self.vectors_of(input, StatePart::DistinctCount)[0].words(self.groups);
         }
         self.values(input)
     }
@@ -322,50 +322,50 @@ impl Groups<'_> {
     }
 
     pub fn min(&self, input: Input) -> ArrayRef {
-        self.extreme(input, Part::Min, Op::Min)
+        self.extreme(input, StatePart::Min, MergeOp::Min)
     }
 
     pub fn max(&self, input: Input) -> ArrayRef {
-        self.extreme(input, Part::Max, Op::Max)
+        self.extreme(input, StatePart::Max, MergeOp::Max)
     }
 
     /// A group that has no value has an empty state.
     pub fn opaque(&self, input: Input, opaque: &'static Opaque) -> impl Iterator<Item = &[u8]> {
-        let lane = &self.lanes_of(input, Part::Opaque(opaque))[0];
-        (0..self.groups).map(|group| lane.string(group))
+        let vector = &self.vectors_of(input, StatePart::Opaque(opaque))[0];
+        (0..self.groups).map(|group| vector.string(group))
     }
 
     fn column(&self, input: Input) -> &Column {
         &self.columns[position_of(self.columns, self.aggregate, input).expect("a declared input")]
     }
 
-    fn lanes_of(&self, input: Input, part: Part) -> &[Lane] {
-        &self.lanes[self.column(input).lanes_of(part).expect("a declared state")]
+    fn vectors_of(&self, input: Input, part: StatePart) -> &[ColumnVector] {
+        &self.vectors[self.column(input).vectors_of(part).expect("a declared state")]
     }
 
     /// The rows in which the input is not NULL.
     fn values(&self, input: Input) -> ScalarBuffer<i64> {
-        match &self.lanes_of(input, Part::Nulls)[0] {
-            Lane::Constant(0) => self.rows(),
+        match &self.vectors_of(input, StatePart::Nulls)[0] {
+            ColumnVector::Constant(0) => self.rows(),
             nulls => {
                 self.rows().iter().zip(&nulls.words(self.groups)).map(|(rows, nulls)| rows - nulls).collect()
             }
         }
     }
 
-    fn limbs(&self, input: Input) -> (Sum, &[Lane]) {
-        let part = if self.aggregate.distinct { Part::DistinctSum } else { Part::Sum };
-        (Sum::of(self.column(input).field.data_type()), self.lanes_of(input, part))
+    fn limbs(&self, input: Input) -> (Sum, &[ColumnVector]) {
+        let part = if self.aggregate.distinct { StatePart::DistinctSum } else { StatePart::Sum };
+        (Sum::of(self.column(input).field.data_type()), self.vectors_of(input, part))
     }
 
-    fn extreme(&self, input: Input, part: Part, op: Op) -> ArrayRef {
+    fn extreme(&self, input: Input, part: StatePart, op: MergeOp) -> ArrayRef {
         let column = self.column(input);
-        let lanes = self.lanes_of(input, part);
+        let vectors = self.vectors_of(input, part);
         if let Some(extremes) = &column.extremes {
-            return extremes.finish(lanes, self.groups, op);
+            return extremes.finish(vectors, self.groups, op);
         }
         let values = self.values(input);
         let nulls = valid_where(self.groups, |group| values[group] > 0);
-        ordinal::from_words(column.field.data_type(), &lanes[0].words(self.groups), nulls)
+        ordinal::from_words(column.field.data_type(), &vectors[0].words(self.groups), nulls)
     }
 }

@@ -19,7 +19,7 @@ const MIN_POSITION_SHARE: f64 = 0.98;
 const ONES: u64 = u64::MAX / 0xff;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Position {
+pub enum PatternByte {
     Constant(u8),
     Digit(Alphabet),
 }
@@ -44,7 +44,7 @@ impl Alphabet {
 }
 
 /// The pattern of the strings that have the commonest length, if they have one. Each is given once.
-pub fn learn(strings: &[&[u8]]) -> Option<Vec<Position>> {
+pub fn learn(strings: &[&[u8]]) -> Option<Vec<PatternByte>> {
     let with_length = |length: usize| strings.iter().filter(move |string| string.len() == length);
     let mut lengths = [0usize; MAX_LENGTH + 1];
     strings.iter().filter(|string| string.len() <= MAX_LENGTH).for_each(|string| lengths[string.len()] += 1);
@@ -58,35 +58,35 @@ pub fn learn(strings: &[&[u8]]) -> Option<Vec<Position>> {
             let count: usize = bytes.iter().map(|&byte| counts[usize::from(byte)]).sum();
             count as f64 >= MIN_POSITION_SHARE * lengths[length] as f64
         };
-        let constant = (0..=u8::MAX).find(|&byte| is_enough(&[byte])).map(Position::Constant);
-        constant.or_else(|| Alphabet::ALL.into_iter().find(|it| is_enough(it.digits())).map(Position::Digit))
+        let constant = (0..=u8::MAX).find(|&byte| is_enough(&[byte])).map(PatternByte::Constant);
+        constant.or_else(|| Alphabet::ALL.into_iter().find(|it| is_enough(it.digits())).map(PatternByte::Digit))
     };
     let mut pattern = counts.iter().map(position).collect::<Option<Vec<_>>>()?;
-    generalise(&mut pattern);
+    generalize(&mut pattern);
     Some(pattern)
 }
 
 /// The high digits of a counter vary less in a sample than in the whole input. So adjacent digits all get
 /// the widest alphabet among them, and constant digits before the first number become part of it.
-fn generalise(pattern: &mut [Position]) {
-    let alphabet = |position: &Position| match *position {
-        Position::Digit(alphabet) => Some(alphabet),
-        Position::Constant(_) => None,
+fn generalize(pattern: &mut [PatternByte]) {
+    let alphabet = |position: &PatternByte| match *position {
+        PatternByte::Digit(alphabet) => Some(alphabet),
+        PatternByte::Constant(_) => None,
     };
     for run in pattern.chunk_by_mut(|a, b| alphabet(a).and(alphabet(b)).is_some()) {
         if let Some(widest) = run.iter().filter_map(alphabet).max() {
-            run.fill(Position::Digit(widest));
+            run.fill(PatternByte::Digit(widest));
         }
     }
     let Some((first, alphabet)) = pattern.iter().enumerate().find_map(|(at, it)| Some((at, alphabet(it)?)))
     else {
         return;
     };
-    let size = |pattern: &[Position]| Template::new(pattern).map(|it| (it.words(), it.is_short()));
+    let size = |pattern: &[PatternByte]| Template::new(pattern).map(|it| (it.words(), it.is_short()));
     let size_before = size(pattern);
     for at in (0..first).rev() {
-        let constant = std::mem::replace(&mut pattern[at], Position::Digit(alphabet));
-        let is_digit = matches!(constant, Position::Constant(byte) if alphabet.digits().contains(&byte));
+        let constant = std::mem::replace(&mut pattern[at], PatternByte::Digit(alphabet));
+        let is_digit = matches!(constant, PatternByte::Constant(byte) if alphabet.digits().contains(&byte));
         if !is_digit || size(pattern) != size_before {
             pattern[at] = constant;
             return;
@@ -122,7 +122,7 @@ pub struct Packed {
 
 impl Template {
     /// Returns `None` for a pattern that is empty or too large. Any other pattern is valid.
-    pub fn new(pattern: &[Position]) -> Option<Self> {
+    pub fn new(pattern: &[PatternByte]) -> Option<Self> {
         if !(1..=MAX_LENGTH).contains(&pattern.len()) {
             return None;
         }
@@ -212,12 +212,12 @@ fn load(bytes: &[u8], start: usize) -> u64 {
 
 impl Segment {
     /// The longest segment that begins at `start`.
-    fn at(pattern: &[Position], start: usize) -> Self {
+    fn at(pattern: &[PatternByte], start: usize) -> Self {
         let mut segment = Self { start, length: 0, constants: 0, digits: 0, alphabet: Alphabet::Decimal };
         for &position in pattern[start..].iter().take(8) {
             let byte = match position {
-                Position::Constant(byte) if segment.digits == 0 => byte,
-                Position::Digit(alphabet) if segment.digits == 0 || alphabet == segment.alphabet => {
+                PatternByte::Constant(byte) if segment.digits == 0 => byte,
+                PatternByte::Digit(alphabet) if segment.digits == 0 || alphabet == segment.alphabet => {
                     segment.alphabet = alphabet;
                     segment.digits += 1;
                     0
@@ -277,12 +277,12 @@ mod tests {
 
     use super::*;
 
-    fn pattern(text: &str) -> Vec<Position> {
+    fn pattern(text: &str) -> Vec<PatternByte> {
         let position = |byte| match byte {
-            b'#' => Position::Digit(Alphabet::Decimal),
-            b'x' => Position::Digit(Alphabet::LowerHex),
-            b'X' => Position::Digit(Alphabet::UpperHex),
-            other => Position::Constant(other),
+            b'#' => PatternByte::Digit(Alphabet::Decimal),
+            b'x' => PatternByte::Digit(Alphabet::LowerHex),
+            b'X' => PatternByte::Digit(Alphabet::UpperHex),
+            other => PatternByte::Constant(other),
         };
         text.bytes().map(position).collect()
     }
@@ -317,9 +317,9 @@ mod tests {
         ) {
             let pattern = pattern(&text);
             let Some(template) = Template::new(&pattern) else { return Ok(()) };
-            let allowed = |position: &Position| match *position {
-                Position::Constant(byte) => vec![byte],
-                Position::Digit(alphabet) => alphabet.digits().to_vec(),
+            let allowed = |position: &PatternByte| match *position {
+                PatternByte::Constant(byte) => vec![byte],
+                PatternByte::Digit(alphabet) => alphabet.digits().to_vec(),
             };
             let pick = |(allowed, choice): (Vec<u8>, u8)| allowed[usize::from(choice) % allowed.len()];
             let matching = Vec::from_iter(pattern.iter().map(allowed).zip(choices).map(pick));

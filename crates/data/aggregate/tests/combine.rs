@@ -7,16 +7,16 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array}
 use arrow::datatypes::{DataType, Decimal128Type, Field, Float64Type, Int64Type};
 use proptest::prelude::*;
 use tidewater_aggregate::{
-    Aggregate, Batch, Combiner, Dictionary, DistinctCounter, Encoder, Function, Grouping, Stream,
+    AggregateExpr, ColumnarBatch, Combiner, KeyDictionary, DistinctCounter, InputEncoder, AggregateFunctionRef, Grouping, RecordKind,
 };
 use tidewater_types::Failure;
 
 /// `SELECT key, function(argument) GROUP BY key`.
 fn grouping(argument: &DataType, function: &str, distinct: bool) -> Grouping {
     let column =
-        |name, data_type: &DataType| [(Field::new(name, data_type.clone(), true), Dictionary::default())];
-    let function = Function::named(function).unwrap();
-    let aggregate = Aggregate { function, arguments: vec![0], distinct, name: "f(x)".into() };
+        |name, data_type: &DataType| [(Field::new(name, data_type.clone(), true), KeyDictionary::default())];
+    let function = AggregateFunctionRef::named(function).unwrap();
+    let aggregate = AggregateExpr { function, arguments: vec![0], distinct, name: "f(x)".into() };
     Grouping::new(column("key", &DataType::Int64), &[vec![0]], column("x", argument), &[aggregate])
 }
 
@@ -29,14 +29,14 @@ fn answer(
     memory: usize,
 ) -> Result<Vec<(ArrayRef, ArrayRef)>, Failure> {
     let grouping = grouping(argument.data_type(), function, distinct);
-    let rows = Encoder::new(&grouping, usize::MAX).encode(
+    let rows = InputEncoder::new(&grouping, usize::MAX).encode(
         keys.len(),
         &[Arc::new(Int64Array::from(keys.to_vec()))],
         &[argument],
     )?;
     let (mut first, mut second) =
         (Combiner::new(&grouping, memory, 0.01), Combiner::new(&grouping, 1 << 30, 0.0));
-    let mut pass_on = |stream, batch: Batch| second.add(stream, &batch, &mut |_, _| panic!("there is room"));
+    let mut pass_on = |kind, batch: ColumnarBatch| second.add(kind, &batch, &mut |_, _| panic!("there is room"));
     let mut partials = rows.partials(0);
     if distinct {
         // As at the map, a row whose value is NULL passes the counter by, but still makes its group.
@@ -48,7 +48,7 @@ fn answer(
         }
         partials = partials.take(&nulls);
     }
-    first.add(grouping.id(Stream::Partials { set: 0 }), &partials, &mut pass_on).unwrap();
+    first.add(grouping.id(RecordKind::Partials { set: 0 }), &partials, &mut pass_on).unwrap();
     first.flush(&mut pass_on).unwrap();
     let mut groups = Vec::new();
     let mut keep = |_, batch| {

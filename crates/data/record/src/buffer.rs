@@ -1,6 +1,6 @@
 //! The buffer that holds encoded rows by bucket.
 //!
-//! Each bucket of each stream is a chain of short *extents*, cut from one arena as they are needed. So
+//! Each bucket of each kind is a chain of short *extents*, cut from one arena as they are needed. So
 //! a crowded bucket takes what an empty one leaves, and the arena is nearly full when it is spilled.
 
 use std::ops::RangeInclusive;
@@ -11,8 +11,8 @@ use tidewater_sys::{Pages, prefetch};
 use tidewater_types::{ByteCount, Failure, TaskError};
 
 use crate::encode::EncodedRows;
-use crate::scatter::Scatter;
-use crate::{Block, Buckets, Corrupt, Layout, Spill, StreamId};
+use crate::scatter::RowScatter;
+use crate::{RowBlock, Buckets, CorruptBlock, RowLayout, SpillFn, RecordKindId};
 
 const EXTENT_BYTES: RangeInclusive<usize> = 128..=32 << 10;
 /// Positions in the arena are kept in 32 bits.
@@ -21,13 +21,13 @@ const MAX_ARENA_BYTES: usize = 1 << 30;
 const EXTENTS_PER_CHAIN: usize = 12;
 /// Each extent costs cache misses when it is spilled, so a chain of shorter ones than this has half as many.
 const SHORT_EXTENT_BYTES: usize = 2 << 10;
-/// Layouts after each stream's first may take an eighth as much as the arena, or this.
+/// Layouts after each kind's first may take an eighth as much as the arena, or this.
 const MIN_LAYOUT_BYTES: usize = 256 << 10;
-/// A stream has chains for rows in its preset's layout, for other rows without strings, and for those with.
-const CHAINS_PER_STREAM: usize = 3;
+/// A kind has chains for rows in its preset's layout, for other rows without strings, and for those with.
+const CHAINS_PER_KIND: usize = 3;
 /// So much of an extent is fetched while the one before it is read.
 const PREFETCH_BYTES: usize = 1 << 10;
-const NONE: u32 = u32::MAX;
+const NO_EXTENT: u32 = u32::MAX;
 
 /// Rows that lie together and share a layout.
 struct Extent {
@@ -45,16 +45,16 @@ pub(crate) struct Cursor {
 }
 
 /// A chain's last extent has no room for the next row.
-pub(crate) struct Need {
+pub(crate) struct SpaceRequest {
     /// Counted from the buffer's first.
     pub bucket: usize,
     pub bytes: usize,
 }
 
 /// Rows on their way into the arena.
-pub(crate) trait Source {
+pub(crate) trait RowSource {
     /// Takes room for rows, until there are no more or one does not fit.
-    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<Need>, Corrupt>;
+    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<SpaceRequest>, CorruptBlock>;
 
     /// Finishes storing the rows that have been placed since the last call. Returns their number and bytes.
     fn complete(&mut self, arena: &mut [u8]) -> (usize, usize);
@@ -79,11 +79,11 @@ pub struct BucketBuffer {
     /// How many chains have been set up since it was last cleared.
     chains_used: usize,
     extents: Vec<Extent>,
-    layouts: Vec<Rc<Layout>>,
-    /// The positions of restored blocks' layouts, by their stream and written form.
+    layouts: Vec<Rc<RowLayout>>,
+    /// The positions of restored blocks' layouts, by their kind and serialized form.
     restored: HashMap<u32, HashMap<Box<[u8]>, u32>>,
-    /// Of those that are not their stream's first. Wide, sparse records need a new one for most batches.
-    further_layout_bytes: usize,
+    /// Of those that are not their kind's first. Wide, sparse records need a new one for most batches.
+    extra_layout_bytes: usize,
     chains: Vec<Chains>,
     rows: u64,
     mixed_bytes: u64,
@@ -91,8 +91,8 @@ pub struct BucketBuffer {
     targets: Vec<u32>,
 }
 
-fn chains_of(stream: StreamId, layout: &Layout) -> usize {
-    CHAINS_PER_STREAM * stream.index()
+fn chains_of(kind: RecordKindId, layout: &RowLayout) -> usize {
+    CHAINS_PER_KIND * kind.index()
         + usize::from(layout.preset.is_none())
         + usize::from(layout.has_strings())
 }
@@ -107,7 +107,7 @@ impl BucketBuffer {
             extents: Vec::new(),
             layouts: Vec::new(),
             restored: HashMap::new(),
-            further_layout_bytes: 0,
+            extra_layout_bytes: 0,
             chains: Vec::new(),
             rows: 0,
             mixed_bytes: 0,
@@ -121,7 +121,7 @@ impl BucketBuffer {
     }
 
     pub fn clear(&mut self) {
-        (self.used, self.chains_used, self.further_layout_bytes) = (0, 0, 0);
+        (self.used, self.chains_used, self.extra_layout_bytes) = (0, 0, 0);
         (self.rows, self.mixed_bytes) = (0, 0);
         self.extents.clear();
         self.layouts.clear();
@@ -152,15 +152,15 @@ impl BucketBuffer {
     }
 
     /// Adds rows, each to the bucket of its hash, and spills whenever it is full.
-    pub(crate) fn add(&mut self, rows: &EncodedRows, spill: Spill) -> Result<(), TaskError> {
+    pub(crate) fn add(&mut self, rows: &EncodedRows, spill: SpillFn) -> Result<(), TaskError> {
         let mut targets = std::mem::take(&mut self.targets);
         let buckets = self.buckets.clone();
         targets.clear();
         targets.extend(
-            rows.hashes.iter().map(move |&hash| buckets.of_hash(hash).wrapping_sub(buckets.span.start)),
+            rows.hashes.iter().map(move |&hash| buckets.bucket_of(hash).wrapping_sub(buckets.span.start)),
         );
-        let mut scatter = Scatter { rows, targets: &mut targets, placed: 0, stored: 0 };
-        self.fill(rows.stream, rows.layout, rows.lengths.len(), &mut scatter, spill)?;
+        let mut scatter = RowScatter { rows, targets: &mut targets, placed: 0, stored: 0 };
+        self.fill(rows.kind, rows.layout, rows.lengths.len(), &mut scatter, spill)?;
         self.targets = targets;
         Ok(())
     }
@@ -168,26 +168,26 @@ impl BucketBuffer {
     /// Adds all of about `rows` rows from `source`, and spills whenever it is full.
     pub(crate) fn fill(
         &mut self,
-        stream: StreamId,
-        layout: &Rc<Layout>,
+        kind: RecordKindId,
+        layout: &Rc<RowLayout>,
         rows: usize,
-        source: &mut impl Source,
-        spill: Spill,
+        source: &mut impl RowSource,
+        spill: SpillFn,
     ) -> Result<(), TaskError> {
         loop {
-            let index = chains_of(stream, layout);
+            let index = chains_of(kind, layout);
             let mut chains = self.take_chains(index);
             chains.rows += rows as u64;
-            let mut has_room = self.adopt(&mut chains, layout);
+            let mut has_room = self.set_layout(&mut chains, layout);
             while has_room
-                && let Some(Need { bucket, bytes }) = source.place(&mut self.arena, &mut chains.cursors)?
+                && let Some(SpaceRequest { bucket, bytes }) = source.place(&mut self.arena, &mut chains.cursors)?
             {
                 has_room = self.extend(&mut chains, bucket, bytes);
             }
             self.chains[index] = chains;
             let (rows, bytes) = source.complete(&mut self.arena);
             self.rows += rows as u64;
-            self.mixed_bytes += layout.bytes_when_mixed(rows, bytes) as u64;
+            self.mixed_bytes += layout.bytes_after_merge(rows, bytes) as u64;
             if has_room {
                 return Ok(());
             }
@@ -205,25 +205,25 @@ impl BucketBuffer {
 
     /// Puts back a block of a spill, as it is, unless the arena is full. Until the buffer is cleared,
     /// it then takes only more of these.
-    pub fn restore(&mut self, block: &Block) -> bool {
+    pub fn restore(&mut self, block: &RowBlock) -> bool {
         let (start, end) = (self.used, self.used + block.rows.len());
-        let written = block.layout.written();
-        let known = self.restored.get(&block.stream.0).and_then(|layouts| layouts.get(written)).copied();
+        let serialized = block.layout.serialized();
+        let known = self.restored.get(&block.kind.0).and_then(|layouts| layouts.get(serialized)).copied();
         let is_another = known.is_none() && !self.layouts.is_empty();
-        if end > self.arena.len() || is_another && !self.admit(block.layout) {
+        if end > self.arena.len() || is_another && !self.reserve_layout(block.layout) {
             return false;
         }
         self.arena[start..end].copy_from_slice(block.rows);
         self.used = end;
         let layout = known.unwrap_or_else(|| {
             self.restored
-                .entry(block.stream.0)
+                .entry(block.kind.0)
                 .or_default()
-                .insert(written.into(), self.layouts.len() as u32);
+                .insert(serialized.into(), self.layouts.len() as u32);
             self.layouts.push(block.layout.clone());
             self.layouts.len() as u32 - 1
         });
-        let index = chains_of(block.stream, block.layout);
+        let index = chains_of(block.kind, block.layout);
         let mut chains = self.take_chains(index);
         let bucket = (block.bucket - self.buckets.span.start) as usize;
         chains.layout = Some(layout);
@@ -239,22 +239,22 @@ impl BucketBuffer {
         let mut chains = std::mem::take(&mut self.chains[index]);
         self.chains_used += self.buckets.span.len() - chains.cursors.len();
         chains.cursors.resize(self.buckets.span.len(), Cursor::default());
-        chains.ends.resize(self.buckets.span.len(), (NONE, NONE));
+        chains.ends.resize(self.buckets.span.len(), (NO_EXTENT, NO_EXTENT));
         chains
     }
 
-    /// Counts a further layout of some stream, and says whether there is room for it.
-    fn admit(&mut self, layout: &Layout) -> bool {
-        self.further_layout_bytes += layout.memory();
-        self.further_layout_bytes <= (self.arena.len() / 8).max(MIN_LAYOUT_BYTES)
+    /// Counts a further layout of some kind, and says whether there is room for it.
+    fn reserve_layout(&mut self, layout: &RowLayout) -> bool {
+        self.extra_layout_bytes += layout.memory();
+        self.extra_layout_bytes <= (self.arena.len() / 8).max(MIN_LAYOUT_BYTES)
     }
 
     /// Makes `layout` that of the chains' next rows, unless there is no room for it. They start new
     /// extents, in the old ones' room.
-    fn adopt(&mut self, chains: &mut Chains, layout: &Rc<Layout>) -> bool {
+    fn set_layout(&mut self, chains: &mut Chains, layout: &Rc<RowLayout>) -> bool {
         match chains.layout {
             Some(held) if Rc::ptr_eq(&self.layouts[held as usize], layout) => return true,
-            Some(_) if !self.is_empty() && !self.admit(layout) => return false,
+            Some(_) if !self.is_empty() && !self.reserve_layout(layout) => return false,
             _ => {}
         }
         let number = self.layouts.len() as u32;
@@ -281,7 +281,7 @@ impl BucketBuffer {
         }
         (*last, chains.cursors[bucket]) = (new, room);
         let layout = chains.layout.expect("adopted");
-        self.extents.push(Extent { start: room.at, end: room.at, next: NONE, layout });
+        self.extents.push(Extent { start: room.at, end: room.at, next: NO_EXTENT, layout });
     }
 
     /// Gives a chain room for at least `bytes`, unless the arena is full.
@@ -306,8 +306,8 @@ impl BucketBuffer {
         true
     }
 
-    /// One bucket's rows, stream by stream. Neighbours with the same layout share its allocation.
-    pub fn blocks(&self, bucket: u32) -> impl Iterator<Item = Block<'_>> {
+    /// One bucket's rows, kind by kind. Neighbours with the same layout share its allocation.
+    pub fn blocks(&self, bucket: u32) -> impl Iterator<Item = RowBlock<'_>> {
         let at = (bucket - self.buckets.span.start) as usize;
         let used = self.chains.iter().enumerate().filter(|(_, chains)| !chains.ends.is_empty());
         let blocks = used.flat_map(move |(index, chains)| {
@@ -321,8 +321,8 @@ impl BucketBuffer {
                     extent.end
                 });
                 let rows = &self.arena[extent.start as usize..end as usize];
-                Block {
-                    stream: StreamId::at(index / CHAINS_PER_STREAM),
+                RowBlock {
+                    kind: RecordKindId::at(index / CHAINS_PER_KIND),
                     bucket,
                     layout: &self.layouts[extent.layout as usize],
                     rows,
@@ -332,7 +332,7 @@ impl BucketBuffer {
         blocks.filter(|block| !block.is_empty())
     }
 
-    /// The size of each of [`BucketBuffer::blocks`] with its written layout, in no order. This neither follows the
+    /// The size of each of [`BucketBuffer::blocks`] with its serialized layout, in no order. This neither follows the
     /// chains nor touches the arena.
     pub fn block_sizes(&self) -> impl Iterator<Item = usize> {
         let closed = self.extents.iter().map(|extent| (extent, extent.end));
@@ -342,7 +342,7 @@ impl BucketBuffer {
         // An open extent has no end yet, so it seems empty among the closed ones.
         let filled = closed.chain(open).filter(|(extent, end)| *end > extent.start);
         filled.map(|(extent, end)| {
-            (end - extent.start) as usize + self.layouts[extent.layout as usize].written().len()
+            (end - extent.start) as usize + self.layouts[extent.layout as usize].serialized().len()
         })
     }
 }

@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use tidewater_sys::prefetch;
 
-use crate::layout::{CLASS_BITS, CLASSES, LAST_CLASS, Layout, mask};
-use crate::{Block, Corrupt};
+use crate::layout::{CLASS_BITS, CLASSES, LAST_CLASS, RowLayout, mask};
+use crate::{RowBlock, CorruptBlock};
 
 /// With these, the words and the temporary columns stay in the first-level cache.
 const MAX_ROWS: usize = 256;
@@ -21,10 +21,10 @@ const POSITION_BITS: usize = 32;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
 /// A walk along rows fetches the bytes this far ahead.
 pub const READ_AHEAD_BYTES: usize = 512;
-pub const CUT_SHORT: Corrupt = Corrupt("a block ends within a row");
+pub const TRUNCATED: CorruptBlock = CorruptBlock("a block ends within a row");
 
 #[derive(Default)]
-pub struct Chunk {
+pub struct RowChunk {
     words: Vec<u64>,
     stride: usize,
     pub row_words: usize,
@@ -64,13 +64,13 @@ fn word_at(bytes: &[u8], at: usize) -> u64 {
     }
 }
 
-impl Chunk {
+impl RowChunk {
     /// How many rows of a layout it holds.
-    pub fn capacity(layout: &Layout) -> usize {
+    pub fn capacity(layout: &RowLayout) -> usize {
         (MAX_WORDS / layout.max_row_bytes().div_ceil(8)).clamp(MIN_ROWS, MAX_ROWS)
     }
 
-    fn reshape(&mut self, layout: &Layout, rows: usize) {
+    fn reshape(&mut self, layout: &RowLayout, rows: usize) {
         self.row_words = layout.max_row_bytes().div_ceil(8);
         self.rows = rows;
         self.stride = rows.next_multiple_of(COLUMN_GAP) + COLUMN_GAP;
@@ -81,7 +81,7 @@ impl Chunk {
     }
 
     /// Starts on `rows` rows whose bits are all zero.
-    pub fn clear(&mut self, layout: &Layout, rows: usize) {
+    pub fn clear(&mut self, layout: &RowLayout, rows: usize) {
         self.reshape(layout, rows);
         self.words[..self.stride * self.row_words].fill(0);
     }
@@ -239,7 +239,7 @@ impl Chunk {
 
     /// Completes the rows, and replaces `lengths` with the bytes of each, without strings.
     #[inline(never)]
-    pub fn finish(&mut self, layout: &Layout, lengths: &mut Vec<u32>) {
+    pub fn finish(&mut self, layout: &RowLayout, lengths: &mut Vec<u32>) {
         lengths.clear();
         if self.classed_fields == 0 {
             return lengths.resize(self.rows, layout.max_row_bytes() as u32);
@@ -250,7 +250,7 @@ impl Chunk {
     }
 
     /// Moves up to `max_rows` rows, which have no strings, from the front of a block.
-    pub fn load(&mut self, block: &mut Block, max_rows: usize) -> Result<(), Corrupt> {
+    pub fn load(&mut self, block: &mut RowBlock, max_rows: usize) -> Result<(), CorruptBlock> {
         let (layout, bytes) = (&**block.layout, block.rows);
         self.reshape(layout, max_rows.min(Self::capacity(layout)).min(bytes.len()));
         let start = layout.classed_start() + 7;
@@ -271,7 +271,7 @@ impl Chunk {
                 (start + usize::from(low[usize::from(first)]) + usize::from(high[usize::from(second)])) / 8
             }),
         };
-        block.rows = bytes.get(end..).ok_or(CUT_SHORT)?;
+        block.rows = bytes.get(end..).ok_or(TRUNCATED)?;
         Ok(())
     }
 
@@ -322,16 +322,16 @@ impl Chunk {
         (rows, at)
     }
 
-    /// As [`Chunk::load`] for rows with strings, which also stops once those reach `max_string_bytes`. `starts`
+    /// As [`RowChunk::load`] for rows with strings, which also stops once those reach `max_string_bytes`. `starts`
     /// gets where each row's strings start in the block as it was. Returns the bytes of the strings.
     #[inline(never)]
     pub fn load_with_strings(
         &mut self,
-        block: &mut Block,
+        block: &mut RowBlock,
         max_rows: usize,
         max_string_bytes: usize,
         starts: &mut Vec<usize>,
-    ) -> Result<usize, Corrupt> {
+    ) -> Result<usize, CorruptBlock> {
         let (layout, bytes) = (&**block.layout, block.rows);
         self.reshape(layout, max_rows.min(Self::capacity(layout)).min(bytes.len()));
         let row_bytes = layout.max_row_bytes();
@@ -358,7 +358,7 @@ impl Chunk {
             }
         }
         self.rows = starts.len();
-        block.rows = bytes.get(at..).ok_or(CUT_SHORT)?;
+        block.rows = bytes.get(at..).ok_or(TRUNCATED)?;
         Ok(string_bytes)
     }
 }

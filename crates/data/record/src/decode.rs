@@ -1,35 +1,35 @@
-//! Decoding rows into lanes, and gathering the rows of many blocks into one batch.
+//! Decoding rows into vectors, and gathering the rows of many blocks into one batch.
 
 use arrow::array::BinaryArray;
 use arrow::buffer::OffsetBuffer;
 use tidewater_types::TaskError;
 
-use crate::chunk::Chunk;
-use crate::layout::{Field, mask};
-use crate::{Batch, Block, Corrupt, Emit, Lane, Layout, Permutation, StreamId, copy_string};
+use crate::chunk::RowChunk;
+use crate::layout::{FieldEncoding, mask};
+use crate::{ColumnarBatch, RowBlock, CorruptBlock, BatchSink, ColumnVector, RowLayout, Permutation, RecordKindId, copy_string};
 
-const MIXED_LANE: Corrupt = Corrupt("a lane holds both words and strings");
+const MIXED_VECTOR: CorruptBlock = CorruptBlock("a vector holds both words and strings");
 
-/// Gathers rows of one stream, up to a limit. Lanes that are constant, or twins, in every block stay so.
-pub struct Decoder {
-    lanes: Vec<Gathering>,
+/// Gathers rows of one kind, up to a limit. Vectors that are constant, or aliases, in every block stay so.
+pub struct RowDecoder {
+    vectors: Vec<VectorBuilder>,
     rows: usize,
     string_bytes: usize,
     max_rows: usize,
     /// A limit on the batch's words, and again on its strings.
     max_bytes: usize,
-    stream: StreamId,
-    chunk: Chunk,
-    /// The lanes to which the block in hand adds anything.
+    kind: RecordKindId,
+    chunk: RowChunk,
+    /// The vectors to which the block in hand adds anything.
     growing: Vec<usize>,
     numbers: Vec<u64>,
     /// Where the next string of each of the chunk's rows starts.
     string_starts: Vec<usize>,
 }
 
-enum Gathering {
+enum VectorBuilder {
     Constant(i64),
-    Twin(usize),
+    Alias(usize),
     Words(Vec<u64>),
     /// The offsets start with a zero, as Arrow's do.
     Bytes {
@@ -38,27 +38,27 @@ enum Gathering {
     },
 }
 
-impl Decoder {
+impl RowDecoder {
     pub fn new(max_rows: usize, max_bytes: usize) -> Self {
         Self {
-            lanes: Vec::new(),
+            vectors: Vec::new(),
             rows: 0,
             string_bytes: 0,
             max_rows,
             max_bytes,
-            stream: StreamId(0),
-            chunk: Chunk::default(),
+            kind: RecordKindId(0),
+            chunk: RowChunk::default(),
             growing: Vec::new(),
             numbers: Vec::new(),
             string_starts: Vec::new(),
         }
     }
 
-    /// Gathers a block of any stream, and emits each batch that is full or whose stream has ended.
-    pub fn feed(&mut self, mut block: Block, emit: Emit) -> Result<(), TaskError> {
-        if block.stream != self.stream {
+    /// Gathers a block of any kind, and emits each batch that is full or whose kind has ended.
+    pub fn feed(&mut self, mut block: RowBlock, emit: BatchSink) -> Result<(), TaskError> {
+        if block.kind != self.kind {
             self.flush(emit)?;
-            self.stream = block.stream;
+            self.kind = block.kind;
         }
         loop {
             self.gather(&mut block)?;
@@ -69,18 +69,18 @@ impl Decoder {
         }
     }
 
-    pub fn flush(&mut self, emit: Emit) -> Result<(), TaskError> {
-        self.take().map_or(Ok(()), |batch| emit(self.stream, batch))
+    pub fn flush(&mut self, emit: BatchSink) -> Result<(), TaskError> {
+        self.take().map_or(Ok(()), |batch| emit(self.kind, batch))
     }
 
     /// Moves rows from the front of `block`, until it is empty or the batch is full.
-    pub fn gather(&mut self, block: &mut Block) -> Result<(), Corrupt> {
+    pub fn gather(&mut self, block: &mut RowBlock) -> Result<(), CorruptBlock> {
         let layout = &**block.layout;
-        let full = (self.max_bytes / (8 * layout.body.used_lanes.max(1))).clamp(1, self.max_rows);
+        let full = (self.max_bytes / (8 * layout.body.used_vectors.max(1))).clamp(1, self.max_rows);
         let mut is_first = true;
         while !block.is_empty() && self.rows < full && self.string_bytes < self.max_bytes {
             if std::mem::take(&mut is_first) {
-                self.adopt(layout)?;
+                self.set_layout(layout)?;
             }
             let whole = *block;
             if layout.has_strings() {
@@ -96,18 +96,18 @@ impl Decoder {
         Ok(())
     }
 
-    /// Finds the lanes to which a layout's rows add anything. A sum of doubles has dozens to which they do not.
-    fn adopt(&mut self, layout: &Layout) -> Result<(), Corrupt> {
+    /// Finds the vectors to which a layout's rows add anything. A sum of doubles has dozens to which they do not.
+    fn set_layout(&mut self, layout: &RowLayout) -> Result<(), CorruptBlock> {
         let fields = &layout.body.fields;
         if self.rows == 0 {
-            self.lanes.clear();
-            self.lanes.extend(fields.iter().map(|(field, _)| Gathering::starting_with(*field)));
-        } else if self.lanes.len() != fields.len() {
-            return Err(Corrupt("blocks of one stream differ in their lanes"));
+            self.vectors.clear();
+            self.vectors.extend(fields.iter().map(|(field, _)| VectorBuilder::starting_with(*field)));
+        } else if self.vectors.len() != fields.len() {
+            return Err(CorruptBlock("blocks of one kind differ in their vectors"));
         }
-        let is_growing = |&lane: &usize| match (fields[lane].0, &self.lanes[lane]) {
-            (Field::Constant(word), Gathering::Constant(held)) => word != *held,
-            (Field::Twin(twin), Gathering::Twin(held)) => twin != *held,
+        let is_growing = |&vector: &usize| match (fields[vector].0, &self.vectors[vector]) {
+            (FieldEncoding::Constant(word), VectorBuilder::Constant(held)) => word != *held,
+            (FieldEncoding::Alias(alias), VectorBuilder::Alias(held)) => alias != *held,
             _ => true,
         };
         self.growing.clear();
@@ -115,84 +115,84 @@ impl Decoder {
         Ok(())
     }
 
-    /// Appends the chunk's rows, which came from the front of `block`, to lanes that will reach `full` rows.
-    fn append_chunk(&mut self, block: &Block, full: usize) -> Result<(), Corrupt> {
+    /// Appends the chunk's rows, which came from the front of `block`, to vectors that will reach `full` rows.
+    fn append_chunk(&mut self, block: &RowBlock, full: usize) -> Result<(), CorruptBlock> {
         for index in 0..self.growing.len() {
-            let lane = self.growing[index];
-            if let (Field::Length(_), _) | (Field::ZERO, Gathering::Bytes { .. }) =
-                (block.layout.body.fields[lane].0, &self.lanes[lane])
+            let vector = self.growing[index];
+            if let (FieldEncoding::Length(_), _) | (FieldEncoding::ZERO, VectorBuilder::Bytes { .. }) =
+                (block.layout.body.fields[vector].0, &self.vectors[vector])
             {
-                self.append_strings(lane, block)?;
+                self.append_strings(vector, block)?;
                 continue;
             }
-            let mut words = self.take_words(lane)?;
+            let mut words = self.take_words(vector)?;
             words.reserve_exact(full - self.rows);
-            self.append_words(lane, block, &mut words)?;
-            self.lanes[lane] = Gathering::Words(words);
+            self.append_words(vector, block, &mut words)?;
+            self.vectors[vector] = VectorBuilder::Words(words);
         }
         Ok(())
     }
 
-    /// The words gathered so far in a lane, written out in full.
-    fn take_words(&mut self, lane: usize) -> Result<Vec<u64>, Corrupt> {
-        let mut source = lane;
-        while let Gathering::Twin(twin) = self.lanes[source] {
-            source = twin;
+    /// The words gathered so far in a vector, serialized out in full.
+    fn take_words(&mut self, vector: usize) -> Result<Vec<u64>, CorruptBlock> {
+        let mut source = vector;
+        while let VectorBuilder::Alias(alias) = self.vectors[source] {
+            source = alias;
         }
-        Ok(match &mut self.lanes[source] {
-            Gathering::Words(words) if source == lane => std::mem::take(words),
-            Gathering::Words(words) => words[..self.rows].to_vec(),
-            Gathering::Constant(word) => vec![*word as u64; self.rows],
-            _ => return Err(MIXED_LANE),
+        Ok(match &mut self.vectors[source] {
+            VectorBuilder::Words(words) if source == vector => std::mem::take(words),
+            VectorBuilder::Words(words) => words[..self.rows].to_vec(),
+            VectorBuilder::Constant(word) => vec![*word as u64; self.rows],
+            _ => return Err(MIXED_VECTOR),
         })
     }
 
-    fn append_words(&mut self, lane: usize, block: &Block, words: &mut Vec<u64>) -> Result<(), Corrupt> {
+    fn append_words(&mut self, vector: usize, block: &RowBlock, words: &mut Vec<u64>) -> Result<(), CorruptBlock> {
         let Self { chunk, numbers, .. } = self;
         let layout = &**block.layout;
         let preset = || layout.preset.as_ref().expect("a layout with such a field has a preset");
-        let (field, at) = layout.body.fields[lane];
+        let (field, at) = layout.body.fields[vector];
         let at = layout.body_start + at;
         match field {
-            Field::Constant(word) => words.resize(self.rows + chunk.rows, word as u64),
-            Field::Twin(twin) => match &self.lanes[twin] {
-                Gathering::Words(others) => words.extend_from_slice(&others[self.rows..]),
-                Gathering::Constant(word) => words.resize(self.rows + chunk.rows, *word as u64),
-                _ => return Err(MIXED_LANE),
+            FieldEncoding::Constant(word) => words.resize(self.rows + chunk.rows, word as u64),
+            FieldEncoding::Alias(alias) => match &self.vectors[alias] {
+                VectorBuilder::Words(others) => words.extend_from_slice(&others[self.rows..]),
+                VectorBuilder::Constant(word) => words.resize(self.rows + chunk.rows, *word as u64),
+                _ => return Err(MIXED_VECTOR),
             },
-            Field::Fixed(_) | Field::Drifting(..) => append_unclassed(chunk, layout, lane, words),
-            Field::Classed(frame, [a, b, c]) => {
+            FieldEncoding::Fixed(_) | FieldEncoding::Windowed(..) => append_unclassed(chunk, layout, vector, words),
+            FieldEncoding::VariableWidth(frame, [a, b, c]) => {
                 chunk.get_classed::<false>([a, b, c, frame.width], frame.early_base(), words, numbers);
                 frame.scale(&mut words[self.rows..]);
             }
-            Field::Ranked(frame, [a, b, c]) => {
-                // A row without a rank gets the commonest word added all the same, so that is taken off first.
-                let dictionary = preset().dictionary(lane);
-                let base = (frame.base as u64).wrapping_sub(dictionary.commonest());
+            FieldEncoding::Dictionary(frame, [a, b, c]) => {
+                // A row without a rank gets the most_frequent word added all the same, so that is taken off first.
+                let dictionary = preset().dictionary(vector);
+                let base = (frame.base as u64).wrapping_sub(dictionary.most_frequent());
                 chunk.get_classed::<true>([a, b, c, frame.width], base, words, numbers);
                 dictionary.add_words(numbers, &mut words[self.rows..]);
             }
-            Field::Hashed(frame) => {
+            FieldEncoding::Hashed(frame) => {
                 let upper = layout.upper_hash(block.bucket);
                 let permutation = Permutation::new(preset().seed, frame.width);
                 let lower_bits = field.fixed_width();
                 let number =
-                    move |head, lower| permutation.undo(u64::from(upper(head)) << lower_bits | lower);
+                    move |head, lower| permutation.invert(u64::from(upper(head)) << lower_bits | lower);
                 chunk.get(at, lower_bits, words, move |head, lower| {
                     number(head, lower).wrapping_add(frame.base as u64)
                 });
             }
-            Field::Length(_) => unreachable!("a lane holds words or strings, never both"),
+            FieldEncoding::Length(_) => unreachable!("a vector holds words or strings, never both"),
         }
         Ok(())
     }
 
-    fn append_strings(&mut self, lane: usize, block: &Block) -> Result<(), Corrupt> {
-        if let Gathering::Constant(0) = self.lanes[lane] {
-            self.lanes[lane] = Gathering::Bytes { offsets: vec![0; 1 + self.rows], bytes: Vec::new() };
+    fn append_strings(&mut self, vector: usize, block: &RowBlock) -> Result<(), CorruptBlock> {
+        if let VectorBuilder::Constant(0) = self.vectors[vector] {
+            self.vectors[vector] = VectorBuilder::Bytes { offsets: vec![0; 1 + self.rows], bytes: Vec::new() };
         }
-        let Gathering::Bytes { offsets, bytes } = &mut self.lanes[lane] else { return Err(MIXED_LANE) };
-        let (Field::Length(width), at) = block.layout.body.fields[lane] else {
+        let VectorBuilder::Bytes { offsets, bytes } = &mut self.vectors[vector] else { return Err(MIXED_VECTOR) };
+        let (FieldEncoding::Length(width), at) = block.layout.body.fields[vector] else {
             offsets.resize(offsets.len() + self.chunk.rows, bytes.len() as i32);
             return Ok(());
         };
@@ -205,7 +205,7 @@ impl Decoder {
             end as i32
         }));
         bytes.resize(end, 0);
-        // Strings lie in the order of their lanes, so each lane moves every row's start on.
+        // Strings lie in the order of their vectors, so each vector moves every row's start on.
         for (ends, start) in offsets[first..].windows(2).zip(&mut self.string_starts) {
             let string = &mut bytes[ends[0] as usize..ends[1] as usize];
             copy_string(&block.rows[*start..][..string.len()], string);
@@ -215,48 +215,48 @@ impl Decoder {
     }
 
     /// The rows gathered so far, if there are any.
-    pub fn take(&mut self) -> Option<Batch> {
+    pub fn take(&mut self) -> Option<ColumnarBatch> {
         let rows = std::mem::take(&mut self.rows);
         self.string_bytes = 0;
-        let mut lanes: Vec<Lane> = Vec::with_capacity(self.lanes.len());
-        for lane in self.lanes.drain(..) {
-            lanes.push(match lane {
-                Gathering::Constant(word) => Lane::Constant(word),
-                Gathering::Twin(twin) => lanes[twin].clone(),
-                Gathering::Words(words) => Lane::from_bits(words),
-                Gathering::Bytes { offsets, bytes } => {
-                    Lane::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
+        let mut vectors: Vec<ColumnVector> = Vec::with_capacity(self.vectors.len());
+        for vector in self.vectors.drain(..) {
+            vectors.push(match vector {
+                VectorBuilder::Constant(word) => ColumnVector::Constant(word),
+                VectorBuilder::Alias(alias) => vectors[alias].clone(),
+                VectorBuilder::Words(words) => ColumnVector::from_bits(words),
+                VectorBuilder::Bytes { offsets, bytes } => {
+                    ColumnVector::Bytes(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), None))
                 }
             });
         }
-        (rows > 0).then_some(Batch { rows, lanes })
+        (rows > 0).then_some(ColumnarBatch { rows, vectors })
     }
 }
 
-impl Gathering {
-    fn starting_with(field: Field) -> Self {
+impl VectorBuilder {
+    fn starting_with(field: FieldEncoding) -> Self {
         match field {
-            Field::Constant(word) => Self::Constant(word),
-            Field::Twin(twin) => Self::Twin(twin),
-            Field::Length(_) => Self::Constant(0),
+            FieldEncoding::Constant(word) => Self::Constant(word),
+            FieldEncoding::Alias(alias) => Self::Alias(alias),
+            FieldEncoding::Length(_) => Self::Constant(0),
             _ => Self::Words(Vec::new()),
         }
     }
 }
 
-/// Appends the words of a lane that is fixed or drifting. Unlike classed ones, it can be read without the others.
-pub fn append_unclassed(chunk: &Chunk, layout: &Layout, lane: usize, words: &mut Vec<u64>) {
-    let (field, at) = layout.body.fields[lane];
+/// Appends the words of a vector that is fixed or windowed. Unlike classed ones, it can be read without the others.
+pub fn append_unclassed(chunk: &RowChunk, layout: &RowLayout, vector: usize, words: &mut Vec<u64>) {
+    let (field, at) = layout.body.fields[vector];
     let at = layout.body_start + at;
     let filled = words.len();
     match field {
-        Field::Fixed(frame) => {
+        FieldEncoding::Fixed(frame) => {
             let base = frame.early_base();
             chunk.get(at, frame.width.into(), words, move |_, number| number.wrapping_add(base));
             frame.scale(&mut words[filled..]);
         }
-        Field::Drifting(frame, low_bits) => {
-            let (window, window_at) = layout.window_of(lane);
+        FieldEncoding::Windowed(frame, low_bits) => {
+            let (window, window_at) = layout.window_of(vector);
             let mask = mask(window.width.into());
             let base = frame.early_base().wrapping_add(window.start << low_bits);
             let word =

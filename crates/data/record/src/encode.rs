@@ -1,4 +1,4 @@
-//! Encoding a batch's lanes as rows.
+//! Encoding a batch's vectors as rows.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -7,16 +7,16 @@ use std::sync::Arc;
 use arrow::array::BinaryArray;
 use tidewater_types::TaskError;
 
-use crate::chunk::Chunk;
-use crate::fit::{Fitter, MIN_ROWS_FOR_CLASSES, bulk_of};
-use crate::layout::{Field, HASH_HALF_BITS, Layout, Window, mask};
-use crate::{Batch, Block, Codebook, Lane, Preset, StreamId};
+use crate::chunk::RowChunk;
+use crate::fit::{LayoutFitter, MIN_ROWS_FOR_CLASSES, inlier_bounds};
+use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, Window, mask};
+use crate::{ColumnarBatch, RowBlock, Codebook, ColumnVector, Preset, RecordKindId};
 
 /// A window should stay put for this many rows in each bucket, since each move starts a new block in all of them.
 const WINDOW_ROWS_PER_BUCKET: usize = 256;
 /// A fitted layout is compared with a fresh one after this many rows, and later and later while it holds up.
-const REVIEW_ROWS: Range<usize> = 2 << 10..64 << 10;
-/// What a change of layout costs in each bucket: a block's header, and those of the refits that follow.
+const REEVALUATION_ROWS: Range<usize> = 2 << 10..64 << 10;
+/// What a transcoder of layout costs in each bucket: a block's header, and those of the refits that slide_windows.
 const CHANGE_BITS_PER_BUCKET: usize = 2048;
 /// A fresh layout looks better than it is, since it has not yet had to grow.
 const MIN_CHANGE_SAVING_BITS: usize = 4;
@@ -26,85 +26,85 @@ const BATCHES_WITHOUT_PRESET: u32 = 15;
 
 /// A chunk of rows on its way to a buffer.
 pub struct EncodedRows<'a> {
-    pub stream: StreamId,
-    pub layout: &'a Rc<Layout>,
-    pub chunk: &'a Chunk,
+    pub kind: RecordKindId,
+    pub layout: &'a Rc<RowLayout>,
+    pub chunk: &'a RowChunk,
     /// The bytes of each row, with its strings. A row of none is to be skipped.
     pub lengths: &'a [u32],
     pub hashes: &'a [u64],
-    /// The lanes of strings, and the row of theirs at which the chunk starts.
+    /// The vectors of strings, and the row of theirs at which the chunk starts.
     pub strings: &'a [&'a BinaryArray],
     pub first_row: usize,
 }
 
-pub type Sink<'a> = &'a mut dyn FnMut(EncodedRows) -> Result<(), TaskError>;
+pub type RowSink<'a> = &'a mut dyn FnMut(EncodedRows) -> Result<(), TaskError>;
 
-pub struct Encoder {
+pub struct RowEncoder {
     codebook: Codebook,
     /// The number of buckets in the whole hash space, and in the writer's part of it.
     all_buckets: u32,
     own_buckets: usize,
-    /// Two for each stream: for batches without strings, and for those with.
-    fitted: Vec<Option<Box<Fitted>>>,
+    /// Two for each kind: for batches without strings, and for those with.
+    fitted: Vec<Option<Box<Adaptive>>>,
     /// In the order of the codebook's presets.
     presets: Vec<PresetState>,
     scratch: Scratch,
 }
 
-/// The layout that a writer fits to one stream itself.
-struct Fitted {
-    fitter: Fitter,
-    layout: Rc<Layout>,
+/// The layout that a writer fits to one kind itself.
+struct Adaptive {
+    fitter: LayoutFitter,
+    layout: Rc<RowLayout>,
     rows_since_change: usize,
     /// The layout is next reviewed when `rows_since_change` reaches this.
-    review_at: usize,
+    reevaluate_at: usize,
 }
 
-impl Fitted {
-    fn new(fitter: Fitter) -> Self {
-        Self { layout: layout_of(&fitter), fitter, rows_since_change: 0, review_at: REVIEW_ROWS.start }
+impl Adaptive {
+    fn new(fitter: LayoutFitter) -> Self {
+        Self { layout: layout_of(&fitter), fitter, rows_since_change: 0, reevaluate_at: REEVALUATION_ROWS.start }
     }
 
     /// Starts afresh if the records have changed enough, as partials do from the first of a table to the last. The
     /// new layout is expected to last as long as this one has.
-    fn review(&mut self, batch: &Batch, buckets: usize) {
+    fn reevaluate(&mut self, batch: &ColumnarBatch, buckets: usize) {
         let rows = self.rows_since_change;
         let cost = MIN_CHANGE_SAVING_BITS + buckets * CHANGE_BITS_PER_BUCKET / rows;
         let bits = self.fitter.row_bits(batch);
-        let fresh = (bits > cost).then(|| Fitter::new(batch, true));
+        let fresh = (bits > cost).then(|| LayoutFitter::new(batch, true));
         match fresh.filter(|fresh| fresh.row_bits(batch) + cost < bits) {
             Some(fresh) => *self = Self::new(fresh),
-            None => self.review_at = rows + rows.min(REVIEW_ROWS.end),
+            None => self.reevaluate_at = rows + rows.min(REEVALUATION_ROWS.end),
         }
     }
 }
 
 struct PresetState {
     preset: Arc<Preset>,
-    layout: Rc<Layout>,
+    layout: Rc<RowLayout>,
     rows_since_move: usize,
     batches_to_skip: u32,
 }
 
 #[derive(Default)]
 struct Scratch {
-    chunk: Chunk,
+    chunk: RowChunk,
     lengths: Vec<u32>,
     numbers: Vec<u64>,
     ranks: Vec<u64>,
     repeated: [Vec<u64>; 2],
-    /// The lanes of the batch that must be stored or checked. A sum of doubles has dozens that need neither.
-    busy_lanes: Vec<usize>,
-    /// The lanes, and the rows, that did not fit the layout. `is_misfit` is empty if all did.
-    misfit_lanes: Vec<usize>,
-    is_misfit: Vec<bool>,
+    /// The vectors of the batch that must be stored or checked. A sum of doubles has dozens that need neither.
+    active_vectors: Vec<usize>,
+    /// The vectors, and the rows, that did not fit the layout. `is_exception` is empty if all did.
+    exception_vectors: Vec<usize>,
+    is_exception: Vec<bool>,
 }
 
-impl Encoder {
+impl RowEncoder {
     pub fn new(codebook: Codebook, all_buckets: u32, own_buckets: usize) -> Self {
         let start = |(_, preset): &(_, Arc<Preset>)| {
-            let windows = preset.body.drifting().map(|_| Window::default()).collect();
-            let layout = Layout::of_preset(preset, all_buckets, windows).into();
+            let windows = preset.body.windowed().map(|_| Window::default()).collect();
+            let layout = RowLayout::of_preset(preset, all_buckets, windows).into();
             PresetState { preset: preset.clone(), layout, rows_since_move: 0, batches_to_skip: 0 }
         };
         let presets = codebook.presets.iter().map(start).collect();
@@ -118,127 +118,127 @@ impl Encoder {
     pub fn set_buckets(&mut self, all_buckets: u32, own_buckets: usize) {
         (self.all_buckets, self.own_buckets) = (all_buckets, own_buckets);
         for state in &mut self.presets {
-            state.layout = Layout::of_preset(&state.preset, all_buckets, state.layout.windows.clone()).into();
+            state.layout = RowLayout::of_preset(&state.preset, all_buckets, state.layout.windows.clone()).into();
         }
     }
 
-    fn preset_of(&self, stream: StreamId) -> Option<usize> {
-        self.codebook.presets.iter().position(|(id, _)| *id == stream)
+    fn preset_of(&self, kind: RecordKindId) -> Option<usize> {
+        self.codebook.presets.iter().position(|(id, _)| *id == kind)
     }
 
-    /// If the stream has a preset, `hashes` must be those of [`Preset::hash`].
+    /// If the kind has a preset, `hashes` must be those of [`Preset::hash`].
     pub fn encode(
         &mut self,
-        stream: StreamId,
-        batch: &Batch,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
         hashes: &[u64],
-        sink: Sink,
+        sink: RowSink,
     ) -> Result<(), TaskError> {
-        let preset = self.preset_of(stream).map(|at| &mut self.presets[at]);
-        let Some(state) = preset.filter(|state| state.preset.body.fields.len() == batch.lanes.len()) else {
-            return self.encode_fitted(stream, batch, hashes, sink);
+        let preset = self.preset_of(kind).map(|at| &mut self.presets[at]);
+        let Some(state) = preset.filter(|state| state.preset.body.fields.len() == batch.vectors.len()) else {
+            return self.encode_fitted(kind, batch, hashes, sink);
         };
         if state.batches_to_skip > 0 {
             state.batches_to_skip -= 1;
-            return self.encode_fitted(stream, batch, hashes, sink);
+            return self.encode_fitted(kind, batch, hashes, sink);
         }
         let scratch = &mut self.scratch;
-        scratch.find_busy_lanes(&state.layout, batch);
-        let mut misfits = Vec::new();
+        scratch.find_active_vectors(&state.layout, batch);
+        let mut exceptions = Vec::new();
         let mut start = 0;
         while start < batch.rows {
-            let rows = start..batch.rows.min(start + Chunk::capacity(&state.layout));
+            let rows = start..batch.rows.min(start + RowChunk::capacity(&state.layout));
             scratch.fill(&state.layout, batch, rows.clone(), hashes);
-            if !scratch.misfit_lanes.is_empty() && state.follow(batch, &rows, self.own_buckets, scratch) {
+            if !scratch.exception_vectors.is_empty() && state.slide_windows(batch, &rows, self.own_buckets, scratch) {
                 scratch.fill(&state.layout, batch, rows.clone(), hashes);
             }
-            for (row, _) in scratch.is_misfit.iter().enumerate().filter(|(_, is_misfit)| **is_misfit) {
+            for (row, _) in scratch.is_exception.iter().enumerate().filter(|(_, is_exception)| **is_exception) {
                 scratch.lengths[row] = 0;
-                misfits.push((start + row) as u32);
+                exceptions.push((start + row) as u32);
             }
             state.rows_since_move += rows.len();
-            sink(scratch.rows(stream, &state.layout, &hashes[rows.clone()]))?;
+            sink(scratch.rows(kind, &state.layout, &hashes[rows.clone()]))?;
             start = rows.end;
         }
-        if misfits.is_empty() {
+        if exceptions.is_empty() {
             return Ok(());
         }
-        if misfits.len() > (batch.rows / 2).max(Chunk::capacity(&state.layout)) {
+        if exceptions.len() > (batch.rows / 2).max(RowChunk::capacity(&state.layout)) {
             state.batches_to_skip = BATCHES_WITHOUT_PRESET;
         }
-        let hashes: Vec<_> = misfits.iter().map(|&row| hashes[row as usize]).collect();
-        self.encode_fitted(stream, &batch.take(&misfits), &hashes, sink)
+        let hashes: Vec<_> = exceptions.iter().map(|&row| hashes[row as usize]).collect();
+        self.encode_fitted(kind, &batch.take(&exceptions), &hashes, sink)
     }
 
     /// Rows with strings take longer and have no classes, so a few of them are parted from the rest.
     fn encode_fitted(
         &mut self,
-        stream: StreamId,
-        batch: &Batch,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
         hashes: &[u64],
-        sink: Sink,
+        sink: RowSink,
     ) -> Result<(), TaskError> {
-        let has_strings = batch.lanes.iter().any(|lane| lane.as_strings().is_some());
+        let has_strings = batch.vectors.iter().any(|vector| vector.as_strings().is_some());
         let few =
-            has_strings.then(|| Lane::rows_with_strings(&batch.lanes, batch.rows / FEW_STRINGS_DIVISOR));
+            has_strings.then(|| ColumnVector::rows_with_strings(&batch.vectors, batch.rows / FEW_STRINGS_DIVISOR));
         let Some(few) = few.flatten() else {
-            return self.encode_fitted_except(&[], stream, batch, hashes, sink);
+            return self.encode_fitted_except(&[], kind, batch, hashes, sink);
         };
         let without_strings =
-            |lane: &Lane| if lane.as_strings().is_some() { Lane::ZERO } else { lane.clone() };
-        let plain = Batch { rows: batch.rows, lanes: batch.lanes.iter().map(without_strings).collect() };
-        self.encode_fitted_except(&few, stream, &plain, hashes, sink)?;
+            |vector: &ColumnVector| if vector.as_strings().is_some() { ColumnVector::ZERO } else { vector.clone() };
+        let plain = ColumnarBatch { rows: batch.rows, vectors: batch.vectors.iter().map(without_strings).collect() };
+        self.encode_fitted_except(&few, kind, &plain, hashes, sink)?;
         let hashes: Vec<_> = few.iter().map(|&row| hashes[row as usize]).collect();
         if few.is_empty() {
             Ok(())
         } else {
-            self.encode_fitted_except(&[], stream, &batch.take(&few), &hashes, sink)
+            self.encode_fitted_except(&[], kind, &batch.take(&few), &hashes, sink)
         }
     }
 
     fn encode_fitted_except(
         &mut self,
         skipped: &[u32],
-        stream: StreamId,
-        batch: &Batch,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
         hashes: &[u64],
-        sink: Sink,
+        sink: RowSink,
     ) -> Result<(), TaskError> {
-        let strings: Vec<_> = batch.lanes.iter().filter_map(Lane::as_strings).collect();
-        let index = 2 * stream.index() + usize::from(!strings.is_empty());
+        let strings: Vec<_> = batch.vectors.iter().filter_map(ColumnVector::as_strings).collect();
+        let index = 2 * kind.index() + usize::from(!strings.is_empty());
         let uses_classes = self.codebook.uses_classes;
         self.fitted.resize_with(self.fitted.len().max(index + 1), || None);
         let state =
-            self.fitted[index].get_or_insert_with(|| Fitted::new(Fitter::new(batch, uses_classes)).into());
+            self.fitted[index].get_or_insert_with(|| Adaptive::new(LayoutFitter::new(batch, uses_classes)).into());
         assert_eq!(
             state.fitter.fields.len(),
-            batch.lanes.len(),
-            "the records of a stream have the same lanes"
+            batch.vectors.len(),
+            "the records of a kind have the same vectors"
         );
         if uses_classes
             && strings.is_empty()
             && batch.rows >= MIN_ROWS_FOR_CLASSES
-            && state.rows_since_change >= state.review_at
+            && state.rows_since_change >= state.reevaluate_at
         {
-            state.review(batch, self.own_buckets);
+            state.reevaluate(batch, self.own_buckets);
         }
         state.rows_since_change += batch.rows;
         let scratch = &mut self.scratch;
-        scratch.find_busy_lanes(&state.layout, batch);
+        scratch.find_active_vectors(&state.layout, batch);
         let mut start = 0;
         while start < batch.rows {
-            let rows = start..batch.rows.min(start + Chunk::capacity(&state.layout));
+            let rows = start..batch.rows.min(start + RowChunk::capacity(&state.layout));
             scratch.fill(&state.layout, batch, rows.clone(), hashes);
-            if !scratch.misfit_lanes.is_empty() {
-                state.fitter.refit(batch, scratch.misfit_lanes.iter().copied(), uses_classes);
+            if !scratch.exception_vectors.is_empty() {
+                state.fitter.refit(batch, scratch.exception_vectors.iter().copied(), uses_classes);
                 state.layout = layout_of(&state.fitter);
-                scratch.find_busy_lanes(&state.layout, batch);
+                scratch.find_active_vectors(&state.layout, batch);
                 continue;
             }
             for row in skipped.iter().map(|&row| row as usize).filter(|row| rows.contains(row)) {
                 scratch.lengths[row - start] = 0;
             }
-            let encoded = scratch.rows(stream, &state.layout, &hashes[rows.clone()]);
+            let encoded = scratch.rows(kind, &state.layout, &hashes[rows.clone()]);
             sink(EncodedRows { strings: &strings, first_row: start, ..encoded })?;
             start = rows.end;
         }
@@ -246,8 +246,8 @@ impl Encoder {
     }
 
     /// The layout to which a block's rows can be moved without being decoded, if they are in that of a preset.
-    pub fn layout_for(&mut self, block: &Block) -> Option<&Rc<Layout>> {
-        let state = self.preset_of(block.stream).map(|at| &mut self.presets[at])?;
+    pub fn layout_for(&mut self, block: &RowBlock) -> Option<&Rc<RowLayout>> {
+        let state = self.preset_of(block.kind).map(|at| &mut self.presets[at])?;
         if !Arc::ptr_eq(&block.layout.body, &state.preset.body) {
             return None;
         }
@@ -258,23 +258,23 @@ impl Encoder {
     }
 }
 
-fn layout_of(fitter: &Fitter) -> Rc<Layout> {
-    Layout::fitted(&fitter.fields).expect("fitted fields are valid").into()
+fn layout_of(fitter: &LayoutFitter) -> Rc<RowLayout> {
+    RowLayout::fitted(&fitter.fields).expect("fitted fields are valid").into()
 }
 
 impl PresetState {
     /// Moves the windows to where the bulk of some rows is, and says whether any moved.
     #[cold]
-    fn follow(&mut self, batch: &Batch, rows: &Range<usize>, buckets: usize, scratch: &mut Scratch) -> bool {
+    fn slide_windows(&mut self, batch: &ColumnarBatch, rows: &Range<usize>, buckets: usize, scratch: &mut Scratch) -> bool {
         let body = self.preset.body.clone();
-        let bounds = body.drifting().map(|(lane, max_width)| {
-            let Field::Drifting(frame, low_bits) = body.fields[lane].0 else {
-                unreachable!("a drifting lane")
+        let bounds = body.windowed().map(|(vector, max_width)| {
+            let FieldEncoding::Windowed(frame, low_bits) = body.fields[vector].0 else {
+                unreachable!("a windowed vector")
             };
-            scratch.misfit_lanes.contains(&lane).then_some(())?;
-            let words = words(&batch.lanes[lane], rows, &mut scratch.repeated[0]);
+            scratch.exception_vectors.contains(&vector).then_some(())?;
+            let words = words(&batch.vectors[vector], rows, &mut scratch.repeated[0]);
             let (values, base) = frame.numbers(words, &mut scratch.numbers);
-            bulk_of(values.iter().map(|value| value.wrapping_sub(base) >> low_bits).collect(), max_width)
+            inlier_bounds(values.iter().map(|value| value.wrapping_sub(base) >> low_bits).collect(), max_width)
         });
         self.move_windows(bounds, buckets)
     }
@@ -284,7 +284,7 @@ impl PresetState {
         let is_early = self.rows_since_move < buckets * WINDOW_ROWS_PER_BUCKET;
         let mut windows = self.layout.windows.clone();
         for ((window, (_, max_width)), bounds) in
-            windows.iter_mut().zip(self.preset.body.drifting()).zip(bounds)
+            windows.iter_mut().zip(self.preset.body.windowed()).zip(bounds)
         {
             if let Some(bounds) = bounds.filter(|&bounds| !window.covers(bounds)) {
                 *window = window.moved(bounds, max_width, is_early);
@@ -292,23 +292,23 @@ impl PresetState {
         }
         let has_moved = windows != self.layout.windows;
         if has_moved {
-            self.layout = Layout::of_preset(&self.preset, self.layout.buckets, windows).into();
+            self.layout = RowLayout::of_preset(&self.preset, self.layout.buckets, windows).into();
             self.rows_since_move = 0;
         }
         has_moved
     }
 }
 
-/// Some rows of a lane of words. `repeated` is where a constant is written out.
-fn words<'a>(lane: &'a Lane, rows: &Range<usize>, repeated: &'a mut Vec<u64>) -> &'a [u64] {
-    match lane {
-        Lane::Words(words) => &words.inner().typed_data()[rows.clone()],
-        Lane::Constant(word) => {
+/// Some rows of a vector of words. `repeated` is where a constant is serialized out.
+fn words<'a>(vector: &'a ColumnVector, rows: &Range<usize>, repeated: &'a mut Vec<u64>) -> &'a [u64] {
+    match vector {
+        ColumnVector::Words(words) => &words.inner().typed_data()[rows.clone()],
+        ColumnVector::Constant(word) => {
             repeated.clear();
             repeated.resize(rows.len(), *word as u64);
             repeated
         }
-        Lane::Bytes(_) => unreachable!("a lane holds words or strings, never both"),
+        ColumnVector::Bytes(_) => unreachable!("a vector holds words or strings, never both"),
     }
 }
 
@@ -318,26 +318,26 @@ fn mark_wider(
     union: u64,
     width: u8,
     numbers: impl ExactSizeIterator<Item = u64>,
-    is_misfit: &mut Vec<bool>,
+    is_exception: &mut Vec<bool>,
 ) -> bool {
     let max = mask(width.into());
     if union > max {
-        is_misfit.resize(numbers.len(), false);
-        is_misfit.iter_mut().zip(numbers).for_each(|(is_misfit, number)| *is_misfit |= number > max);
+        is_exception.resize(numbers.len(), false);
+        is_exception.iter_mut().zip(numbers).for_each(|(is_exception, number)| *is_exception |= number > max);
     }
     union > max
 }
 
 /// Marks the rows whose numbers are not zero, and says whether there are any.
 #[inline(always)]
-fn mark_nonzero(numbers: impl ExactSizeIterator<Item = u64> + Clone, is_misfit: &mut Vec<bool>) -> bool {
-    mark_wider(numbers.clone().fold(0, |union, number| union | number), 0, numbers, is_misfit)
+fn mark_nonzero(numbers: impl ExactSizeIterator<Item = u64> + Clone, is_exception: &mut Vec<bool>) -> bool {
+    mark_wider(numbers.clone().fold(0, |union, number| union | number), 0, numbers, is_exception)
 }
 
 impl Scratch {
-    fn rows<'a>(&'a self, stream: StreamId, layout: &'a Rc<Layout>, hashes: &'a [u64]) -> EncodedRows<'a> {
+    fn rows<'a>(&'a self, kind: RecordKindId, layout: &'a Rc<RowLayout>, hashes: &'a [u64]) -> EncodedRows<'a> {
         EncodedRows {
-            stream,
+            kind,
             layout,
             chunk: &self.chunk,
             lengths: &self.lengths,
@@ -348,27 +348,27 @@ impl Scratch {
     }
 
     /// Must be called before [`Scratch::fill`] gets another batch, or other fields.
-    fn find_busy_lanes(&mut self, layout: &Layout, batch: &Batch) {
-        let is_busy = |&lane: &usize| match (layout.body.fields[lane].0, &batch.lanes[lane]) {
-            (Field::Constant(expected), Lane::Constant(word)) => *word != expected,
-            (Field::Twin(twin), values) => !values.is_same(&batch.lanes[twin]),
-            (Field::Length(_), values) => !values.is_zero(),
+    fn find_active_vectors(&mut self, layout: &RowLayout, batch: &ColumnarBatch) {
+        let is_active = |&vector: &usize| match (layout.body.fields[vector].0, &batch.vectors[vector]) {
+            (FieldEncoding::Constant(expected), ColumnVector::Constant(word)) => *word != expected,
+            (FieldEncoding::Alias(alias), values) => !values.shares_buffer(&batch.vectors[alias]),
+            (FieldEncoding::Length(_), values) => !values.is_zero(),
             _ => true,
         };
-        self.busy_lanes.clear();
-        self.busy_lanes.extend((0..batch.lanes.len()).filter(is_busy));
+        self.active_vectors.clear();
+        self.active_vectors.extend((0..batch.vectors.len()).filter(is_active));
     }
 
     /// Encodes some rows of a batch, without their strings, and notes what does not fit.
-    fn fill(&mut self, layout: &Layout, batch: &Batch, rows: Range<usize>, hashes: &[u64]) {
+    fn fill(&mut self, layout: &RowLayout, batch: &ColumnarBatch, rows: Range<usize>, hashes: &[u64]) {
         self.chunk.clear(layout, rows.len());
-        self.is_misfit.clear();
-        self.misfit_lanes.clear();
-        for index in 0..self.busy_lanes.len() {
-            let lane = self.busy_lanes[index];
-            let (field, at) = layout.body.fields[lane];
-            let has_misfits = match (field, &batch.lanes[lane]) {
-                (Field::Length(_) | Field::ZERO, Lane::Bytes(strings)) => {
+        self.is_exception.clear();
+        self.exception_vectors.clear();
+        for index in 0..self.active_vectors.len() {
+            let vector = self.active_vectors[index];
+            let (field, at) = layout.body.fields[vector];
+            let has_exceptions = match (field, &batch.vectors[vector]) {
+                (FieldEncoding::Length(_) | FieldEncoding::ZERO, ColumnVector::Bytes(strings)) => {
                     let ends = &strings.offsets()[rows.start..=rows.end];
                     self.numbers.clear();
                     self.numbers.extend(ends.iter().zip(&ends[1..]).map(|(start, end)| (end - start) as u64));
@@ -378,17 +378,17 @@ impl Scratch {
                         union,
                         field.fixed_width() as u8,
                         self.numbers.iter().copied(),
-                        &mut self.is_misfit,
+                        &mut self.is_exception,
                     )
                 }
-                _ => self.put_words(layout, batch, lane, &rows, &hashes[rows.clone()]),
+                _ => self.put_words(layout, batch, vector, &rows, &hashes[rows.clone()]),
             };
-            if has_misfits {
-                self.misfit_lanes.push(lane);
+            if has_exceptions {
+                self.exception_vectors.push(vector);
             }
         }
         self.chunk.finish(layout, &mut self.lengths);
-        for strings in self.busy_lanes.iter().filter_map(|&lane| batch.lanes[lane].as_strings()) {
+        for strings in self.active_vectors.iter().filter_map(|&vector| batch.vectors[vector].as_strings()) {
             let ends = &strings.offsets()[rows.start..];
             for ((length, start), end) in self.lengths.iter_mut().zip(ends).zip(&ends[1..]) {
                 *length += (end - start) as u32;
@@ -399,26 +399,26 @@ impl Scratch {
     /// Returns whether any row did not fit.
     fn put_words(
         &mut self,
-        layout: &Layout,
-        batch: &Batch,
-        lane: usize,
+        layout: &RowLayout,
+        batch: &ColumnarBatch,
+        vector: usize,
         rows: &Range<usize>,
         hashes: &[u64],
     ) -> bool {
-        let Self { chunk, numbers, ranks, repeated: [own, other], is_misfit, .. } = self;
+        let Self { chunk, numbers, ranks, repeated: [own, other], is_exception, .. } = self;
         let preset = || layout.preset.as_ref().expect("a layout with such a field has a preset");
-        let (field, at) = layout.body.fields[lane];
+        let (field, at) = layout.body.fields[vector];
         let at = layout.body_start + at;
-        let own = words(&batch.lanes[lane], rows, own);
+        let own = words(&batch.vectors[vector], rows, own);
         match field {
-            Field::Constant(expected) => {
-                mark_nonzero(own.iter().map(|word| word ^ expected as u64), is_misfit)
+            FieldEncoding::Constant(expected) => {
+                mark_nonzero(own.iter().map(|word| word ^ expected as u64), is_exception)
             }
-            Field::Twin(twin) => mark_nonzero(
-                own.iter().zip(words(&batch.lanes[twin], rows, other)).map(|(a, b)| a ^ b),
-                is_misfit,
+            FieldEncoding::Alias(alias) => mark_nonzero(
+                own.iter().zip(words(&batch.vectors[alias], rows, other)).map(|(a, b)| a ^ b),
+                is_exception,
             ),
-            Field::Hashed(frame) => {
+            FieldEncoding::Hashed(frame) => {
                 let numbers = own.iter().map(|word| word.wrapping_sub(frame.base as u64));
                 chunk.put(at, field.fixed_width(), hashes, move |hash| hash >> (64 - frame.width));
                 chunk.put(layout.hash_start(), layout.hash_bits, hashes, |hash| hash >> HASH_HALF_BITS);
@@ -426,59 +426,59 @@ impl Scratch {
                     numbers.clone().fold(0, |union, number| union | number),
                     frame.width,
                     numbers,
-                    is_misfit,
+                    is_exception,
                 )
             }
-            Field::Fixed(frame) => {
+            FieldEncoding::Fixed(frame) => {
                 let (values, base) = frame.numbers(own, numbers);
                 let number = move |value: u64| value.wrapping_sub(base);
                 let union = chunk.put(at, frame.width.into(), values, number);
-                mark_wider(union, frame.width, values.iter().copied().map(number), is_misfit)
+                mark_wider(union, frame.width, values.iter().copied().map(number), is_exception)
             }
-            Field::Drifting(frame, low_bits) => {
-                let (window, window_at) = layout.window_of(lane);
+            FieldEncoding::Windowed(frame, low_bits) => {
+                let (window, window_at) = layout.window_of(vector);
                 let (values, base) = frame.numbers(own, numbers);
                 let base = base.wrapping_add(window.start << low_bits);
                 let high = move |value: u64| value.wrapping_sub(base) >> low_bits;
                 chunk.put(at, low_bits.into(), values, move |value| value.wrapping_sub(base));
                 let union = chunk.put(window_at, window.width.into(), values, high);
-                mark_wider(union, window.width, values.iter().copied().map(high), is_misfit)
+                mark_wider(union, window.width, values.iter().copied().map(high), is_exception)
             }
-            Field::Classed(frame, [a, b, c]) => {
+            FieldEncoding::VariableWidth(frame, [a, b, c]) => {
                 let (values, base) = frame.numbers(own, numbers);
                 let union = chunk.put_classed::<false>([a, b, c, frame.width], values, base, values);
-                mark_wider(union, frame.width, values.iter().map(|value| value.wrapping_sub(base)), is_misfit)
+                mark_wider(union, frame.width, values.iter().map(|value| value.wrapping_sub(base)), is_exception)
             }
-            Field::Ranked(frame, [a, b, c]) => {
+            FieldEncoding::Dictionary(frame, [a, b, c]) => {
                 let base = frame.base as u64;
-                preset().dictionary(lane).find_ranks(own, ranks);
+                preset().dictionary(vector).find_ranks(own, ranks);
                 let union = chunk.put_classed::<true>([a, b, c, frame.width], own, base, ranks);
                 let unranked = |(word, &rank): (&u64, &u64)| {
                     if rank > mask(c.into()) { word.wrapping_sub(base) } else { 0 }
                 };
-                mark_wider(union, frame.width, own.iter().zip(&*ranks).map(unranked), is_misfit)
+                mark_wider(union, frame.width, own.iter().zip(&*ranks).map(unranked), is_exception)
             }
-            Field::Length(_) => unreachable!("a lane holds words or strings, never both"),
+            FieldEncoding::Length(_) => unreachable!("a vector holds words or strings, never both"),
         }
     }
 }
 
 /// About what these records take in a reader's buffer, if the hash space has so many buckets.
 pub fn encoded_bytes<'a>(
-    stream: StreamId,
-    batches: impl Iterator<Item = (&'a Batch, Vec<u64>)>,
+    kind: RecordKindId,
+    batches: impl Iterator<Item = (&'a ColumnarBatch, Vec<u64>)>,
     codebook: &Codebook,
     buckets: u32,
 ) -> usize {
     let mut bytes = 0;
     let mut count = |rows: EncodedRows| {
         let lengths = rows.lengths.iter().filter(|&&length| length > 0).map(|&length| length as usize);
-        bytes += rows.layout.bytes_when_mixed(lengths.clone().count(), lengths.sum());
+        bytes += rows.layout.bytes_after_merge(lengths.clone().count(), lengths.sum());
         Ok(())
     };
     for (batch, hashes) in batches.filter(|(batch, _)| batch.rows > 0) {
-        let mut encoder = Encoder::new(codebook.clone(), buckets, 1);
-        encoder.encode(stream, batch, &hashes, &mut count).expect("counting cannot fail");
+        let mut encoder = RowEncoder::new(codebook.clone(), buckets, 1);
+        encoder.encode(kind, batch, &hashes, &mut count).expect("counting cannot fail");
     }
     bytes
 }

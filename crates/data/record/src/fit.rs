@@ -1,9 +1,9 @@
 //! Fitting fields to the words that a writer sees. A poor fit costs only bytes.
 
 use crate::layout::{
-    CLASS_BITS, ClassWidths, Field, Frame, LAST_CLASS, MAX_CLASSED_FIELDS, Window, mask, width_of,
+    CLASS_BITS, ClassWidths, FieldEncoding, FrameOfReference, LAST_CLASS, MAX_CLASSED_FIELDS, Window, mask, width_of,
 };
-use crate::{Batch, Lane};
+use crate::{ColumnarBatch, ColumnVector};
 
 /// Classes must save this many bits a row, to pay for their time.
 pub const MIN_CLASSES_SAVING_BITS: usize = 1;
@@ -16,7 +16,7 @@ const OUTLIERS_DIVISOR: usize = 32;
 
 /// The range of some words.
 #[derive(Clone, Copy, Debug)]
-pub struct Range {
+pub struct ValueRange {
     pub min: i64,
     pub max: i64,
     /// Divides every difference. Timestamps in microseconds are often whole milliseconds or seconds.
@@ -30,7 +30,7 @@ fn gcd(mut a: u64, mut b: u64) -> u64 {
     a
 }
 
-impl Range {
+impl ValueRange {
     pub fn of(words: &[i64]) -> Self {
         let (min, max) =
             words.iter().fold((i64::MAX, i64::MIN), |(min, max), &word| (word.min(min), word.max(max)));
@@ -50,11 +50,11 @@ impl Range {
     }
 
     /// A frame with `slack` bits to grow into, unless the words are all the same.
-    pub fn frame(self, slack: u8, is_rising: bool) -> Option<Frame> {
+    pub fn frame(self, slack: u8, is_rising: bool) -> Option<FrameOfReference> {
         let steps = self.max.abs_diff(self.min).checked_div(self.step).filter(|&steps| steps > 0)?;
         let width = width_of(steps) + slack;
         if u32::from(width) + self.step.trailing_zeros() >= 64 {
-            return Some(Frame { base: 0, step: 1, width: 64 });
+            return Some(FrameOfReference { base: 0, step: 1, width: 64 });
         }
         let spare = mask(width.into()) - steps;
         let below = match self.min as u64 / self.step {
@@ -62,7 +62,7 @@ impl Range {
             _ if is_rising => spare / 8,
             _ => spare / 2,
         };
-        Some(Frame {
+        Some(FrameOfReference {
             base: self.min.wrapping_sub(below.wrapping_mul(self.step) as i64),
             step: self.step,
             width,
@@ -70,85 +70,85 @@ impl Range {
     }
 }
 
-/// The fields of a stream's records, which are widened whenever a batch does not fit them.
-pub struct Fitter {
-    pub fields: Vec<Field>,
-    /// What each lane's earlier fields were fitted to. So each refit is wider than the last, and there are few.
-    seen: Vec<Option<Range>>,
+/// The fields of a kind's records, which are widened whenever a batch does not fit them.
+pub struct LayoutFitter {
+    pub fields: Vec<FieldEncoding>,
+    /// What each vector's earlier fields were fitted to. So each refit is wider than the last, and there are few.
+    seen: Vec<Option<ValueRange>>,
 }
 
-impl Fitter {
-    pub fn new(batch: &Batch, uses_classes: bool) -> Self {
-        let lanes = batch.lanes.len();
-        let mut fitter = Self { fields: vec![Field::ZERO; lanes], seen: vec![None; lanes] };
-        fitter.refit(batch, 0..lanes, uses_classes);
+impl LayoutFitter {
+    pub fn new(batch: &ColumnarBatch, uses_classes: bool) -> Self {
+        let vectors = batch.vectors.len();
+        let mut fitter = Self { fields: vec![FieldEncoding::ZERO; vectors], seen: vec![None; vectors] };
+        fitter.refit(batch, 0..vectors, uses_classes);
         fitter
     }
 
-    /// Makes the fields of `lanes` hold all of the batch.
-    pub fn refit(&mut self, batch: &Batch, lanes: impl Iterator<Item = usize>, uses_classes: bool) {
-        for lane in lanes {
-            let spare_classes = MAX_CLASSED_FIELDS + usize::from(self.fields[lane].class_widths().is_some())
+    /// Makes the fields of `vectors` hold all of the batch.
+    pub fn refit(&mut self, batch: &ColumnarBatch, vectors: impl Iterator<Item = usize>, uses_classes: bool) {
+        for vector in vectors {
+            let spare_classes = MAX_CLASSED_FIELDS + usize::from(self.fields[vector].class_widths().is_some())
                 > self.fields.iter().filter(|field| field.class_widths().is_some()).count();
-            self.fields[lane] = self.fit(batch, lane, uses_classes && spare_classes);
+            self.fields[vector] = self.fit(batch, vector, uses_classes && spare_classes);
         }
         // The strings outweigh what classes would save, and rows without classes are quicker to find.
-        if self.fields.iter().any(|field| matches!(field, Field::Length(_))) {
+        if self.fields.iter().any(|field| matches!(field, FieldEncoding::Length(_))) {
             for field in &mut self.fields {
-                if let Field::Classed(frame, _) = *field {
-                    *field = Field::Fixed(frame);
+                if let FieldEncoding::VariableWidth(frame, _) = *field {
+                    *field = FieldEncoding::Fixed(frame);
                 }
             }
         }
     }
 
     /// About the bits that a row of this batch takes, without strings.
-    pub fn row_bits(&self, batch: &Batch) -> usize {
-        let bits = |(field, lane): (&Field, &Lane)| {
-            let (Field::Classed(frame, _), Some(widths)) = (field, field.class_widths()) else {
+    pub fn row_bits(&self, batch: &ColumnarBatch) -> usize {
+        let bits = |(field, vector): (&FieldEncoding, &ColumnVector)| {
+            let (FieldEncoding::VariableWidth(frame, _), Some(widths)) = (field, field.class_widths()) else {
                 return field.fixed_width() * batch.rows;
             };
             let width =
                 |number| widths.into_iter().find(|&width| width >= width_of(number)).unwrap_or(frame.width);
             frame
-                .numbers_of(&lane.words(batch.rows))
+                .numbers_of(&vector.words(batch.rows))
                 .into_iter()
                 .map(|number| CLASS_BITS + usize::from(width(number)))
                 .sum()
         };
-        self.fields.iter().zip(&batch.lanes).map(bits).sum::<usize>() / batch.rows
+        self.fields.iter().zip(&batch.vectors).map(bits).sum::<usize>() / batch.rows
     }
 
-    fn fit(&mut self, batch: &Batch, lane: usize, uses_classes: bool) -> Field {
-        let words = match &batch.lanes[lane] {
-            Lane::Constant(word) => std::slice::from_ref(word),
-            Lane::Words(words) => words,
-            Lane::Bytes(strings) => {
-                return Field::Length(width_of(strings.offsets().lengths().fold(1, usize::max) as u64));
+    fn fit(&mut self, batch: &ColumnarBatch, vector: usize, uses_classes: bool) -> FieldEncoding {
+        let words = match &batch.vectors[vector] {
+            ColumnVector::Constant(word) => std::slice::from_ref(word),
+            ColumnVector::Words(words) => words,
+            ColumnVector::Bytes(strings) => {
+                return FieldEncoding::Length(width_of(strings.offsets().lengths().fold(1, usize::max) as u64));
             }
         };
-        let own = Range::of(words);
-        let before = self.seen[lane];
-        let range = *self.seen[lane].insert(before.map_or(own, |before| before.join(own)));
-        if let (None, Some(twin)) = (before, batch.twin_of(lane)) {
-            return Field::Twin(twin);
+        let own = ValueRange::of(words);
+        let before = self.seen[vector];
+        let range = *self.seen[vector].insert(before.map_or(own, |before| before.join(own)));
+        if let (None, Some(alias)) = (before, batch.alias_of(vector)) {
+            return FieldEncoding::Alias(alias);
         }
         let has_grown = before.is_some_and(|before| own.min < before.min || own.max > before.max);
         let is_rising = before.is_some_and(|before| own.min >= before.min);
-        let Some(frame) = range.frame(has_grown.into(), is_rising) else { return Field::Constant(range.min) };
+        let Some(frame) = range.frame(has_grown.into(), is_rising) else { return FieldEncoding::Constant(range.min) };
         if uses_classes
             && words.len() >= MIN_ROWS_FOR_CLASSES
             && let Some(wide) = range.frame(LAST_CLASS_SLACK_BITS, true)
         {
-            // The commonest word is often the least, and then takes no bits. Only a lane that falls needs room below.
+            // The most_frequent word is often the least, and then takes no bits. Only a vector that falls needs room below.
             let is_falling = before.is_some_and(|before| own.min < before.min);
-            let wide = if is_falling { wide } else { Frame { base: range.min, ..wide } };
+            let wide = if is_falling { wide } else { FrameOfReference { base: range.min, ..wide } };
             let (widths, bits) = choose_classes(wide.numbers_of(words).into_iter(), words.len(), wide.width);
             if bits + MIN_CLASSES_SAVING_BITS * words.len() <= usize::from(frame.width) * words.len() {
-                return Field::Classed(wide, widths);
+                return FieldEncoding::VariableWidth(wide, widths);
             }
         }
-        Field::Fixed(frame)
+        FieldEncoding::Fixed(frame)
     }
 }
 
@@ -199,7 +199,7 @@ pub fn choose_classes(
 }
 
 /// The least and the greatest of the numbers that fit in `width` bits, without any outliers.
-pub fn bulk_of(mut numbers: Vec<u64>, width: u8) -> Option<(u64, u64)> {
+pub fn inlier_bounds(mut numbers: Vec<u64>, width: u8) -> Option<(u64, u64)> {
     numbers.retain(|&number| number <= mask(width.into()));
     let last = numbers.len().checked_sub(1)?;
     let low = *numbers.select_nth_unstable(last / OUTLIERS_DIVISOR).1;

@@ -5,12 +5,12 @@
 
 use tidewater_sys::prefetch;
 
-use crate::buffer::{Cursor, Need, Source};
-use crate::chunk::{CUT_SHORT, Chunk, READ_AHEAD_BYTES};
+use crate::buffer::{Cursor, SpaceRequest, RowSource};
+use crate::chunk::{TRUNCATED, RowChunk, READ_AHEAD_BYTES};
 use crate::decode::append_unclassed;
-use crate::layout::{Field, HASH_HALF_BITS, Layout, mask};
+use crate::layout::{FieldEncoding, HASH_HALF_BITS, RowLayout, mask};
 use crate::scatter::WRONG_RANGE;
-use crate::{Block, Buckets, Corrupt, Lane, hash_lanes};
+use crate::{RowBlock, Buckets, CorruptBlock, ColumnVector, hash_vectors};
 
 /// After its first word, a row is copied in pieces of this size.
 const PIECE_BYTES: usize = 16;
@@ -18,12 +18,12 @@ const PIECE_BYTES: usize = 16;
 const EXTRA_READ_BYTES: usize = 16;
 const WRITE_AHEAD_BYTES: usize = 128;
 
-pub struct Forward<'a> {
-    block: Block<'a>,
+pub struct RowForwarder<'a> {
+    block: RowBlock<'a>,
     /// The hash of each row, unless the rows hold theirs.
     hashes: Option<&'a [u64]>,
     buckets: Buckets,
-    change: Change<'a>,
+    transcoder: RowTranscoder<'a>,
     /// Where the next row starts in the block, and its number.
     at: usize,
     row: usize,
@@ -33,7 +33,7 @@ pub struct Forward<'a> {
 
 /// How a row of one layout becomes a row of another. Shifts to the left are given as multipliers, because an x86
 /// multiplication can take its operand from memory, and there are too few registers for all of these.
-struct Change<'a> {
+struct RowTranscoder<'a> {
     /// The classes and the first window, which stay where they are.
     kept: u64,
     second_window: u64,
@@ -43,7 +43,7 @@ struct Change<'a> {
     hash_mask: u64,
     hash_by: u64,
     old_head_bits: usize,
-    /// For the bits that follow the old head in the first word, and for the second word.
+    /// For the bits that slide_windows the old head in the first word, and for the second word.
     body_by: [u64; 2],
     /// The old bit with which the new second word starts.
     second_word: usize,
@@ -54,10 +54,10 @@ struct Change<'a> {
     classed_bits: [&'a [u16; 256]; 2],
 }
 
-impl<'a> Change<'a> {
-    fn between(old: &Layout, new: &'a Layout) -> Self {
+impl<'a> RowTranscoder<'a> {
+    fn between(old: &RowLayout, new: &'a RowLayout) -> Self {
         let power = |exponent: usize| 1u64.unbounded_shl(exponent as u32);
-        let mut change = Self {
+        let mut transcoder = Self {
             kept: mask(old.body.class_bits),
             second_window: 0,
             second_window_by: 0,
@@ -77,12 +77,12 @@ impl<'a> Change<'a> {
         {
             let bits = mask(from.width.into()) << from_bit;
             match index {
-                0 => change.kept |= bits,
-                _ => (change.second_window, change.second_window_by) = (bits, power(to_bit - from_bit)),
+                0 => transcoder.kept |= bits,
+                _ => (transcoder.second_window, transcoder.second_window_by) = (bits, power(to_bit - from_bit)),
             }
-            change.added += (from.start - to.start) << to_bit;
+            transcoder.added += (from.start - to.start) << to_bit;
         }
-        change
+        transcoder
     }
 
     #[inline(always)]
@@ -104,11 +104,11 @@ fn word(bytes: &[u8], at: usize) -> u64 {
     u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"))
 }
 
-impl<'a> Forward<'a> {
+impl<'a> RowForwarder<'a> {
     /// The windows of `target` must cover those of the block.
-    pub fn new(block: Block<'a>, hashes: Option<&'a [u64]>, target: &'a Layout, buckets: Buckets) -> Self {
-        let change = Change::between(block.layout, target);
-        Self { block, hashes, buckets, change, at: 0, row: 0, moved: (0, 0) }
+    pub fn new(block: RowBlock<'a>, hashes: Option<&'a [u64]>, target: &'a RowLayout, buckets: Buckets) -> Self {
+        let transcoder = RowTranscoder::between(block.layout, target);
+        Self { block, hashes, buckets, transcoder, at: 0, row: 0, moved: (0, 0) }
     }
 
     /// Moves the rows that can be read whole from `bytes`, which start with the next one, and are in the block.
@@ -119,13 +119,13 @@ impl<'a> Forward<'a> {
         bytes: &[u8],
         arena: &mut [u8],
         cursors: &mut [Cursor],
-    ) -> Result<Option<Need>, Corrupt> {
-        let change = &self.change;
-        let piece_bytes = PIECE_BYTES * if PIECES > 0 { PIECES } else { change.pieces };
+    ) -> Result<Option<SpaceRequest>, CorruptBlock> {
+        let transcoder = &self.transcoder;
+        let piece_bytes = PIECE_BYTES * if PIECES > 0 { PIECES } else { transcoder.pieces };
         let upper_hash = self.block.layout.upper_hash(self.block.bucket);
         let hashes = self.hashes.map_or(&[][..], |hashes| &hashes[self.row..]);
-        let [low, high] = change.classed_bits;
-        let (first_byte, first_bit) = (change.second_word / 8 % 16, change.second_word % 8);
+        let [low, high] = transcoder.classed_bits;
+        let (first_byte, first_bit) = (transcoder.second_word / 8 % 16, transcoder.second_word % 8);
         let (all_buckets, first_bucket) = (u64::from(self.buckets.of), u64::from(self.buckets.span.start));
         let mut need = None;
         let mut at = 0;
@@ -139,20 +139,20 @@ impl<'a> Forward<'a> {
             let cursor = cursors.get_mut(bucket as usize).ok_or(WRONG_RANGE)?;
             let to = cursor.at as usize;
             if to + 8 + piece_bytes > cursor.limit as usize {
-                need = Some(Need { bucket: bucket as usize, bytes: 8 + piece_bytes });
+                need = Some(SpaceRequest { bucket: bucket as usize, bytes: 8 + piece_bytes });
                 break;
             }
-            let length = (change.new_bits + classed) / 8;
+            let length = (transcoder.new_bits + classed) / 8;
             cursor.at += length as u32;
             let new = &mut arena[to..to + 8 + piece_bytes];
             prefetch(new, WRITE_AHEAD_BYTES);
-            new[..8].copy_from_slice(&change.first_word(old, upper).to_le_bytes());
+            new[..8].copy_from_slice(&transcoder.first_word(old, upper).to_le_bytes());
             for (index, new) in new[8..].as_chunks_mut::<8>().0.iter_mut().enumerate() {
                 // The two loads overlap, and agree where they do.
                 let at = first_byte + 8 * index;
                 *new = (word(old, at) >> first_bit | word(old, at + 1) << (8 - first_bit)).to_le_bytes();
             }
-            at += (change.old_bits + classed) / 8;
+            at += (transcoder.old_bits + classed) / 8;
             rows += 1;
             new_bytes += length;
         }
@@ -163,9 +163,9 @@ impl<'a> Forward<'a> {
     }
 }
 
-impl Source for Forward<'_> {
-    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<Need>, Corrupt> {
-        let move_rows = match (self.change.pieces, self.hashes.is_none()) {
+impl RowSource for RowForwarder<'_> {
+    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<SpaceRequest>, CorruptBlock> {
+        let move_rows = match (self.transcoder.pieces, self.hashes.is_none()) {
             (1, true) => Self::move_rows::<1, true>,
             (2, true) => Self::move_rows::<2, true>,
             (_, true) => Self::move_rows::<0, true>,
@@ -173,15 +173,15 @@ impl Source for Forward<'_> {
             (_, false) => Self::move_rows::<0, false>,
         };
         let rows = self.block.rows;
-        let mut need = move_rows(self, rows.get(self.at..).ok_or(CUT_SHORT)?, arena, cursors)?;
+        let mut need = move_rows(self, rows.get(self.at..).ok_or(TRUNCATED)?, arena, cursors)?;
         if need.is_none() && self.at < rows.len() {
             // With these zeros, a row can be read whole exactly if it starts in the block.
             let mut padded =
-                vec![0; rows.len() - self.at + self.change.pieces * PIECE_BYTES + EXTRA_READ_BYTES - 1];
+                vec![0; rows.len() - self.at + self.transcoder.pieces * PIECE_BYTES + EXTRA_READ_BYTES - 1];
             padded[..rows.len() - self.at].copy_from_slice(&rows[self.at..]);
             need = move_rows(self, &padded, arena, cursors)?;
         }
-        if self.at > rows.len() { Err(CUT_SHORT) } else { Ok(need) }
+        if self.at > rows.len() { Err(TRUNCATED) } else { Ok(need) }
     }
 
     fn complete(&mut self, _: &mut [u8]) -> (usize, usize) {
@@ -189,25 +189,25 @@ impl Source for Forward<'_> {
     }
 }
 
-/// Takes some rows from the front of a block with a preset that is not hashed, and hashes their routing lanes.
+/// Takes some rows from the front of a block with a preset that is not hashed, and hashes their routing vectors.
 pub fn hash_front<'a>(
-    block: &mut Block<'a>,
-    chunk: &mut Chunk,
+    block: &mut RowBlock<'a>,
+    chunk: &mut RowChunk,
     hashes: &mut Vec<u64>,
-) -> Result<Block<'a>, Corrupt> {
+) -> Result<RowBlock<'a>, CorruptBlock> {
     let whole = *block;
     let layout = &**whole.layout;
     let preset = layout.preset.as_ref().expect("a block with a preset");
     chunk.load(block, usize::MAX)?;
-    let lane = |lane: usize| match layout.body.fields[lane].0 {
-        Field::Constant(word) => Lane::Constant(word),
+    let vector = |vector: usize| match layout.body.fields[vector].0 {
+        FieldEncoding::Constant(word) => ColumnVector::Constant(word),
         _ => {
             let mut words = Vec::new();
-            append_unclassed(chunk, layout, lane, &mut words);
-            Lane::from_bits(words)
+            append_unclassed(chunk, layout, vector, &mut words);
+            ColumnVector::from_bits(words)
         }
     };
-    let lanes: Vec<_> = preset.routing.clone().map(lane).collect();
-    hash_lanes(&lanes, chunk.rows, preset.seed, hashes);
-    Ok(Block { rows: &whole.rows[..whole.rows.len() - block.rows.len()], ..whole })
+    let vectors: Vec<_> = preset.routing.clone().map(vector).collect();
+    hash_vectors(&vectors, chunk.rows, preset.seed, hashes);
+    Ok(RowBlock { rows: &whole.rows[..whole.rows.len() - block.rows.len()], ..whole })
 }

@@ -1,25 +1,25 @@
 //! The hash that routes records and places them in tables.
 //!
-//! It is the same on every machine, and depends on a record's values but not on how its lanes happen
-//! to be held. Each lane adds a term, and a zero or an empty string adds nothing.
+//! It is the same on every machine, and depends on a record's values but not on how its vectors happen
+//! to be held. Each vector adds a term, and a zero or an empty string adds nothing.
 //!
 //! Whoever supplies the input must not be able to choose keys that collide (hash flooding). So every
 //! seed comes from [`random_seed`], and no two keys collide under all seeds:
 //!
-//! - The first lane's term is a bijection, so keys that differ only there never collide.
-//! - Each later lane's term is multilinear in the word's two 32-bit halves (Dietzfelbinger's
+//! - The first vector's term is a bijection, so keys that differ only there never collide.
+//! - Each later vector's term is multilinear in the word's two 32-bit halves (Dietzfelbinger's
 //!   multiply-shift family), so keys that differ there collide under about one seed in 2^32 at most.
 //!   One multiplication would not do: it carries nothing from a word's top bits downwards, so the top
-//!   bits of two lanes could cancel whatever the multipliers.
+//!   bits of two vectors could cancel whatever the multipliers.
 //! - A string's term is XXH3 with a secret seed.
 
 use std::hash::{BuildHasher, RandomState};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Lane;
+use crate::ColumnVector;
 
-const FINISH: u64 = 0x2d35_8dcc_aa6c_78a5;
+const FINAL_MULTIPLIER: u64 = 0x2d35_8dcc_aa6c_78a5;
 
 /// Folds the high half of a word into the low, and multiplies. With an odd multiplier it can be undone.
 #[inline(always)]
@@ -49,19 +49,19 @@ fn multiplier(seed: u64, index: usize) -> u64 {
     (z ^ (z >> 31)) | 1
 }
 
-/// How the words of one lane become terms of the hash.
+/// How the words of one vector become terms of the hash.
 #[derive(Clone, Copy)]
-enum Term {
+enum HashTerm {
     Invertible { by: u64 },
     Multilinear { whole_by: u64, high_by: u64 },
 }
 
-impl Term {
-    fn of_lane(seed: u64, lane: usize) -> Self {
-        let by = lane_multiplier(seed, lane);
-        match lane {
+impl HashTerm {
+    fn of_vector(seed: u64, vector: usize) -> Self {
+        let by = vector_multiplier(seed, vector);
+        match vector {
             0 => Self::Invertible { by },
-            _ => Self::Multilinear { whole_by: by, high_by: multiplier(seed, 2 * lane + 2) },
+            _ => Self::Multilinear { whole_by: by, high_by: multiplier(seed, 2 * vector + 2) },
         }
     }
 
@@ -77,33 +77,33 @@ impl Term {
     }
 }
 
-/// The multiplier at index 0 starts the sum, and each lane has the next two.
-fn lane_multiplier(seed: u64, lane: usize) -> u64 {
-    multiplier(seed, 2 * lane + 1)
+/// The multiplier at index 0 starts the sum, and each vector has the next two.
+fn vector_multiplier(seed: u64, vector: usize) -> u64 {
+    multiplier(seed, 2 * vector + 1)
 }
 
-/// Hashes each row of `lanes` into `hashes`. Different seeds give unrelated hashes.
-pub fn hash_lanes(lanes: &[Lane], rows: usize, seed: u64, hashes: &mut Vec<u64>) {
-    let terms = || lanes.iter().zip(0..).filter(|(lane, _)| !lane.is_zero());
+/// Hashes each row of `vectors` into `hashes`. Different seeds give unrelated hashes.
+pub fn hash_vectors(vectors: &[ColumnVector], rows: usize, seed: u64, hashes: &mut Vec<u64>) {
+    let terms = || vectors.iter().zip(0..).filter(|(vector, _)| !vector.is_zero());
     let mut start = multiplier(seed, 0);
-    for (lane, position) in terms() {
-        if let Lane::Constant(word) = lane {
-            start = start.wrapping_add(Term::of_lane(seed, position).of_word(*word));
+    for (vector, position) in terms() {
+        if let ColumnVector::Constant(word) = vector {
+            start = start.wrapping_add(HashTerm::of_vector(seed, position).of_word(*word));
         }
     }
     hashes.clear();
-    let varying = || terms().filter(|(lane, _)| !matches!(lane, Lane::Constant(_)));
-    if let (Some((Lane::Words(words), position)), 1) = (varying().next(), varying().count()) {
-        let term = Term::of_lane(seed, position);
-        hashes.extend(words.iter().map(|&word| mix(start.wrapping_add(term.of_word(word)), FINISH)));
+    let varying = || terms().filter(|(vector, _)| !matches!(vector, ColumnVector::Constant(_)));
+    if let (Some((ColumnVector::Words(words), position)), 1) = (varying().next(), varying().count()) {
+        let term = HashTerm::of_vector(seed, position);
+        hashes.extend(words.iter().map(|&word| mix(start.wrapping_add(term.of_word(word)), FINAL_MULTIPLIER)));
         return;
     }
     hashes.resize(rows, start);
-    for (lane, position) in varying() {
-        add_terms(lane, seed, position, hashes);
+    for (vector, position) in varying() {
+        add_terms(vector, seed, position, hashes);
     }
     for hash in hashes {
-        *hash = mix(*hash, FINISH);
+        *hash = mix(*hash, FINAL_MULTIPLIER);
     }
 }
 
@@ -120,7 +120,7 @@ pub struct Permutation {
 
 impl Permutation {
     pub fn new(seed: u64, width: u8) -> Self {
-        let by = lane_multiplier(seed, 0);
+        let by = vector_multiplier(seed, 0);
         let mask = u64::MAX >> (64 - width);
         Self { mask, fold: width.div_ceil(2).into(), start: multiplier(seed, 0), by, by_inverse: inverse(by) }
     }
@@ -128,26 +128,26 @@ impl Permutation {
     #[inline(always)]
     pub fn apply(self, number: u64) -> u64 {
         let mixed = number.wrapping_mul(self.by).wrapping_add(self.start) & self.mask;
-        (mixed ^ mixed >> self.fold).wrapping_mul(FINISH) & self.mask
+        (mixed ^ mixed >> self.fold).wrapping_mul(FINAL_MULTIPLIER) & self.mask
     }
 
     #[inline(always)]
-    pub fn undo(self, image: u64) -> u64 {
-        let folded = image.wrapping_mul(const { inverse(FINISH) }) & self.mask;
+    pub fn invert(self, image: u64) -> u64 {
+        let folded = image.wrapping_mul(const { inverse(FINAL_MULTIPLIER) }) & self.mask;
         (folded ^ folded >> self.fold).wrapping_sub(self.start).wrapping_mul(self.by_inverse) & self.mask
     }
 }
 
-fn add_terms(lane: &Lane, seed: u64, position: usize, hashes: &mut [u64]) {
-    if let Lane::Words(words) = lane {
-        let term = Term::of_lane(seed, position);
+fn add_terms(vector: &ColumnVector, seed: u64, position: usize, hashes: &mut [u64]) {
+    if let ColumnVector::Words(words) = vector {
+        let term = HashTerm::of_vector(seed, position);
         for (hash, &word) in hashes.iter_mut().zip(words) {
             *hash = hash.wrapping_add(term.of_word(word));
         }
         return;
     }
-    let string_seed = lane_multiplier(seed, position);
-    lane.for_each_string(|row, string| {
+    let string_seed = vector_multiplier(seed, position);
+    vector.for_each_string(|row, string| {
         hashes[row] = hashes[row].wrapping_add(xxh3_64_with_seed(string, string_seed))
     });
 }
@@ -156,29 +156,29 @@ fn add_terms(lane: &Lane, seed: u64, position: usize, hashes: &mut [u64]) {
 mod tests {
     use super::*;
 
-    fn hashes(lanes: &[Lane], rows: usize) -> Vec<u64> {
+    fn hashes(vectors: &[ColumnVector], rows: usize) -> Vec<u64> {
         let mut hashes = Vec::new();
-        hash_lanes(lanes, rows, 7, &mut hashes);
+        hash_vectors(vectors, rows, 7, &mut hashes);
         hashes
     }
 
     #[test]
-    fn the_form_of_a_lane_does_not_matter() {
-        let varying = Lane::from_iter([1, 2]);
-        let short = [Lane::Constant(5), varying.clone(), Lane::ZERO, Lane::ZERO];
-        let empty = Lane::strings([&[][..], &[]].into_iter());
-        let long = [Lane::from_iter([5, 5]), varying, Lane::from_iter([0, 0]), empty];
+    fn the_form_of_a_vector_does_not_matter() {
+        let varying = ColumnVector::from_iter([1, 2]);
+        let short = [ColumnVector::Constant(5), varying.clone(), ColumnVector::ZERO, ColumnVector::ZERO];
+        let empty = ColumnVector::strings([&[][..], &[]].into_iter());
+        let long = [ColumnVector::from_iter([5, 5]), varying, ColumnVector::from_iter([0, 0]), empty];
         assert_eq!(hashes(&short, 2), hashes(&long, 2));
     }
 
-    /// Each lane varies only in the top bits of its word, or of each half of it.
+    /// Each vector varies only in the top bits of its word, or of each half of it.
     #[test]
-    fn the_top_bits_of_different_lanes_do_not_cancel() {
+    fn the_top_bits_of_different_vectors_do_not_cancel() {
         const ROWS: usize = 1 << 12;
         for pattern in [1 << 61, 1 << 61 | 1 << 29, 1 << 29] {
-            let digit = |row: usize, lane: usize| (row >> (3 * lane) & 7) as i64;
-            let lane = |lane| (0..ROWS).map(|row| digit(row, lane).wrapping_mul(pattern)).collect();
-            let mut hashes = hashes(&(0..4).map(lane).collect::<Vec<Lane>>(), ROWS);
+            let digit = |row: usize, vector: usize| (row >> (3 * vector) & 7) as i64;
+            let vector = |vector| (0..ROWS).map(|row| digit(row, vector).wrapping_mul(pattern)).collect();
+            let mut hashes = hashes(&(0..4).map(vector).collect::<Vec<ColumnVector>>(), ROWS);
             hashes.sort_unstable();
             hashes.dedup();
             assert_eq!(hashes.len(), ROWS, "{pattern:x}");
@@ -190,12 +190,12 @@ mod tests {
         const ROWS: usize = 6400;
         let unmix = |mixed: u64, by| mix(mixed.wrapping_mul(inverse(by)), 1);
         let unhash =
-            |hash| unmix(unmix(hash, FINISH).wrapping_sub(multiplier(7, 0)), lane_multiplier(7, 0)) as i64;
+            |hash| unmix(unmix(hash, FINAL_MULTIPLIER).wrapping_sub(multiplier(7, 0)), vector_multiplier(7, 0)) as i64;
         let chosen = [(0..ROWS as u64).map(unhash).collect()];
         assert!(hashes(&chosen, ROWS).into_iter().eq(0..ROWS as u64));
         for bit in 0..64 {
             let mut hashes = Vec::new();
-            hash_lanes(&chosen, ROWS, 7 ^ 1 << bit, &mut hashes);
+            hash_vectors(&chosen, ROWS, 7 ^ 1 << bit, &mut hashes);
             let mut counts = [0u32; 64];
             hashes.iter().for_each(|hash| counts[(hash >> 58) as usize] += 1);
             assert!(counts.iter().all(|count| (50..150).contains(count)), "bit {bit}: {counts:?}");
@@ -210,7 +210,7 @@ mod tests {
             let permutation = Permutation::new(seed, width);
             let mut counts = [0u32; 64];
             for number in (0..64_000).map(|n| n << shift) {
-                assert_eq!(permutation.undo(permutation.apply(number)), number);
+                assert_eq!(permutation.invert(permutation.apply(number)), number);
                 counts[(permutation.apply(number) >> (width - 6)) as usize] += 1;
             }
             assert!(counts.iter().all(|count| (850..1150).contains(count)), "{width}, {shift}: {counts:?}");

@@ -1,4 +1,4 @@
-//! How a record's lanes are laid out in an encoded row.
+//! How a record's vectors are laid out in an encoded row.
 //!
 //! ```text
 //! row  = head, body, padding to a whole byte, strings
@@ -6,18 +6,18 @@
 //! body = fields of fixed width, fields whose width depends on their class
 //! ```
 //!
-//! A lane of words is stored by frame of reference, as `(word - base) / step`. A constant lane, and one that
-//! repeats another, take no bits. A skewed lane has four widths, and two bits at the start of the row choose one,
-//! as in Stream VByte but by the bit. So a row's first two bytes give its length.
+//! A vector of words is stored by frame of reference, as `(word - base) / step`. A constant vector, and one that
+//! repeats another, take no bits. A skewed vector has four widths, and two bits at the start of the row choose one,
+//! as in RecordKind VByte but by the bit. So a row's first two bytes give its length.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Buckets, Corrupt, Preset, inverse};
+use crate::{Buckets, CorruptBlock, Preset, inverse};
 
-/// A block that claims more lanes than this is corrupt.
-const MAX_LANES: usize = 1 << 16;
+/// A block that claims more vectors than this is corrupt.
+const MAX_VECTORS: usize = 1 << 16;
 pub const CLASSES: usize = 4;
 pub const CLASS_BITS: usize = 2;
 /// The last class has its frame's whole width.
@@ -30,7 +30,7 @@ pub const WINDOW_SLACK_BITS: u8 = 4;
 pub const MAX_WINDOWS: usize = 2;
 /// Only this much of a hash decides its bucket. It is in the head, and the rest is in the body.
 pub const HASH_HALF_BITS: usize = 32;
-const MALFORMED: Corrupt = Corrupt("a block's layout makes no sense");
+const MALFORMED: CorruptBlock = CorruptBlock("a block's layout makes no sense");
 
 /// The widths of all classes but the last, in ascending order.
 pub type ClassWidths = [u8; LAST_CLASS];
@@ -47,13 +47,13 @@ pub fn width_of(number: u64) -> u8 {
 
 /// The words `base + number * step`, for the numbers of up to `width` bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Frame {
+pub struct FrameOfReference {
     pub base: i64,
     pub step: u64,
     pub width: u8,
 }
 
-impl Frame {
+impl FrameOfReference {
     /// Returns values, and what to subtract from them, to get the numbers of `words`. A word outside the frame gets
     /// a number that is too wide.
     #[inline(never)]
@@ -83,12 +83,12 @@ impl Frame {
         values.iter().map(|value| value.wrapping_sub(base)).collect()
     }
 
-    /// What a decoder adds to each number at once. Unless the step is one, [`Frame::scale`] does that later.
+    /// What a decoder adds to each number at once. Unless the step is one, [`FrameOfReference::scale`] does that later.
     pub(crate) fn early_base(self) -> u64 {
         if self.step == 1 { self.base as u64 } else { 0 }
     }
 
-    /// Turns numbers to which [`Frame::early_base`] has been added into words.
+    /// Turns numbers to which [`FrameOfReference::early_base`] has been added into words.
     #[inline(never)]
     pub(crate) fn scale(self, numbers: &mut [u64]) {
         let Self { base, step, width } = self;
@@ -111,34 +111,34 @@ impl Frame {
     }
 }
 
-/// How one lane is stored.
+/// How one vector is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Field {
+pub enum FieldEncoding {
     Constant(i64),
-    /// The same as this earlier lane.
-    Twin(usize),
-    Fixed(Frame),
+    /// The same as this earlier vector.
+    Alias(usize),
+    Fixed(FrameOfReference),
     /// A number in the narrowest class that holds it.
-    Classed(Frame, ClassWidths),
+    VariableWidth(FrameOfReference, ClassWidths),
     /// The length of a string, in this many bits.
     Length(u8),
     // Only a preset has the kinds below.
     /// The word's rank in the preset's dictionary, or else its number in the last class.
-    Ranked(Frame, ClassWidths),
+    Dictionary(FrameOfReference, ClassWidths),
     /// A number that drifts through its frame, as time does. So many low bits are in the body, and the rest
     /// is counted from the start of a [`Window`].
-    Drifting(Frame, u8),
+    Windowed(FrameOfReference, u8),
     /// A permutation of the number, which is also the hash that routes the row. So the bits that the bucket implies
     /// are left out.
-    Hashed(Frame),
+    Hashed(FrameOfReference),
 }
 
-impl Field {
+impl FieldEncoding {
     pub const ZERO: Self = Self::Constant(0);
 
     pub fn class_widths(self) -> Option<[u8; CLASSES]> {
         match self {
-            Self::Classed(frame, [a, b, c]) | Self::Ranked(frame, [a, b, c]) => Some([a, b, c, frame.width]),
+            Self::VariableWidth(frame, [a, b, c]) | Self::Dictionary(frame, [a, b, c]) => Some([a, b, c, frame.width]),
             _ => None,
         }
     }
@@ -146,22 +146,22 @@ impl Field {
     /// The bits that it takes among the body's fields of fixed width.
     pub fn fixed_width(self) -> usize {
         match self {
-            Self::Fixed(Frame { width, .. }) | Self::Length(width) | Self::Drifting(_, width) => width.into(),
+            Self::Fixed(FrameOfReference { width, .. }) | Self::Length(width) | Self::Windowed(_, width) => width.into(),
             Self::Hashed(frame) => usize::from(frame.width).saturating_sub(HASH_HALF_BITS),
             _ => 0,
         }
     }
 
     fn needs_preset(self) -> bool {
-        matches!(self, Self::Ranked(..) | Self::Drifting(..) | Self::Hashed(_))
+        matches!(self, Self::Dictionary(..) | Self::Windowed(..) | Self::Hashed(_))
     }
 }
 
 /// What all the layouts of one preset share: the fields, and their places in the body.
 #[derive(Debug)]
-pub struct Body {
-    /// Each lane's field, with the first bit of one of fixed width.
-    pub fields: Vec<(Field, usize)>,
+pub struct BodyLayout {
+    /// Each vector's field, with the first bit of one of fixed width.
+    pub fields: Vec<(FieldEncoding, usize)>,
     pub class_bits: usize,
     pub fixed_bits: usize,
     /// With every classed field in its last class.
@@ -170,35 +170,35 @@ pub struct Body {
     pub classed_bits: Vec<[u16; 256]>,
     /// The first bit and the width of each string's length.
     pub lengths: Vec<(usize, usize)>,
-    /// How many lanes are not zero.
-    pub used_lanes: usize,
+    /// How many vectors are not zero.
+    pub used_vectors: usize,
 }
 
-impl Body {
+impl BodyLayout {
     /// Returns `None` unless the fields are valid.
-    pub fn new(fields: &[Field]) -> Option<Self> {
-        let is_valid = |(lane, field): (usize, &Field)| match *field {
-            Field::Constant(_) => true,
-            Field::Hashed(frame) => {
+    pub fn new(fields: &[FieldEncoding]) -> Option<Self> {
+        let is_valid = |(vector, field): (usize, &FieldEncoding)| match *field {
+            FieldEncoding::Constant(_) => true,
+            FieldEncoding::Hashed(frame) => {
                 frame.is_valid() && frame.step == 1 && usize::from(frame.width) >= HASH_HALF_BITS
             }
-            Field::Twin(twin) => twin < lane && !matches!(fields[twin], Field::Twin(_) | Field::Length(_)),
-            Field::Fixed(frame) => frame.is_valid(),
-            Field::Drifting(frame, low_bits) => frame.is_valid() && low_bits < frame.width,
-            Field::Ranked(frame, _) if frame.step != 1 => false,
-            Field::Classed(frame, widths) | Field::Ranked(frame, widths) => {
+            FieldEncoding::Alias(alias) => alias < vector && !matches!(fields[alias], FieldEncoding::Alias(_) | FieldEncoding::Length(_)),
+            FieldEncoding::Fixed(frame) => frame.is_valid(),
+            FieldEncoding::Windowed(frame, low_bits) => frame.is_valid() && low_bits < frame.width,
+            FieldEncoding::Dictionary(frame, _) if frame.step != 1 => false,
+            FieldEncoding::VariableWidth(frame, widths) | FieldEncoding::Dictionary(frame, widths) => {
                 frame.is_valid() && widths.is_sorted() && widths[2] <= frame.width
             }
-            Field::Length(width) => (1..=MAX_LENGTH_BITS).contains(&width),
+            FieldEncoding::Length(width) => (1..=MAX_LENGTH_BITS).contains(&width),
         };
         let classed: Vec<_> = fields.iter().filter_map(|field| field.class_widths()).collect();
         let mut fixed_bits = 0;
-        let place = |&field: &Field| {
+        let place = |&field: &FieldEncoding| {
             fixed_bits += field.fixed_width();
             (field, fixed_bits - field.fixed_width())
         };
         let placed: Vec<_> = fields.iter().map(place).collect();
-        let lengths = placed.iter().filter(|(field, _)| matches!(field, Field::Length(_)));
+        let lengths = placed.iter().filter(|(field, _)| matches!(field, FieldEncoding::Length(_)));
         let lengths: Vec<_> = lengths.map(|&(field, at)| (at, field.fixed_width())).collect();
         let max_classed = if lengths.is_empty() { MAX_CLASSED_FIELDS } else { 0 };
         (classed.len() <= max_classed && fields.iter().enumerate().all(is_valid)).then(|| Self {
@@ -209,14 +209,14 @@ impl Body {
                 + classed.iter().map(|widths| usize::from(widths[LAST_CLASS])).sum::<usize>(),
             classed_bits: classed.chunks(8 / CLASS_BITS).map(bits_by_classes).collect(),
             lengths,
-            used_lanes: fields.iter().filter(|&&field| field != Field::ZERO).count(),
+            used_vectors: fields.iter().filter(|&&field| field != FieldEncoding::ZERO).count(),
         })
     }
 
-    /// The lanes that have windows, each with the most bits that its window can have.
-    pub fn drifting(&self) -> impl Iterator<Item = (usize, u8)> {
-        self.fields.iter().enumerate().filter_map(|(lane, (field, _))| match field {
-            Field::Drifting(frame, low_bits) => Some((lane, frame.width - low_bits)),
+    /// The vectors that have windows, each with the most bits that its window can have.
+    pub fn windowed(&self) -> impl Iterator<Item = (usize, u8)> {
+        self.fields.iter().enumerate().filter_map(|(vector, (field, _))| match field {
+            FieldEncoding::Windowed(frame, low_bits) => Some((vector, frame.width - low_bits)),
             _ => None,
         })
     }
@@ -255,16 +255,16 @@ impl Window {
 
 /// A layout as a block states it.
 #[derive(Serialize, Deserialize)]
-enum Written {
-    /// The number of lanes, and the fields that are not zero.
-    Fitted(usize, Vec<(usize, Field)>),
-    /// The stream's preset, with the number of buckets in the hash space and a window for each drifting lane.
+enum SerializedLayout {
+    /// The number of vectors, and the fields that are not zero.
+    Adaptive(usize, Vec<(usize, FieldEncoding)>),
+    /// The kind's preset, with the number of buckets in the hash space and a window for each windowed vector.
     Preset(u32, Vec<Window>),
 }
 
 #[derive(Debug)]
-pub struct Layout {
-    pub(crate) body: Arc<Body>,
+pub struct RowLayout {
+    pub(crate) body: Arc<BodyLayout>,
     pub(crate) preset: Option<Arc<Preset>>,
     /// The number of buckets in the whole hash space. It matters only with a preset.
     pub(crate) buckets: u32,
@@ -273,14 +273,14 @@ pub struct Layout {
     pub(crate) windows: Vec<Window>,
     /// The first bit of the body.
     pub(crate) body_start: usize,
-    written: Box<[u8]>,
+    serialized: Box<[u8]>,
 }
 
-impl Layout {
+impl RowLayout {
     /// A layout that needs nothing from the plan. Returns `None` unless the fields are valid.
-    pub(crate) fn fitted(fields: &[Field]) -> Option<Self> {
-        let body = Body::new(fields).filter(|_| !fields.iter().any(|field| field.needs_preset()))?;
-        let used = fields.iter().copied().enumerate().filter(|(_, field)| *field != Field::ZERO);
+    pub(crate) fn fitted(fields: &[FieldEncoding]) -> Option<Self> {
+        let body = BodyLayout::new(fields).filter(|_| !fields.iter().any(|field| field.needs_preset()))?;
+        let used = fields.iter().copied().enumerate().filter(|(_, field)| *field != FieldEncoding::ZERO);
         Some(Self {
             body_start: body.class_bits,
             body: body.into(),
@@ -288,7 +288,7 @@ impl Layout {
             buckets: 1,
             hash_bits: 0,
             windows: Vec::new(),
-            written: to_bytes(&Written::Fitted(fields.len(), used.collect())),
+            serialized: to_bytes(&SerializedLayout::Adaptive(fields.len(), used.collect())),
         })
     }
 
@@ -302,24 +302,24 @@ impl Layout {
             buckets,
             hash_bits,
             body_start: preset.body.class_bits + hash_bits + window_bits,
-            written: to_bytes(&Written::Preset(buckets, windows.clone())),
+            serialized: to_bytes(&SerializedLayout::Preset(buckets, windows.clone())),
             windows,
         }
     }
 
-    /// Reads the layout at the start of `bytes`, for a stream that may have a preset.
-    pub fn parse(bytes: &[u8], preset: Option<&Arc<Preset>>) -> Result<Self, Corrupt> {
+    /// Reads the layout at the start of `bytes`, for a kind that may have a preset.
+    pub fn parse(bytes: &[u8], preset: Option<&Arc<Preset>>) -> Result<Self, CorruptBlock> {
         let layout = match postcard::take_from_bytes(bytes).or(Err(MALFORMED))?.0 {
-            Written::Fitted(lanes @ ..=MAX_LANES, used) => {
-                let mut fields = vec![Field::ZERO; lanes];
-                for (lane, field) in used {
-                    *fields.get_mut(lane).ok_or(MALFORMED)? = field;
+            SerializedLayout::Adaptive(vectors @ ..=MAX_VECTORS, used) => {
+                let mut fields = vec![FieldEncoding::ZERO; vectors];
+                for (vector, field) in used {
+                    *fields.get_mut(vector).ok_or(MALFORMED)? = field;
                 }
                 Self::fitted(&fields)
             }
-            Written::Preset(buckets @ 1.., windows) => {
+            SerializedLayout::Preset(buckets @ 1.., windows) => {
                 let has_room = |preset: &&Arc<Preset>| {
-                    let widths = || preset.body.drifting().map(|(_, width)| width);
+                    let widths = || preset.body.windowed().map(|(_, width)| width);
                     widths().count() == windows.len()
                         && widths().zip(&windows).all(|(width, window)| window.is_within(width))
                 };
@@ -327,18 +327,18 @@ impl Layout {
             }
             _ => None,
         };
-        layout.filter(|layout| bytes.starts_with(&layout.written)).ok_or(MALFORMED)
+        layout.filter(|layout| bytes.starts_with(&layout.serialized)).ok_or(MALFORMED)
     }
 
-    /// The bytes that [`Layout::parse`] reads.
-    pub fn written(&self) -> &[u8] {
-        &self.written
+    /// The bytes that [`RowLayout::parse`] reads.
+    pub fn serialized(&self) -> &[u8] {
+        &self.serialized
     }
 
     /// About how much memory it holds that other layouts do not share.
     pub fn memory(&self) -> usize {
         let body = size_of_val(&self.body.fields[..]) + size_of_val(&self.body.classed_bits[..]);
-        2 * (size_of::<Self>() + self.written.len()) + if self.preset.is_some() { 0 } else { body }
+        2 * (size_of::<Self>() + self.serialized.len()) + if self.preset.is_some() { 0 } else { body }
     }
 
     pub(crate) fn has_strings(&self) -> bool {
@@ -357,15 +357,15 @@ impl Layout {
     /// Gives the upper half of the hash of a row in `bucket`, from the row's first word.
     #[inline(always)]
     pub(crate) fn upper_hash(&self, bucket: u32) -> impl Fn(u64) -> u32 + Copy + use<> {
-        let least = (Buckets::all(self.buckets).hash_in(bucket % self.buckets) >> HASH_HALF_BITS) as u32;
+        let least = (Buckets::all(self.buckets).min_hash(bucket % self.buckets) >> HASH_HALF_BITS) as u32;
         let (start, mask) = (self.hash_start() as u32, mask(self.hash_bits) as u32);
         move |head| least.wrapping_add((head.wrapping_shr(start) as u32).wrapping_sub(least) & mask)
     }
 
-    /// The window of a drifting lane, with its first bit.
-    pub(crate) fn window_of(&self, lane: usize) -> (Window, usize) {
-        let index = self.body.drifting().position(|(drifting, _)| drifting == lane);
-        index.and_then(|index| self.placed_windows().nth(index)).expect("a window for each drifting lane")
+    /// The window of a windowed vector, with its first bit.
+    pub(crate) fn window_of(&self, vector: usize) -> (Window, usize) {
+        let index = self.body.windowed().position(|(windowed, _)| windowed == vector);
+        index.and_then(|index| self.placed_windows().nth(index)).expect("a window for each windowed vector")
     }
 
     /// Each window, with its first bit.
@@ -387,18 +387,18 @@ impl Layout {
     }
 
     /// About what `rows` rows that take `bytes` will take in a reader's buffer, among those of other writers.
-    /// A window must then span its lane's whole range, and another writer's classes may suit them less.
-    pub(crate) fn bytes_when_mixed(&self, rows: usize, bytes: usize) -> usize {
+    /// A window must then span its vector's whole range, and another writer's classes may suit them less.
+    pub(crate) fn bytes_after_merge(&self, rows: usize, bytes: usize) -> usize {
         if self.preset.is_none() {
             return bytes.max(rows * self.max_row_bytes());
         }
         let growth = |((_, max_width), window): ((_, u8), &Window)| {
             usize::from((max_width + 1).saturating_sub(WINDOW_SLACK_BITS + window.width))
         };
-        bytes + rows * self.body.drifting().zip(&self.windows).map(growth).sum::<usize>() / 8
+        bytes + rows * self.body.windowed().zip(&self.windows).map(growth).sum::<usize>() / 8
     }
 }
 
-fn to_bytes(written: &Written) -> Box<[u8]> {
-    postcard::to_stdvec(written).expect("plain data").into()
+fn to_bytes(serialized: &SerializedLayout) -> Box<[u8]> {
+    postcard::to_stdvec(serialized).expect("plain data").into()
 }

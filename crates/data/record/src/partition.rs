@@ -5,10 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidewater_types::TaskError;
 
-use crate::chunk::Chunk;
-use crate::encode::Encoder;
-use crate::forward::{Forward, hash_front};
-use crate::{Batch, Block, BucketBuffer, Codebook, StreamId};
+use crate::chunk::RowChunk;
+use crate::encode::RowEncoder;
+use crate::forward::{RowForwarder, hash_front};
+use crate::{ColumnarBatch, RowBlock, BucketBuffer, Codebook, RecordKindId};
 
 /// Some consecutive buckets of a hash space that is cut into `of` equal ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,35 +29,35 @@ impl Buckets {
 
     /// The bucket that a hash falls in. Cutting each bucket into equal parts moves no boundary.
     #[inline(always)]
-    pub fn of_hash(&self, hash: u64) -> u32 {
+    pub fn bucket_of(&self, hash: u64) -> u32 {
         (((hash >> 32) * u64::from(self.of)) >> 32) as u32
     }
 
     /// The least hash that falls in this bucket.
-    pub fn hash_in(&self, bucket: u32) -> u64 {
+    pub fn min_hash(&self, bucket: u32) -> u64 {
         (u64::from(bucket) << 32).div_ceil(self.of.into()) << 32
     }
 }
 
 /// Takes all the rows of a full buffer, which is then emptied.
-pub type Spill<'a> = &'a mut dyn FnMut(&BucketBuffer) -> Result<(), TaskError>;
+pub type SpillFn<'a> = &'a mut dyn FnMut(&BucketBuffer) -> Result<(), TaskError>;
 
 /// Encodes each record straight into its bucket of a buffer.
-pub struct Partitioner {
-    encoder: Encoder,
+pub struct HashPartitioner {
+    encoder: RowEncoder,
     pub buffer: BucketBuffer,
     /// For finding the hashes of forwarded rows that do not hold theirs.
-    chunk: Chunk,
+    chunk: RowChunk,
     hashes: Vec<u64>,
 }
 
-impl Partitioner {
+impl HashPartitioner {
     pub fn new(buckets: Buckets, memory: usize, codebook: Codebook) -> Self {
-        let encoder = Encoder::new(codebook, buckets.of, buckets.span.len());
+        let encoder = RowEncoder::new(codebook, buckets.of, buckets.span.len());
         Self {
             encoder,
             buffer: BucketBuffer::new(buckets, memory),
-            chunk: Chunk::default(),
+            chunk: RowChunk::default(),
             hashes: Vec::new(),
         }
     }
@@ -72,34 +72,34 @@ impl Partitioner {
         self.buffer.reset(buckets);
     }
 
-    /// Adds records, each to the bucket of its hash. If their stream has a preset, the hashes must be those of
-    /// [`Preset::hash`](crate::Preset::hash), since they may be stored in the place of a lane.
+    /// Adds records, each to the bucket of its hash. If their kind has a preset, the hashes must be those of
+    /// [`Preset::hash`](crate::Preset::hash), since they may be stored in the place of a vector.
     pub fn push(
         &mut self,
-        stream: StreamId,
-        batch: &Batch,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
         hashes: &[u64],
-        spill: Spill,
+        spill: SpillFn,
     ) -> Result<(), TaskError> {
         if batch.rows == 0 {
             return Ok(());
         }
-        self.encoder.encode(stream, batch, hashes, &mut |rows| self.buffer.add(&rows, spill))
+        self.encoder.encode(kind, batch, hashes, &mut |rows| self.buffer.add(&rows, spill))
     }
 
     /// Adds the rows of a block without decoding them. Returns false, having added none, unless the block is in the
     /// layout of a preset.
-    pub fn forward(&mut self, mut block: Block, spill: Spill) -> Result<bool, TaskError> {
+    pub fn forward(&mut self, mut block: RowBlock, spill: SpillFn) -> Result<bool, TaskError> {
         let Some(target) = self.encoder.layout_for(&block) else { return Ok(false) };
         let is_hashed = target.preset.as_ref().is_some_and(|preset| preset.is_hashed());
         while !block.is_empty() {
             let (part, hashes) = match is_hashed {
-                true => (Block { rows: std::mem::take(&mut block.rows), ..block }, None),
+                true => (RowBlock { rows: std::mem::take(&mut block.rows), ..block }, None),
                 false => (hash_front(&mut block, &mut self.chunk, &mut self.hashes)?, Some(&self.hashes[..])),
             };
-            let mut source = Forward::new(part, hashes, target, self.buffer.buckets().clone());
+            let mut source = RowForwarder::new(part, hashes, target, self.buffer.buckets().clone());
             let rows = part.rows.len() / part.layout.max_row_bytes() + 1;
-            self.buffer.fill(part.stream, target, rows, &mut source, spill)?;
+            self.buffer.fill(part.kind, target, rows, &mut source, spill)?;
         }
         Ok(true)
     }

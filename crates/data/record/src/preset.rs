@@ -1,4 +1,4 @@
-//! A layout that the plan fixes for one stream, from a sample.
+//! A layout that the plan fixes for one kind, from a sample.
 //!
 //! All writers then give a record the same body, so a row can move from one buffer to another without being
 //! decoded. A preset is fitted to the bulk of the sample. A record that does not fit it, such as one with an outlier
@@ -11,23 +11,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::fit::{self, MIN_CLASSES_SAVING_BITS, choose_classes};
 use crate::layout::{
-    Body, CLASS_BITS, Field, Frame, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS, WINDOW_SLACK_BITS, mask,
+    BodyLayout, CLASS_BITS, FieldEncoding, FrameOfReference, HASH_HALF_BITS, MAX_CLASSED_FIELDS, MAX_WINDOWS, WINDOW_SLACK_BITS, mask,
     width_of,
 };
-use crate::{Batch, CommonWords, Lane, Permutation, StreamId, hash_lanes};
+use crate::{ColumnarBatch, WordDictionary, ColumnVector, Permutation, RecordKindId, hash_vectors};
 
 const MAX_SAMPLE_ROWS: usize = 8 << 10;
 /// What a record that does not fit costs in bytes and time, as a number of bits.
-const MISFIT_BITS: usize = 600;
+const EXCEPTION_BITS: usize = 600;
 /// Ranks must save this many bits a row, to pay for their time.
 const MIN_RANKS_SAVING_BITS: usize = 3;
 /// Frames are tried that leave out these fractions of the sample.
 const TRIM_DIVISORS: [usize; 4] = [usize::MAX, 1024, 256, 64];
 /// There is no preset if over this fraction of the sample has strings.
 const STRING_ROWS_DIVISOR: usize = 32;
-/// So many consecutive rows show a lane's step, and how much it varies locally.
-const NEIGHBOURS: usize = 64;
-/// A lane is drifting if neighbouring rows need this many fewer bits than the whole sample.
+/// So many consecutive rows show a vector's step, and how much it varies locally.
+const LOCAL_SAMPLE_ROWS: usize = 64;
+/// A vector is windowed if neighbouring rows need this many fewer bits than the whole sample.
 const MIN_DRIFT_BITS: u8 = 6;
 /// A narrower number takes fewer bits than a hash's upper half does without those of its bucket.
 const MIN_HASHED_BITS: u8 = 24;
@@ -37,117 +37,117 @@ const MAX_SHARED_HEAD_BITS: usize = 63 - HASH_HALF_BITS;
 
 /// What the plan holds of a [`Preset`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PresetFields(Vec<Field>);
+pub struct PresetFields(Vec<FieldEncoding>);
 
 #[derive(Debug)]
 pub struct Preset {
-    pub(crate) body: Arc<Body>,
-    /// The lanes that route a record, with the seed of their hash.
+    pub(crate) body: Arc<BodyLayout>,
+    /// The vectors that route a record, with the seed of their hash.
     pub(crate) routing: Range<usize>,
     pub(crate) seed: u64,
-    /// For each lane.
-    dictionaries: Vec<Option<CommonWords>>,
+    /// For each vector.
+    dictionaries: Vec<Option<WordDictionary>>,
 }
 
 impl Preset {
-    /// The fields come from a client, so they are checked. `dictionary` gives the common words of a lane.
+    /// The fields come from a client, so they are checked. `dictionary` gives the common words of a vector.
     pub fn new(
         PresetFields(fields): &PresetFields,
         routing: Range<usize>,
         seed: u64,
-        dictionary: impl Fn(usize) -> Option<CommonWords>,
+        dictionary: impl Fn(usize) -> Option<WordDictionary>,
     ) -> Option<Self> {
         let dictionaries: Vec<_> = (0..fields.len()).map(dictionary).collect();
         let others = fields.get(routing.clone())?.get(1..)?;
-        let is_valid = |(lane, field): (usize, &Field)| match field {
-            Field::Hashed(_) => lane == routing.start && others.iter().all(|&other| other == Field::ZERO),
-            Field::Constant(_) | Field::Fixed(_) | Field::Drifting(..) => true,
-            Field::Length(_) => false,
-            Field::Ranked(_, [.., width])
-                if dictionaries[lane].as_ref().is_none_or(|it| it.rank_bits() < *width) =>
+        let is_valid = |(vector, field): (usize, &FieldEncoding)| match field {
+            FieldEncoding::Hashed(_) => vector == routing.start && others.iter().all(|&other| other == FieldEncoding::ZERO),
+            FieldEncoding::Constant(_) | FieldEncoding::Fixed(_) | FieldEncoding::Windowed(..) => true,
+            FieldEncoding::Length(_) => false,
+            FieldEncoding::Dictionary(_, [.., width])
+                if dictionaries[vector].as_ref().is_none_or(|it| it.rank_bits() < *width) =>
             {
                 false
             }
-            _ => !routing.contains(&lane),
+            _ => !routing.contains(&vector),
         };
-        let body = Body::new(fields).filter(|_| fields.iter().enumerate().all(is_valid))?;
-        let window_bits: usize = body.drifting().map(|(_, width)| usize::from(width)).sum();
+        let body = BodyLayout::new(fields).filter(|_| fields.iter().enumerate().all(is_valid))?;
+        let window_bits: usize = body.windowed().map(|(_, width)| usize::from(width)).sum();
         let has_room =
-            body.drifting().count() <= MAX_WINDOWS && body.class_bits + window_bits <= MAX_SHARED_HEAD_BITS;
+            body.windowed().count() <= MAX_WINDOWS && body.class_bits + window_bits <= MAX_SHARED_HEAD_BITS;
         let has_bits =
-            body.fixed_bits + body.class_bits > 0 || matches!(fields[routing.start], Field::Hashed(_));
+            body.fixed_bits + body.class_bits > 0 || matches!(fields[routing.start], FieldEncoding::Hashed(_));
         (has_room && has_bits).then(|| Self { body: body.into(), routing, seed, dictionaries })
     }
 
     pub fn is_hashed(&self) -> bool {
-        matches!(self.body.fields[self.routing.start].0, Field::Hashed(_))
+        matches!(self.body.fields[self.routing.start].0, FieldEncoding::Hashed(_))
     }
 
-    /// Replaces `hashes` with those that route the stream's records, whether or not they fit the preset. Each depends
-    /// only on its record's routing lanes.
-    pub fn hash(&self, batch: &Batch, hashes: &mut Vec<u64>) {
-        let lanes = &batch.lanes[self.routing.clone()];
-        let (Field::Hashed(frame), Lane::Constant(_) | Lane::Words(_)) =
-            (self.body.fields[self.routing.start].0, &lanes[0])
+    /// Replaces `hashes` with those that route the kind's records, whether or not they fit the preset. Each depends
+    /// only on its record's routing vectors.
+    pub fn hash(&self, batch: &ColumnarBatch, hashes: &mut Vec<u64>) {
+        let vectors = &batch.vectors[self.routing.clone()];
+        let (FieldEncoding::Hashed(frame), ColumnVector::Constant(_) | ColumnVector::Words(_)) =
+            (self.body.fields[self.routing.start].0, &vectors[0])
         else {
-            return hash_lanes(lanes, batch.rows, self.seed, hashes);
+            return hash_vectors(vectors, batch.rows, self.seed, hashes);
         };
         let permutation = Permutation::new(self.seed, frame.width);
-        let words = lanes[0].words(batch.rows);
+        let words = vectors[0].words(batch.rows);
         let numbers = || words.iter().map(move |word| word.wrapping_sub(frame.base) as u64);
         let hash = move |number| permutation.apply(number) << (64 - frame.width);
         let max = mask(frame.width.into());
-        if lanes[1..].iter().all(Lane::is_zero) && numbers().fold(0, |union, number| union | number) <= max {
+        if vectors[1..].iter().all(ColumnVector::is_zero) && numbers().fold(0, |union, number| union | number) <= max {
             hashes.clear();
             return hashes.extend(numbers().map(hash));
         }
-        hash_lanes(lanes, batch.rows, self.seed, hashes);
+        hash_vectors(vectors, batch.rows, self.seed, hashes);
         for (row, number) in numbers().enumerate() {
             if number <= max
-                && lanes[1..].iter().all(|lane| word(lane, row) == 0 && lane.string(row).is_empty())
+                && vectors[1..].iter().all(|vector| word(vector, row) == 0 && vector.string(row).is_empty())
             {
                 hashes[row] = hash(number);
             }
         }
     }
 
-    pub(crate) fn dictionary(&self, lane: usize) -> &CommonWords {
-        self.dictionaries[lane].as_ref().expect("a ranked field has a dictionary")
+    pub(crate) fn dictionary(&self, vector: usize) -> &WordDictionary {
+        self.dictionaries[vector].as_ref().expect("a ranked field has a dictionary")
     }
 }
 
 /// What the writers and the readers of an exchange's runs know from the plan.
 #[derive(Clone, Debug, Default)]
 pub struct Codebook {
-    pub presets: Vec<(StreamId, Arc<Preset>)>,
+    pub presets: Vec<(RecordKindId, Arc<Preset>)>,
     /// Whether a writer spends time on classes, in the layouts that it fits itself.
     pub uses_classes: bool,
 }
 
 impl Codebook {
-    pub fn preset(&self, stream: StreamId) -> Option<&Arc<Preset>> {
-        self.presets.iter().find(|(id, _)| *id == stream).map(|(_, preset)| preset)
+    pub fn preset(&self, kind: RecordKindId) -> Option<&Arc<Preset>> {
+        self.presets.iter().find(|(id, _)| *id == kind).map(|(_, preset)| preset)
     }
 }
 
-/// A field for one lane, and what the sample costs in it.
+/// A field for one vector, and what the sample costs in it.
 #[derive(Clone, Copy)]
 struct Candidate {
-    field: Field,
+    field: FieldEncoding,
     bits: usize,
 }
 
 impl PresetFields {
     /// Each batch is of consecutive rows. Returns `None` if too many have strings.
     pub fn learn(
-        sample: &[Batch],
+        sample: &[ColumnarBatch],
         routing: Range<usize>,
         uses_classes: bool,
-        dictionary: impl Fn(usize) -> Option<CommonWords>,
+        dictionary: impl Fn(usize) -> Option<WordDictionary>,
     ) -> Option<Self> {
         let rows: usize = sample.iter().map(|batch| batch.rows).sum();
         let every = rows.div_ceil(MAX_SAMPLE_ROWS).max(1);
-        // A fixed stride would see only some of the values of a lane that repeats with a short period.
+        // A fixed stride would see only some of the values of a vector that repeats with a short period.
         let scatter = Permutation::new(0, 64);
         let is_picked =
             move |row: &usize| ((scatter.apply(*row as u64) >> 32) as usize).is_multiple_of(every);
@@ -155,65 +155,65 @@ impl PresetFields {
         let picked: Vec<_> = all.enumerate().filter(|(at, _)| is_picked(at)).map(|(_, row)| row).collect();
         let picked = || picked.iter().copied();
         let has_string =
-            |(batch, row): &(&Batch, usize)| batch.lanes.iter().any(|lane| !lane.string(*row).is_empty());
+            |(batch, row): &(&ColumnarBatch, usize)| batch.vectors.iter().any(|vector| !vector.string(*row).is_empty());
         if picked().len() == 0 || picked().filter(has_string).count() * STRING_ROWS_DIVISOR > picked().count()
         {
             return None;
         }
-        let mut fields: Vec<Field> = Vec::new();
-        // The lanes that later ones may repeat.
+        let mut fields: Vec<FieldEncoding> = Vec::new();
+        // The vectors that later ones may repeat.
         let mut varying: Vec<(usize, Vec<i64>)> = Vec::new();
-        for lane in 0..sample[0].lanes.len() {
-            if sample.iter().all(|batch| batch.lanes[lane].is_zero()) {
-                fields.push(Field::ZERO);
+        for vector in 0..sample[0].vectors.len() {
+            if sample.iter().all(|batch| batch.vectors[vector].is_zero()) {
+                fields.push(FieldEncoding::ZERO);
                 continue;
             }
-            let words: Vec<_> = picked().map(|(batch, row)| word(&batch.lanes[lane], row)).collect();
+            let words: Vec<_> = picked().map(|(batch, row)| word(&batch.vectors[vector], row)).collect();
             let classed = fields.iter().filter(|field| field.class_widths().is_some()).count();
-            let uses_classes = uses_classes && classed < MAX_CLASSED_FIELDS && !routing.contains(&lane);
-            let mut best = best_frame(&words, uses_classes, dictionary(lane).as_ref());
-            let has_window = fields.iter().filter(is_drifting).count() < MAX_WINDOWS;
-            let drifting = has_window.then(|| drifting(sample, lane, &words)).flatten();
-            let twin = twin(&words, &varying).filter(|_| !routing.contains(&lane));
-            for other in drifting.into_iter().chain(twin) {
+            let uses_classes = uses_classes && classed < MAX_CLASSED_FIELDS && !routing.contains(&vector);
+            let mut best = best_frame(&words, uses_classes, dictionary(vector).as_ref());
+            let has_window = fields.iter().filter(is_windowed).count() < MAX_WINDOWS;
+            let windowed = has_window.then(|| windowed(sample, vector, &words)).flatten();
+            let alias = alias(&words, &varying).filter(|_| !routing.contains(&vector));
+            for other in windowed.into_iter().chain(alias) {
                 best = std::cmp::min_by_key(best, other, |candidate| candidate.bits);
             }
-            if !matches!(best.field, Field::Constant(_) | Field::Twin(_)) {
-                varying.push((lane, words));
+            if !matches!(best.field, FieldEncoding::Constant(_) | FieldEncoding::Alias(_)) {
+                varying.push((vector, words));
             }
             fields.push(best.field);
         }
         if let [first, others @ ..] = &mut fields[routing]
-            && let Field::Fixed(frame @ Frame { step: 1, width: MIN_HASHED_BITS.., .. }) = *first
-            && others.iter().all(|&other| other == Field::ZERO)
+            && let FieldEncoding::Fixed(frame @ FrameOfReference { step: 1, width: MIN_HASHED_BITS.., .. }) = *first
+            && others.iter().all(|&other| other == FieldEncoding::ZERO)
         {
-            *first = Field::Hashed(Frame { width: frame.width.max(HASH_HALF_BITS as u8), ..frame });
+            *first = FieldEncoding::Hashed(FrameOfReference { width: frame.width.max(HASH_HALF_BITS as u8), ..frame });
         }
-        share_head(&mut fields);
+        fit_head_in_word(&mut fields);
         Some(Self(fields))
     }
 }
 
-fn is_drifting(field: &&Field) -> bool {
-    matches!(field, Field::Drifting(..))
+fn is_windowed(field: &&FieldEncoding) -> bool {
+    matches!(field, FieldEncoding::Windowed(..))
 }
 
-/// Moves low bits of the drifting fields to the body, until the head fits one word whatever its windows are.
-fn share_head(fields: &mut [Field]) {
+/// Moves low bits of the windowed fields to the body, until the head fits one word whatever its windows are.
+fn fit_head_in_word(fields: &mut [FieldEncoding]) {
     let class_bits = CLASS_BITS * fields.iter().filter(|field| field.class_widths().is_some()).count();
-    let share = (MAX_SHARED_HEAD_BITS - class_bits) / fields.iter().filter(is_drifting).count().max(1);
+    let share = (MAX_SHARED_HEAD_BITS - class_bits) / fields.iter().filter(is_windowed).count().max(1);
     for field in fields {
-        if let Field::Drifting(Frame { width, .. }, low_bits) = field {
+        if let FieldEncoding::Windowed(FrameOfReference { width, .. }, low_bits) = field {
             *low_bits = width.saturating_sub(share as u8).max(1);
         }
     }
 }
 
-fn word(lane: &Lane, row: usize) -> i64 {
-    match lane {
-        Lane::Constant(word) => *word,
-        Lane::Words(words) => words[row],
-        Lane::Bytes(_) => 0,
+fn word(vector: &ColumnVector, row: usize) -> i64 {
+    match vector {
+        ColumnVector::Constant(word) => *word,
+        ColumnVector::Words(words) => words[row],
+        ColumnVector::Bytes(_) => 0,
     }
 }
 
@@ -223,12 +223,12 @@ fn median<T: Ord + Copy>(mut values: Vec<T>) -> Option<T> {
 }
 
 /// Ranges that hold all or nearly all of the words, with how many each leaves out.
-fn ranges(words: &[i64]) -> Vec<(fit::Range, usize)> {
+fn ranges(words: &[i64]) -> Vec<(fit::ValueRange, usize)> {
     let mut sorted = words.to_vec();
     sorted.sort_unstable();
     let middle = sorted[sorted.len() / 2];
-    let usual_step = median(words.chunks(NEIGHBOURS).map(|words| fit::Range::of(words).step).collect());
-    let mut steps = vec![fit::Range::of(words).step, usual_step.unwrap_or(0), 0];
+    let usual_step = median(words.chunks(LOCAL_SAMPLE_ROWS).map(|words| fit::ValueRange::of(words).step).collect());
+    let mut steps = vec![fit::ValueRange::of(words).step, usual_step.unwrap_or(0), 0];
     steps.dedup();
     let mut ranges = Vec::new();
     for step in steps {
@@ -236,14 +236,14 @@ fn ranges(words: &[i64]) -> Vec<(fit::Range, usize)> {
         for left_out in TRIM_DIVISORS.map(|divisor| sorted.len() / divisor) {
             let ends = sorted.iter().zip(&sorted[sorted.len() - 1 - left_out..]);
             let (&min, &max) = ends.min_by_key(|(min, max)| max.abs_diff(**min)).expect("the middle word");
-            ranges.push((fit::Range { min, max, step }, words.len() - sorted.len() + left_out));
+            ranges.push((fit::ValueRange { min, max, step }, words.len() - sorted.len() + left_out));
         }
     }
     ranges
 }
 
 /// The cheapest field that is a constant, or has one frame for all writers.
-fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&CommonWords>) -> Candidate {
+fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&WordDictionary>) -> Candidate {
     let rows = words.len();
     let mut ranks = Vec::new();
     if let Some(dictionary) = dictionary {
@@ -253,59 +253,59 @@ fn best_frame(words: &[i64], uses_classes: bool, dictionary: Option<&CommonWords
     let mut candidates = Vec::new();
     for (range, left_out) in ranges(words) {
         let Some(frame) = range.frame(0, true) else {
-            candidates.push(Candidate { field: Field::Constant(range.min), bits: left_out * MISFIT_BITS });
+            candidates.push(Candidate { field: FieldEncoding::Constant(range.min), bits: left_out * EXCEPTION_BITS });
             continue;
         };
         let numbers = frame.numbers_of(words);
-        let misfits =
-            MISFIT_BITS * numbers.iter().filter(|&&number| number > mask(frame.width.into())).count();
+        let exceptions =
+            EXCEPTION_BITS * numbers.iter().filter(|&&number| number > mask(frame.width.into())).count();
         candidates
-            .push(Candidate { field: Field::Fixed(frame), bits: misfits + rows * usize::from(frame.width) });
-        if uses_classes && misfits < rows * 64 {
-            // The commonest word is often the least, and then takes no bits.
-            for frame in [frame, Frame { base: range.min, ..frame }] {
+            .push(Candidate { field: FieldEncoding::Fixed(frame), bits: exceptions + rows * usize::from(frame.width) });
+        if uses_classes && exceptions < rows * 64 {
+            // The most_frequent word is often the least, and then takes no bits.
+            for frame in [frame, FrameOfReference { base: range.min, ..frame }] {
                 let numbers = frame.numbers_of(words);
-                let misfits =
-                    MISFIT_BITS * numbers.iter().filter(|&&number| width_of(number) > frame.width).count();
+                let exceptions =
+                    EXCEPTION_BITS * numbers.iter().filter(|&&number| width_of(number) > frame.width).count();
                 let (widths, bits) = choose_classes(numbers.into_iter(), rows, frame.width);
-                let bits = bits + misfits + rows * MIN_CLASSES_SAVING_BITS;
-                candidates.push(Candidate { field: Field::Classed(frame, widths), bits });
+                let bits = bits + exceptions + rows * MIN_CLASSES_SAVING_BITS;
+                candidates.push(Candidate { field: FieldEncoding::VariableWidth(frame, widths), bits });
             }
             let (widths, bits) = choose_classes(ranks.iter().copied(), rows, frame.width);
-            let bits = bits + misfits + rows * MIN_RANKS_SAVING_BITS;
+            let bits = bits + exceptions + rows * MIN_RANKS_SAVING_BITS;
             candidates.extend(
                 (frame.step == 1 && !ranks.is_empty())
-                    .then_some(Candidate { field: Field::Ranked(frame, widths), bits }),
+                    .then_some(Candidate { field: FieldEncoding::Dictionary(frame, widths), bits }),
             );
         }
     }
     candidates.into_iter().min_by_key(|candidate| candidate.bits).expect("at least one range")
 }
 
-fn drifting(sample: &[Batch], lane: usize, words: &[i64]) -> Option<Candidate> {
-    let cost = |(range, left_out): &(fit::Range, usize)| {
+fn windowed(sample: &[ColumnarBatch], vector: usize, words: &[i64]) -> Option<Candidate> {
+    let cost = |(range, left_out): &(fit::ValueRange, usize)| {
         range.frame(0, true).map_or(0, |frame| usize::from(frame.width)) * words.len()
-            + left_out * MISFIT_BITS
+            + left_out * EXCEPTION_BITS
     };
     let (range, left_out) = ranges(words).into_iter().min_by_key(cost)?;
     let frame = range.frame(WINDOW_SLACK_BITS, false).filter(|frame| frame.width < 64)?;
-    let local_width = |batch: &Batch| {
+    let local_width = |batch: &ColumnarBatch| {
         let words: Vec<_> =
-            (0..batch.rows.min(NEIGHBOURS)).map(|row| word(&batch.lanes[lane], row)).collect();
-        let local = fit::Range::of(&words);
+            (0..batch.rows.min(LOCAL_SAMPLE_ROWS)).map(|row| word(&batch.vectors[vector], row)).collect();
+        let local = fit::ValueRange::of(&words);
         width_of(local.max.abs_diff(local.min) / frame.step)
     };
-    let width = median(sample.iter().filter(|batch| batch.rows >= NEIGHBOURS).map(local_width).collect())?;
-    let bits = usize::from(width + MIN_DRIFT_BITS) * words.len() + left_out * MISFIT_BITS;
-    Some(Candidate { field: Field::Drifting(frame, 0), bits })
+    let width = median(sample.iter().filter(|batch| batch.rows >= LOCAL_SAMPLE_ROWS).map(local_width).collect())?;
+    let bits = usize::from(width + MIN_DRIFT_BITS) * words.len() + left_out * EXCEPTION_BITS;
+    Some(Candidate { field: FieldEncoding::Windowed(frame, 0), bits })
 }
 
-fn twin(words: &[i64], earlier: &[(usize, Vec<i64>)]) -> Option<Candidate> {
-    let candidate = |(lane, others): &(usize, Vec<i64>)| {
+fn alias(words: &[i64], earlier: &[(usize, Vec<i64>)]) -> Option<Candidate> {
+    let candidate = |(vector, others): &(usize, Vec<i64>)| {
         let differences = words.iter().zip(others).filter(|(word, other)| word != other);
-        // Beyond this many, no twin can be the cheapest field.
-        let misfits = differences.take(words.len() * 64 / MISFIT_BITS + 2).count();
-        Candidate { field: Field::Twin(*lane), bits: misfits * MISFIT_BITS }
+        // Beyond this many, no alias can be the cheapest field.
+        let exceptions = differences.take(words.len() * 64 / EXCEPTION_BITS + 2).count();
+        Candidate { field: FieldEncoding::Alias(*vector), bits: exceptions * EXCEPTION_BITS }
     };
     earlier.iter().map(candidate).min_by_key(|candidate| candidate.bits)
 }

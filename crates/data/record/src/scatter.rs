@@ -7,15 +7,15 @@ use std::ops::Range;
 
 use tidewater_sys::prefetch;
 
-use crate::buffer::{Cursor, Need, Source};
+use crate::buffer::{Cursor, SpaceRequest, RowSource};
 use crate::encode::EncodedRows;
-use crate::{Corrupt, copy_string};
+use crate::{CorruptBlock, copy_string};
 
 /// With more chains than this, the line in which a chain's last row ended has left the cache by its next row.
 const MAX_CACHED_CHAINS: usize = 16 << 10;
-pub const WRONG_RANGE: Corrupt = Corrupt("a row is of the wrong range");
+pub const WRONG_RANGE: CorruptBlock = CorruptBlock("a row is of the wrong range");
 
-pub struct Scatter<'a> {
+pub struct RowScatter<'a> {
     pub rows: &'a EncodedRows<'a>,
     /// The place in the arena of each row that has been placed, and the bucket of each later one.
     pub targets: &'a mut [u32],
@@ -23,9 +23,9 @@ pub struct Scatter<'a> {
     pub stored: usize,
 }
 
-impl Source for Scatter<'_> {
+impl RowSource for RowScatter<'_> {
     #[inline(never)]
-    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<Need>, Corrupt> {
+    fn place(&mut self, arena: &mut [u8], cursors: &mut [Cursor]) -> Result<Option<SpaceRequest>, CorruptBlock> {
         // A row is stored in whole words, which may reach past its end.
         let word_bytes = 8 * self.rows.chunk.row_words as u32;
         let are_many = cursors.len() > MAX_CACHED_CHAINS;
@@ -35,7 +35,7 @@ impl Source for Scatter<'_> {
             let reach = length.max(word_bytes);
             if cursor.limit - cursor.at < reach {
                 self.placed += row;
-                return Ok(Some(Need { bucket: *target as usize, bytes: reach as usize }));
+                return Ok(Some(SpaceRequest { bucket: *target as usize, bytes: reach as usize }));
             }
             *target = cursor.at;
             cursor.at += length;

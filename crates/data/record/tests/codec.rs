@@ -5,43 +5,43 @@ use std::rc::Rc;
 
 use proptest::prelude::*;
 use tidewater_record::{
-    BATCH_BYTES, Batch, Block, BucketBuffer, Buckets, Codebook, CommonWords, Decoder, Lane, Layout,
-    Partitioner, Preset, PresetFields, StreamId, hash_lanes,
+    BATCH_BYTES, ColumnarBatch, RowBlock, BucketBuffer, Buckets, Codebook, WordDictionary, RowDecoder, ColumnVector, RowLayout,
+    HashPartitioner, Preset, PresetFields, RecordKindId, hash_vectors,
 };
 use tidewater_types::TaskError;
 
-const STREAM: StreamId = StreamId(1);
+const KIND: RecordKindId = RecordKindId(1);
 const SEED: u64 = 7;
-/// The dictionary of the third lane. The first two route a record.
+/// The dictionary of the third vector. The first two route a record.
 const COMMON: [i64; 5] = [0, -1, i64::MIN, i64::MAX, 0x1234_5678_9abc];
 
-/// A bucket, the words, and the last lane's string.
+/// A bucket, the words, and the last vector's string.
 type Record = (u32, Vec<i64>, Vec<u8>);
 
-/// A block as it would be sent: its bucket, and its written layout followed by its rows.
+/// A block as it would be sent: its bucket, and its serialized layout followed by its rows.
 type Sent = (u32, Vec<u8>);
 
-fn codebook(sample: &[Batch], uses_classes: bool) -> Codebook {
-    let dictionary = |lane| CommonWords::new(&COMMON).filter(|_| lane == 2);
+fn codebook(sample: &[ColumnarBatch], uses_classes: bool) -> Codebook {
+    let dictionary = |vector| WordDictionary::new(&COMMON).filter(|_| vector == 2);
     let fields = PresetFields::learn(sample, 0..2, uses_classes, dictionary);
     let presets = fields.iter().filter_map(|fields| Preset::new(fields, 0..2, SEED, dictionary));
-    Codebook { presets: presets.map(|preset| (STREAM, preset.into())).collect(), uses_classes }
+    Codebook { presets: presets.map(|preset| (KIND, preset.into())).collect(), uses_classes }
 }
 
-fn hashes(batch: &Batch, codebook: &Codebook) -> Vec<u64> {
+fn hashes(batch: &ColumnarBatch, codebook: &Codebook) -> Vec<u64> {
     let mut hashes = Vec::new();
-    match codebook.preset(STREAM) {
+    match codebook.preset(KIND) {
         Some(preset) => preset.hash(batch, &mut hashes),
-        None => hash_lanes(&batch.lanes[..2], batch.rows, SEED, &mut hashes),
+        None => hash_vectors(&batch.vectors[..2], batch.rows, SEED, &mut hashes),
     }
     hashes
 }
 
-fn records(batch: &Batch, buckets: impl Iterator<Item = u32>) -> Vec<Record> {
-    let (strings, words) = batch.lanes.split_last().unwrap();
-    let words: Vec<_> = words.iter().map(|lane| lane.words(batch.rows)).collect();
+fn records(batch: &ColumnarBatch, buckets: impl Iterator<Item = u32>) -> Vec<Record> {
+    let (strings, words) = batch.vectors.split_last().unwrap();
+    let words: Vec<_> = words.iter().map(|vector| vector.words(batch.rows)).collect();
     let record =
-        |(row, bucket)| (bucket, words.iter().map(|lane| lane[row]).collect(), strings.string(row).into());
+        |(row, bucket)| (bucket, words.iter().map(|vector| vector[row]).collect(), strings.string(row).into());
     (0..batch.rows).zip(buckets).map(record).collect()
 }
 
@@ -49,31 +49,31 @@ fn records(batch: &Batch, buckets: impl Iterator<Item = u32>) -> Vec<Record> {
 fn spill(buffer: &BucketBuffer, sent: &mut Vec<Sent>) -> Result<(), TaskError> {
     for bucket in buffer.buckets().span.clone() {
         for same in Vec::from_iter(buffer.blocks(bucket)).chunk_by(|a, b| Rc::ptr_eq(a.layout, b.layout)) {
-            let parts = [same[0].layout.written()].into_iter().chain(same.iter().map(|block| block.rows));
+            let parts = [same[0].layout.serialized()].into_iter().chain(same.iter().map(|block| block.rows));
             sent.push((bucket, parts.flatten().copied().collect()));
         }
     }
     Ok(())
 }
 
-fn visit(sent: &[Sent], codebook: &Codebook, mut visit: impl FnMut(Block)) {
+fn visit(sent: &[Sent], codebook: &Codebook, mut visit: impl FnMut(RowBlock)) {
     for (bucket, bytes) in sent {
-        let layout = Rc::new(Layout::parse(bytes, codebook.preset(STREAM)).unwrap());
-        visit(Block {
-            stream: STREAM,
+        let layout = Rc::new(RowLayout::parse(bytes, codebook.preset(KIND)).unwrap());
+        visit(RowBlock {
+            kind: KIND,
             bucket: *bucket,
             layout: &layout,
-            rows: &bytes[layout.written().len()..],
+            rows: &bytes[layout.serialized().len()..],
         });
     }
 }
 
-fn map(batches: &[Batch], codebook: &Codebook, buckets: u32, memory: usize) -> Vec<Sent> {
-    let mut partitioner = Partitioner::new(Buckets::all(buckets), memory, codebook.clone());
+fn map(batches: &[ColumnarBatch], codebook: &Codebook, buckets: u32, memory: usize) -> Vec<Sent> {
+    let mut partitioner = HashPartitioner::new(Buckets::all(buckets), memory, codebook.clone());
     let mut sent = Vec::new();
     for batch in batches {
         partitioner
-            .push(STREAM, batch, &hashes(batch, codebook), &mut |full| spill(full, &mut sent))
+            .push(KIND, batch, &hashes(batch, codebook), &mut |full| spill(full, &mut sent))
             .unwrap();
     }
     spill(&partitioner.buffer, &mut sent).unwrap();
@@ -82,8 +82,8 @@ fn map(batches: &[Batch], codebook: &Codebook, buckets: u32, memory: usize) -> V
 
 /// Also returns the bytes of the blocks that had to be decoded.
 fn merge(input: &[Sent], codebook: &Codebook, buckets: u32, memory: usize) -> (Vec<Sent>, usize) {
-    let mut partitioner = Partitioner::new(Buckets::all(buckets), memory, codebook.clone());
-    let mut decoder = Decoder::new(500, BATCH_BYTES);
+    let mut partitioner = HashPartitioner::new(Buckets::all(buckets), memory, codebook.clone());
+    let mut decoder = RowDecoder::new(500, BATCH_BYTES);
     let mut sent = Vec::new();
     let mut decoded_bytes = 0;
     visit(input, codebook, |block| {
@@ -100,13 +100,13 @@ fn merge(input: &[Sent], codebook: &Codebook, buckets: u32, memory: usize) -> (V
 }
 
 /// Checks that the blocks hold just the records of the batches, each in its bucket.
-fn check(sent: &[Sent], codebook: &Codebook, buckets: u32, max_rows: usize, batches: &[Batch]) {
+fn check(sent: &[Sent], codebook: &Codebook, buckets: u32, max_rows: usize, batches: &[ColumnarBatch]) {
     let mut by_bucket = BTreeMap::<u32, Vec<Sent>>::new();
     sent.iter().for_each(|block| by_bucket.entry(block.0).or_default().push(block.clone()));
     let mut found = Vec::new();
     for (bucket, blocks) in by_bucket {
-        let mut decoder = Decoder::new(max_rows, 4 << 10);
-        let mut keep = |_, batch: Batch| {
+        let mut decoder = RowDecoder::new(max_rows, 4 << 10);
+        let mut keep = |_, batch: ColumnarBatch| {
             found.extend(records(&batch, std::iter::repeat(bucket)));
             Ok(())
         };
@@ -114,7 +114,7 @@ fn check(sent: &[Sent], codebook: &Codebook, buckets: u32, max_rows: usize, batc
         decoder.flush(&mut keep).unwrap();
     }
     // Each row is hashed alone, so its bucket must not depend on the rest of its batch.
-    let bucket_of = |hash| Buckets::all(buckets).of_hash(hash);
+    let bucket_of = |hash| Buckets::all(buckets).bucket_of(hash);
     let expected = batches
         .iter()
         .flat_map(|batch| records(batch, batch.chunks(1).map(|row| bucket_of(hashes(&row, codebook)[0]))));
@@ -124,13 +124,13 @@ fn check(sent: &[Sent], codebook: &Codebook, buckets: u32, max_rows: usize, batc
     assert!(found == expected, "{} records came back for {}", found.len(), expected.len());
 }
 
-fn random(row: i64, lane: u64) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(&row.to_le_bytes(), lane)
+fn random(row: i64, vector: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&row.to_le_bytes(), vector)
 }
 
-/// How the words of one lane are made from the number of their row.
+/// How the words of one vector are made from the number of their row.
 #[derive(Clone, Debug)]
-struct Shape {
+struct Distribution {
     kind: u8,
     base: i64,
     step: i64,
@@ -139,12 +139,12 @@ struct Shape {
     outlier_period: u64,
 }
 
-impl Shape {
-    fn word(&self, row: i64, lane: u64) -> i64 {
-        let draw = random(row, lane);
+impl Distribution {
+    fn word(&self, row: i64, vector: u64) -> i64 {
+        let draw = random(row, vector);
         let uniform = draw.unbounded_shr(64 - self.bits) as i64;
         let number = match self.kind {
-            _ if random(row, !lane).is_multiple_of(self.outlier_period) => return draw as i64 >> (draw % 64),
+            _ if random(row, !vector).is_multiple_of(self.outlier_period) => return draw as i64 >> (draw % 64),
             0 => return 0,
             1 => 0,
             2 => uniform,
@@ -158,12 +158,12 @@ impl Shape {
     }
 }
 
-fn shape() -> impl Strategy<Value = Shape> {
+fn distribution() -> impl Strategy<Value = Distribution> {
     let steps = prop::sample::select(vec![1i64, 1, 1, 3, 1000, 1 << 40, i64::MIN]);
     let periods = prop::sample::select(vec![u64::MAX, u64::MAX, u64::MAX, 2000, 300, 10]);
     let bits = prop_oneof![0..=64u32, Just(64)];
     (0..7u8, any::<i64>(), 0..64u32, steps, bits, periods).prop_map(
-        |(kind, base, shift, step, bits, outlier_period)| Shape {
+        |(kind, base, shift, step, bits, outlier_period)| Distribution {
             kind,
             base: base >> shift,
             step,
@@ -173,25 +173,25 @@ fn shape() -> impl Strategy<Value = Shape> {
     )
 }
 
-/// After the shapes' lanes come a twin of the last, and strings in one row of `string_period`.
-fn batch(shapes: &[Shape], first: i64, rows: usize, string_period: u64) -> Batch {
+/// After the distributions' vectors come a alias of the last, and strings in one row of `string_period`.
+fn batch(distributions: &[Distribution], first: i64, rows: usize, string_period: u64) -> ColumnarBatch {
     let numbers = || first..first + rows as i64;
-    let lane = |(lane, shape): (u64, &Shape)| match Vec::from_iter(numbers().map(|row| shape.word(row, lane)))
+    let vector = |(vector, distribution): (u64, &Distribution)| match Vec::from_iter(numbers().map(|row| distribution.word(row, vector)))
     {
-        words if first % 2 == 0 && words.iter().all(|&word| word == words[0]) => Lane::Constant(words[0]),
-        words => Lane::Words(words.into()),
+        words if first % 2 == 0 && words.iter().all(|&word| word == words[0]) => ColumnVector::Constant(words[0]),
+        words => ColumnVector::Words(words.into()),
     };
-    let mut lanes: Vec<_> = (0..).zip(shapes).map(lane).collect();
-    lanes.push(lanes[lanes.len() - 1].clone());
+    let mut vectors: Vec<_> = (0..).zip(distributions).map(vector).collect();
+    vectors.push(vectors[vectors.len() - 1].clone());
     let length = |row| if random(row, 98).is_multiple_of(string_period) { random(row, 99) % 70 } else { 0 };
     let strings: Vec<_> = numbers().map(|row| vec![row as u8; length(row) as usize]).collect();
     let are_empty = strings.iter().all(Vec::is_empty);
-    lanes.push(if are_empty { Lane::ZERO } else { Lane::strings(strings.iter().map(Vec::as_slice)) });
-    Batch { rows, lanes }
+    vectors.push(if are_empty { ColumnVector::ZERO } else { ColumnVector::strings(strings.iter().map(Vec::as_slice)) });
+    ColumnarBatch { rows, vectors }
 }
 
-const fn plain(kind: u8, bits: u32) -> Shape {
-    Shape { kind, base: 0, step: 1, bits, outlier_period: u64::MAX }
+const fn plain(kind: u8, bits: u32) -> Distribution {
+    Distribution { kind, base: 0, step: 1, bits, outlier_period: u64::MAX }
 }
 
 proptest! {
@@ -199,8 +199,8 @@ proptest! {
 
     #[test]
     fn records_come_back_from_their_buckets_before_and_after_a_merge(
-        mut shapes in prop::collection::vec(shape(), 3..16),
-        has_one_routing_lane: bool,
+        mut distributions in prop::collection::vec(distribution(), 3..16),
+        has_one_routing_vector: bool,
         places in prop::collection::vec((prop_oneof![0..3000i64, 0..1i64 << 24], 1..700usize), 1..8),
         sampled in 0..8usize,
         string_period in prop::sample::select(vec![u64::MAX, u64::MAX, 200, 1]),
@@ -208,10 +208,10 @@ proptest! {
         (buckets, finer) in (1..20u32, 1..5u32),
         max_rows in 1..500usize,
     ) {
-        if has_one_routing_lane {
-            shapes[1] = plain(0, 0);
+        if has_one_routing_vector {
+            distributions[1] = plain(0, 0);
         }
-        let batches: Vec<_> = places.iter().map(|&(first, rows)| batch(&shapes, first, rows, string_period)).collect();
+        let batches: Vec<_> = places.iter().map(|&(first, rows)| batch(&distributions, first, rows, string_period)).collect();
         let codebook = codebook(&batches[..sampled.min(batches.len())], uses_classes);
         let mapped = map(&batches, &codebook, buckets, 32 << 10);
         check(&mapped, &codebook, buckets, max_rows, &batches);
@@ -223,14 +223,14 @@ proptest! {
 }
 
 /// Random ids, a key with common words, a skewed amount, and a time that rises. Fields of fixed width would take 24 bytes.
-const SCANS: [Shape; 5] =
-    [plain(2, 64), plain(0, 0), plain(6, 40), plain(3, 30), Shape { step: 1000, ..plain(4, 0) }];
+const SCANS: [Distribution; 5] =
+    [plain(2, 64), plain(0, 0), plain(6, 40), plain(3, 30), Distribution { step: 1000, ..plain(4, 0) }];
 
-fn scans(shapes: &[Shape], batches: impl Iterator<Item = i64>, string_period: u64) -> Vec<Batch> {
-    batches.map(|number| batch(shapes, number * 2000, 2000, string_period)).collect()
+fn scans(distributions: &[Distribution], batches: impl Iterator<Item = i64>, string_period: u64) -> Vec<ColumnarBatch> {
+    batches.map(|number| batch(distributions, number * 2000, 2000, string_period)).collect()
 }
 
-fn row_bytes(sent: &[Sent], batches: &[Batch]) -> f64 {
+fn row_bytes(sent: &[Sent], batches: &[ColumnarBatch]) -> f64 {
     let bytes: usize = sent.iter().map(|(_, bytes)| bytes.len()).sum();
     bytes as f64 / batches.iter().map(|batch| batch.rows).sum::<usize>() as f64
 }
@@ -249,10 +249,10 @@ fn a_preset_drops_the_bits_of_the_bucket_of_common_words_and_of_the_time_of_day(
 
 #[test]
 fn outliers_and_strings_cost_only_their_own_rows_whether_or_not_the_sample_has_any() {
-    let wild = SCANS.map(|shape| Shape { outlier_period: 5000, ..shape });
-    for (sampled, string_period) in [(&SCANS, u64::MAX), (&wild, 5000)] {
+    let with_outliers = SCANS.map(|distribution| Distribution { outlier_period: 5000, ..distribution });
+    for (sampled, string_period) in [(&SCANS, u64::MAX), (&with_outliers, 5000)] {
         let codebook = codebook(&scans(sampled, (0..8).map(|n| n << 20), string_period), true);
-        let batches = scans(&wild, 3 << 20..(3 << 20) + 50, 5000);
+        let batches = scans(&with_outliers, 3 << 20..(3 << 20) + 50, 5000);
         let mapped = map(&batches, &codebook, 64, 4 << 20);
         assert!(row_bytes(&mapped, &batches) < 14.8, "{}", row_bytes(&mapped, &batches));
         let (merged, decoded_bytes) = merge(&mapped, &codebook, 256, 4 << 20);
@@ -262,14 +262,14 @@ fn outliers_and_strings_cost_only_their_own_rows_whether_or_not_the_sample_has_a
 }
 
 #[test]
-fn a_lane_that_repeats_with_a_short_period_fits_its_preset() {
-    let lanes = vec![
+fn a_vector_that_repeats_with_a_short_period_fits_its_preset() {
+    let vectors = vec![
         (0..1 << 16).map(|row| random(row, 0) as i64).collect(),
-        Lane::ZERO,
+        ColumnVector::ZERO,
         (0..1 << 16).map(|row| row % 64).collect(),
-        Lane::ZERO,
+        ColumnVector::ZERO,
     ];
-    let batches = [Batch { rows: 1 << 16, lanes }];
+    let batches = [ColumnarBatch { rows: 1 << 16, vectors }];
     let codebook = codebook(&batches, true);
     assert_eq!(merge(&map(&batches, &codebook, 4, 4 << 20), &codebook, 8, 4 << 20).1, 0);
 }
@@ -300,7 +300,7 @@ fn a_few_strings_do_not_cost_the_other_rows_their_classes() {
 fn a_few_large_numbers_do_not_widen_the_small_ones() {
     let skewed =
         |period: i64| (0..1000).map(|row| if row % period == 0 { row << 30 } else { row % 4 }).collect();
-    let batches = [Batch { rows: 1000, lanes: vec![skewed(50), skewed(51), skewed(52), Lane::ZERO] }];
+    let batches = [ColumnarBatch { rows: 1000, vectors: vec![skewed(50), skewed(51), skewed(52), ColumnVector::ZERO] }];
     let codebook = codebook(&[], true);
     let mapped = map(&batches, &codebook, 1, 1 << 20);
     check(&mapped, &codebook, 1, 2048, &batches);
@@ -309,13 +309,13 @@ fn a_few_large_numbers_do_not_widen_the_small_ones() {
 
 #[test]
 fn wide_records_that_encode_small_do_not_come_back_in_huge_batches() {
-    let lanes = [(0..4000).collect()].into_iter().chain((1..1000).map(Lane::Constant)).collect();
+    let vectors = [(0..4000).collect()].into_iter().chain((1..1000).map(ColumnVector::Constant)).collect();
     let codebook = Codebook::default();
-    let mut check_size = |_, batch: Batch| {
-        assert!(batch.rows * 8 * batch.lanes.len() <= BATCH_BYTES, "{} rows at once", batch.rows);
+    let mut check_size = |_, batch: ColumnarBatch| {
+        assert!(batch.rows * 8 * batch.vectors.len() <= BATCH_BYTES, "{} rows at once", batch.rows);
         Ok(())
     };
-    let mut decoder = Decoder::new(4000, BATCH_BYTES);
-    let mapped = map(&[Batch { rows: 4000, lanes }], &codebook, 1, 1 << 20);
+    let mut decoder = RowDecoder::new(4000, BATCH_BYTES);
+    let mapped = map(&[ColumnarBatch { rows: 4000, vectors }], &codebook, 1, 1 << 20);
     visit(&mapped, &codebook, |block| decoder.feed(block, &mut check_size).unwrap());
 }

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
-use tidewater_record::{Block, Codebook, Corrupt, Layout, StreamId};
+use tidewater_record::{RowBlock, Codebook, CorruptBlock, RowLayout, RecordKindId};
 use tidewater_types::{AttemptId, JobId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The block's whole length, its bucket and its stream, in four bytes each.
+/// The block's whole length, its bucket and its kind, in four bytes each.
 pub const HEADER_BYTES: usize = 12;
 pub const CHECKSUM_BYTES: usize = 8;
 
@@ -30,8 +30,8 @@ impl Seal {
     }
 
     /// Fills in the header and the checksum, around a layout and rows that are already in place.
-    pub(crate) fn close(self, block: &mut [u8], bucket: u32, stream: StreamId) {
-        let header = [block.len() as u32, bucket, stream.0].map(u32::to_le_bytes);
+    pub(crate) fn close(self, block: &mut [u8], bucket: u32, kind: RecordKindId) {
+        let header = [block.len() as u32, bucket, kind.0].map(u32::to_le_bytes);
         block[..HEADER_BYTES].copy_from_slice(header.as_flattened());
         let (body, checksum) = block.split_at_mut(block.len() - CHECKSUM_BYTES);
         checksum.copy_from_slice(&self.checksum(body));
@@ -43,7 +43,7 @@ pub struct BlockReader {
     /// The start of a block that the last piece did not finish.
     carried: Vec<u8>,
     /// The blocks of a spill share a few layouts, so the latest are kept.
-    layouts: VecDeque<(StreamId, Rc<Layout>)>,
+    layouts: VecDeque<(RecordKindId, Rc<RowLayout>)>,
     codebook: Codebook,
     longest_block: usize,
 }
@@ -59,7 +59,7 @@ impl BlockReader {
         piece: &mut &'p [u8],
         seal: Seal,
         buckets: &Range<u32>,
-    ) -> Result<Option<Block<'a>>, Corrupt> {
+    ) -> Result<Option<RowBlock<'a>>, CorruptBlock> {
         if self.length(&self.carried)? == Some(self.carried.len()) {
             self.carried.clear();
         }
@@ -74,19 +74,19 @@ impl BlockReader {
         let block = whole.unwrap_or(&self.carried);
         let (body, checksum) = block.split_at(block.len() - CHECKSUM_BYTES);
         if seal.checksum(body) != checksum {
-            return Err(Corrupt("a block fails its checksum"));
+            return Err(CorruptBlock("a block fails its checksum"));
         }
         if !buckets.contains(&number(block, 1)) {
-            return Err(Corrupt("a block is of the wrong range"));
+            return Err(CorruptBlock("a block is of the wrong range"));
         }
-        let stream = StreamId(number(block, 2));
-        let layout = find_layout(&mut self.layouts, &self.codebook, stream, &body[HEADER_BYTES..])?;
-        let rows = &body[HEADER_BYTES + layout.written().len()..];
-        Ok(Some(Block { stream, bucket: number(block, 1), layout, rows }))
+        let kind = RecordKindId(number(block, 2));
+        let layout = find_layout(&mut self.layouts, &self.codebook, kind, &body[HEADER_BYTES..])?;
+        let rows = &body[HEADER_BYTES + layout.serialized().len()..];
+        Ok(Some(RowBlock { kind, bucket: number(block, 1), layout, rows }))
     }
 
     /// Moves bytes from `piece` to the carried block, and says whether that is now whole.
-    fn carry(&mut self, piece: &mut &[u8]) -> Result<bool, Corrupt> {
+    fn carry(&mut self, piece: &mut &[u8]) -> Result<bool, CorruptBlock> {
         loop {
             let length = self.length(&self.carried)?;
             let missing = length.unwrap_or(HEADER_BYTES) - self.carried.len();
@@ -99,36 +99,36 @@ impl BlockReader {
     }
 
     /// The length of the block that starts here, once its header is there.
-    fn length(&self, start: &[u8]) -> Result<Option<usize>, Corrupt> {
+    fn length(&self, start: &[u8]) -> Result<Option<usize>, CorruptBlock> {
         if start.len() < HEADER_BYTES {
             return Ok(None);
         }
         let length = number(start, 0) as usize;
         let is_sound = (HEADER_BYTES + CHECKSUM_BYTES..=self.longest_block).contains(&length);
-        if is_sound { Ok(Some(length)) } else { Err(Corrupt("a block's length makes no sense")) }
+        if is_sound { Ok(Some(length)) } else { Err(CorruptBlock("a block's length makes no sense")) }
     }
 
     /// Checks that a run's bytes ended where a block did.
-    pub fn end(&mut self) -> Result<(), Corrupt> {
+    pub fn end(&mut self) -> Result<(), CorruptBlock> {
         let is_whole = self.carried.is_empty() || self.length(&self.carried)? == Some(self.carried.len());
         self.carried.clear();
-        if is_whole { Ok(()) } else { Err(Corrupt("a block is cut short")) }
+        if is_whole { Ok(()) } else { Err(CorruptBlock("a block is cut short")) }
     }
 }
 
 /// The layout at the start of `bytes`. It is parsed unless it is among those `kept`.
 fn find_layout<'a>(
-    kept: &'a mut VecDeque<(StreamId, Rc<Layout>)>,
+    kept: &'a mut VecDeque<(RecordKindId, Rc<RowLayout>)>,
     codebook: &Codebook,
-    stream: StreamId,
+    kind: RecordKindId,
     bytes: &[u8],
-) -> Result<&'a Rc<Layout>, Corrupt> {
+) -> Result<&'a Rc<RowLayout>, CorruptBlock> {
     if let Some(at) =
-        kept.iter().position(|(id, layout)| *id == stream && bytes.starts_with(layout.written()))
+        kept.iter().position(|(id, layout)| *id == kind && bytes.starts_with(layout.serialized()))
     {
         return Ok(&kept[at].1);
     }
-    kept.push_front((stream, Layout::parse(bytes, codebook.preset(stream))?.into()));
+    kept.push_front((kind, RowLayout::parse(bytes, codebook.preset(kind))?.into()));
     kept.truncate(MAX_KEPT_LAYOUTS);
     while kept.len() > 1
         && kept.iter().map(|(_, layout)| layout.memory()).sum::<usize>() > MAX_KEPT_LAYOUT_BYTES

@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewater_record::{Block, Buckets, Codebook};
+use tidewater_record::{RowBlock, Buckets, Codebook};
 use tidewater_sys::{DirectFile, Pages};
 use tidewater_types::TaskError;
 
@@ -172,7 +172,7 @@ impl Run {
         &self,
         buckets: &Range<u32>,
         codebook: &Codebook,
-        mut visit: impl FnMut(Block) -> Result<(), TaskError>,
+        mut visit: impl FnMut(RowBlock) -> Result<(), TaskError>,
     ) -> Result<(), TaskError> {
         let mut reader = BlockReader::new(self.bytes as usize, codebook.clone());
         self.read_bytes(buckets, |mut piece| {

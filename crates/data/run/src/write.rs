@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
 
-use tidewater_record::{BATCH_ROWS, Batch, Block, BucketBuffer, Buckets, Partitioner, StreamId};
+use tidewater_record::{BATCH_ROWS, ColumnarBatch, RowBlock, BucketBuffer, Buckets, HashPartitioner, RecordKindId};
 use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_types::TaskError;
 
@@ -18,7 +18,7 @@ const BLOCK_BYTES: usize = 64 << 10;
 /// With the block that passes it, a write stays within one huge page.
 const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
 
-/// Turns a [`Partitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
+/// Turns a [`HashPartitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
 pub struct RunWriter<S> {
     seal: Seal,
     output: Output<S>,
@@ -77,24 +77,24 @@ impl<S: SpillSink> RunWriter<S> {
     /// Adds records to the buffer, each in the bucket of its hash, and spills whenever it fills.
     pub fn add(
         &mut self,
-        partitioner: &mut Partitioner,
-        stream: StreamId,
-        batch: &Batch,
+        partitioner: &mut HashPartitioner,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
         hashes: &[u64],
     ) -> Result<(), TaskError> {
         let mut steps = batch.chunks(BATCH_ROWS).zip(hashes.chunks(BATCH_ROWS));
         steps.try_for_each(|(step, hashes)| {
-            partitioner.push(stream, &step, hashes, &mut |full| self.write(full))
+            partitioner.push(kind, &step, hashes, &mut |full| self.write(full))
         })
     }
 
-    /// As [`Partitioner::forward`], spilling whenever the buffer fills.
-    pub fn forward(&mut self, partitioner: &mut Partitioner, block: Block) -> Result<bool, TaskError> {
+    /// As [`HashPartitioner::forward`], spilling whenever the buffer fills.
+    pub fn forward(&mut self, partitioner: &mut HashPartitioner, block: RowBlock) -> Result<bool, TaskError> {
         partitioner.forward(block, &mut |full| self.write(full))
     }
 
     /// Moves everything in the buffer to the run.
-    pub fn spill(&mut self, partitioner: &mut Partitioner) -> Result<(), TaskError> {
+    pub fn spill(&mut self, partitioner: &mut HashPartitioner) -> Result<(), TaskError> {
         self.write(&partitioner.buffer)?;
         partitioner.buffer.clear();
         Ok(())
@@ -184,20 +184,20 @@ impl<S: SpillSink> Staging<'_, S> {
     }
 
     /// Joins one bucket's extents into blocks.
-    fn add_bucket<'a>(&mut self, extents: impl Iterator<Item = Block<'a>>) -> Result<(), TaskError> {
+    fn add_bucket<'a>(&mut self, extents: impl Iterator<Item = RowBlock<'a>>) -> Result<(), TaskError> {
         let mut extents = extents.peekable();
         while let Some(first) = extents.next() {
             let start = self.filled;
             self.filled += HEADER_BYTES;
-            self.add(first.layout.written());
+            self.add(first.layout.serialized());
             self.add(first.rows);
-            let belongs = |next: &Block| next.stream == first.stream && Rc::ptr_eq(next.layout, first.layout);
+            let belongs = |next: &RowBlock| next.kind == first.kind && Rc::ptr_eq(next.layout, first.layout);
             while let Some(next) = extents.next_if(|next| self.filled - start < BLOCK_BYTES && belongs(next))
             {
                 self.add(next.rows);
             }
             self.filled += CHECKSUM_BYTES;
-            self.seal.close(&mut self.bytes[start..self.filled], first.bucket, first.stream);
+            self.seal.close(&mut self.bytes[start..self.filled], first.bucket, first.kind);
             if self.filled >= WRITE_BYTES {
                 self.write(align_down(self.filled as u64) as usize)?;
             }

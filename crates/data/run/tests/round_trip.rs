@@ -4,51 +4,51 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use proptest::prelude::*;
-use tidewater_record::{Batch, Codebook, Decoder, Lane, Partitioner, StreamId, hash_lanes};
+use tidewater_record::{ColumnarBatch, Codebook, RowDecoder, ColumnVector, HashPartitioner, RecordKindId, hash_vectors};
 use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
 use tidewater_types::{AttemptId, JobId, TaskError};
 
 const ATTEMPT: AttemptId = AttemptId { term: 1, serial: 2 };
 
-/// Three lanes of words and one of strings, in a form that can be compared.
+/// Three vectors of words and one of strings, in a form that can be compared.
 type Record = (u32, [i64; 3], Vec<u8>);
 
-fn records(stream: StreamId, batch: &Batch) -> Vec<Record> {
-    let words: [_; 3] = std::array::from_fn(|lane| batch.lanes[lane].words(batch.rows));
+fn records(kind: RecordKindId, batch: &ColumnarBatch) -> Vec<Record> {
+    let words: [_; 3] = std::array::from_fn(|vector| batch.vectors[vector].words(batch.rows));
     let record =
-        |row| (stream.0, words.each_ref().map(|words| words[row]), batch.lanes[3].string(row).to_vec());
+        |row| (kind.0, words.each_ref().map(|words| words[row]), batch.vectors[3].string(row).to_vec());
     (0..batch.rows).map(record).collect()
 }
 
-/// Lanes whose width changes from batch to batch, so that layouts must too.
-fn words(rows: usize) -> impl Strategy<Value = Lane> {
-    let lane = |(shift, words): (u32, Vec<i64>)| words.iter().map(|word| word >> shift).collect();
-    prop_oneof![Just(Lane::ZERO), (0..64u32, prop::collection::vec(any::<i64>(), rows)).prop_map(lane)]
+/// Vectors whose width changes from batch to batch, so that layouts must too.
+fn words(rows: usize) -> impl Strategy<Value = ColumnVector> {
+    let vector = |(shift, words): (u32, Vec<i64>)| words.iter().map(|word| word >> shift).collect();
+    prop_oneof![Just(ColumnVector::ZERO), (0..64u32, prop::collection::vec(any::<i64>(), rows)).prop_map(vector)]
 }
 
-fn batch() -> impl Strategy<Value = (u32, Batch)> {
+fn batch() -> impl Strategy<Value = (u32, ColumnarBatch)> {
     (1..600usize).prop_flat_map(|rows| {
         let strings =
             prop::option::of(prop::collection::vec(prop::collection::vec(any::<u8>(), 0..40), rows));
         (0..3u32, words(rows), words(rows), prop::option::of(words(rows)), strings).prop_map(
-            move |(stream, a, b, c, strings)| {
+            move |(kind, a, b, c, strings)| {
                 let strings =
-                    strings.map_or(Lane::ZERO, |strings| Lane::strings(strings.iter().map(Vec::as_slice)));
-                (stream, Batch { rows, lanes: vec![a, b.clone(), c.unwrap_or(b), strings] })
+                    strings.map_or(ColumnVector::ZERO, |strings| ColumnVector::strings(strings.iter().map(Vec::as_slice)));
+                (kind, ColumnarBatch { rows, vectors: vec![a, b.clone(), c.unwrap_or(b), strings] })
             },
         )
     })
 }
 
-/// Gives the run, and what each of its buckets should hold. Stream 0 is routed by its first lane alone.
+/// Gives the run, and what each of its buckets should hold. RecordKind 0 is routed by its first vector alone.
 fn write(
     folder: &Path,
-    batches: &[(u32, Batch)],
+    batches: &[(u32, ColumnarBatch)],
     buckets: &Buckets,
     memory: usize,
     compresses: bool,
 ) -> (Run, BTreeMap<u32, Vec<Record>>) {
-    let mut buffer = Partitioner::new(
+    let mut buffer = HashPartitioner::new(
         buckets.clone(),
         32 << 10,
         Codebook { uses_classes: compresses, ..Codebook::default() },
@@ -60,12 +60,12 @@ fn write(
         RunMemory::new(memory),
     );
     let (mut expected, mut hashes) = (BTreeMap::<u32, Vec<Record>>::new(), Vec::new());
-    for (stream, batch) in batches {
-        let routing = if *stream == 0 { &batch.lanes[..1] } else { &batch.lanes };
-        hash_lanes(routing, batch.rows, (*stream).into(), &mut hashes);
-        writer.add(&mut buffer, StreamId(*stream), batch, &hashes).unwrap();
-        for (record, &hash) in records(StreamId(*stream), batch).into_iter().zip(&hashes) {
-            expected.entry(buckets.of_hash(hash)).or_default().push(record);
+    for (kind, batch) in batches {
+        let routing = if *kind == 0 { &batch.vectors[..1] } else { &batch.vectors };
+        hash_vectors(routing, batch.rows, (*kind).into(), &mut hashes);
+        writer.add(&mut buffer, RecordKindId(*kind), batch, &hashes).unwrap();
+        for (record, &hash) in records(RecordKindId(*kind), batch).into_iter().zip(&hashes) {
+            expected.entry(buckets.bucket_of(hash)).or_default().push(record);
         }
     }
     writer.spill(&mut buffer).unwrap();
@@ -73,9 +73,9 @@ fn write(
 }
 
 fn read(run: &Run, bucket: u32, most_rows: usize) -> Result<Vec<Record>, TaskError> {
-    let (mut found, mut decoder) = (Vec::new(), Decoder::new(most_rows, 4 << 10));
-    let mut keep = |stream, batch: Batch| {
-        found.extend(records(stream, &batch));
+    let (mut found, mut decoder) = (Vec::new(), RowDecoder::new(most_rows, 4 << 10));
+    let mut keep = |kind, batch: ColumnarBatch| {
+        found.extend(records(kind, &batch));
         Ok(())
     };
     run.read(&(bucket..bucket + 1), &Codebook::default(), |block| decoder.feed(block, &mut keep))?;
@@ -84,9 +84,9 @@ fn read(run: &Run, bucket: u32, most_rows: usize) -> Result<Vec<Record>, TaskErr
     Ok(found)
 }
 
-fn sample() -> Vec<(u32, Batch)> {
-    let lanes = vec![(0..300).collect(), (0..300).map(|n| n * n).collect(), Lane::Constant(7), Lane::ZERO];
-    vec![(0, Batch { rows: 300, lanes })]
+fn sample() -> Vec<(u32, ColumnarBatch)> {
+    let vectors = vec![(0..300).collect(), (0..300).map(|n| n * n).collect(), ColumnVector::Constant(7), ColumnVector::ZERO];
+    vec![(0, ColumnarBatch { rows: 300, vectors })]
 }
 
 proptest! {

@@ -17,7 +17,7 @@ pub struct JobContext {
     pub plan: Arc<JobPlan>,
     pub physical: Arc<PhysicalPlan>,
     pub grouping: Arc<Grouping>,
-    /// Only the first exchange has the streams that have presets, so this serves for all.
+    /// Only the first exchange has the kinds that have presets, so this serves for all.
     codebook: Codebook,
     pub splits: Splits,
     /// No sound block is longer, whichever worker made it.

@@ -1,7 +1,7 @@
 //! What a worker's tasks compute.
 //!
 //! ```text
-//! map       input -> filter, keys -> lanes ------------------> combiner -> run
+//! map       input -> filter, keys -> vectors ------------------> combiner -> run
 //! merge     a part of some runs -----------------------------> combiner -> run
 //! distinct  a range of all runs -> each value counted once --> combiner -> run
 //! group     a range of all runs -> complete groups -> HAVING -> result, or top rows -> run

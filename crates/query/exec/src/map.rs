@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
-use tidewater_aggregate::{BATCH_BYTES, Batch, Encoded, Encoder, Stream, hash_lanes};
+use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_datasource::{RowFilter, Scanned};
 use tidewater_plan::{PhysicalPlan, DistinctRoute, Shares};
 use tidewater_sql::{RowEvaluator, Rows, Sieve};
@@ -20,7 +20,7 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
     let mut mapper = Mapper::new(attempt, budget)?;
     if split == 0 {
         for (set, group) in (0..grouping.sets()).filter_map(|set| Some((set, grouping.empty_group(set)?))) {
-            mapper.output.add(Stream::Partials { set }, &group)?;
+            mapper.output.add(RecordKind::Partials { set }, &group)?;
         }
     }
     let (columns, inputs) = (physical.query.columns(), attempt.services.input_files());
@@ -58,10 +58,10 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
 
 struct Mapper<'a> {
     attempt: &'a TaskContext<'a>,
-    encoder: Encoder<'a>,
+    encoder: InputEncoder<'a>,
     /// For each DISTINCT column, the hashes of its hot values.
     hot: Vec<HashSet<u64>>,
-    /// Fewer for a query with many keys and aggregates, each of which makes lanes of its own.
+    /// Fewer for a query with many keys and aggregates, each of which makes vectors of its own.
     step_rows: usize,
     output: ShuffleWriter<'a>,
     stats: TaskStats,
@@ -77,7 +77,7 @@ impl<'a> Mapper<'a> {
         let columns = physical.query.keys().len() + physical.query.aggregates().len();
         Ok(Self {
             attempt,
-            encoder: Encoder::new(&job.grouping, physical.budget.max_record()),
+            encoder: InputEncoder::new(&job.grouping, physical.budget.max_record()),
             hot: physical.routes.iter().map(hot).collect(),
             step_rows: (2 * BATCH_BYTES / (8 * columns.max(1))).max(64),
             output: ShuffleWriter::new(attempt, 0, 0, None, budget)?,
@@ -109,22 +109,22 @@ impl<'a> Mapper<'a> {
         Ok(())
     }
 
-    fn route(&mut self, encoded: &Encoded) -> Result<(), TaskError> {
+    fn route(&mut self, encoded: &EncodedInput) -> Result<(), TaskError> {
         let JobContext { physical, grouping, .. } = self.attempt.job;
         if physical.measure_carrier.is_none() {
             for set in 0..grouping.sets() {
-                self.output.add(Stream::Partials { set }, &encoded.partials(set))?;
+                self.output.add(RecordKind::Partials { set }, &encoded.partials(set))?;
             }
         }
         for (column, route) in physical.routes.iter().enumerate() {
             let rows = encoded.rows(column, physical.measure_carrier == Some(column));
             let [by_value, by_pair, null] = self.classify(column, route, encoded, rows);
-            self.output.add(Stream::Rows { column }, &by_value)?;
+            self.output.add(RecordKind::Rows { column }, &by_value)?;
             for rows in [&by_pair, &null].into_iter().filter(|rows| rows.rows > 0) {
                 self.output.add_measures(column, rows)?;
             }
             for set in (0..grouping.sets()).filter(|_| by_pair.rows > 0) {
-                self.output.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
+                self.output.add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &by_pair))?;
             }
         }
         Ok(())
@@ -132,18 +132,18 @@ impl<'a> Mapper<'a> {
 
     /// Divides rows into those that go by their value, those that go as pairs, and those whose value is
     /// NULL. It depends on the value and the plan alone, so a value never goes both ways.
-    fn classify(&self, column: usize, route: &DistinctRoute, encoded: &Encoded, rows: Batch) -> [Batch; 3] {
+    fn classify(&self, column: usize, route: &DistinctRoute, encoded: &EncodedInput, rows: ColumnarBatch) -> [ColumnarBatch; 3] {
         let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.attempt.job.grouping);
         let default_class = usize::from(matches!(route, DistinctRoute::ByPair));
         if hot.is_empty() && nulls.is_none() {
-            let mut classes = std::array::from_fn(|_| Batch { rows: 0, lanes: Vec::new() });
+            let mut classes = std::array::from_fn(|_| ColumnarBatch { rows: 0, vectors: Vec::new() });
             classes[default_class] = rows;
             return classes;
         }
         let mut hashes = Vec::new();
         if !hot.is_empty() {
-            let values = grouping.routing_lanes(grouping.id(Stream::Rows { column }), &rows);
-            hash_lanes(values, rows.rows, self.attempt.job.physical.sample_seed(), &mut hashes);
+            let values = grouping.routing_vectors(grouping.id(RecordKind::Rows { column }), &rows);
+            hash_vectors(values, rows.rows, self.attempt.job.physical.sample_seed(), &mut hashes);
         }
         let mut classes = [const { Vec::new() }; 3];
         for row in 0..rows.rows {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Corrupt, Decoder, Emit};
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, RowBlock, CorruptBlock, RowDecoder, BatchSink};
 use tidewater_run::{BlockReader, Seal};
 use tidewater_types::TaskError;
 
@@ -36,8 +36,8 @@ impl<'a> ShuffleReader<'a> {
     }
 
     /// Emits the records of the next span.
-    pub fn read_span(&mut self, span: &Range<u32>, emit: Emit) -> Result<(), TaskError> {
-        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+    pub fn read_span(&mut self, span: &Range<u32>, emit: BatchSink) -> Result<(), TaskError> {
+        let mut decoder = RowDecoder::new(BATCH_ROWS, BATCH_BYTES);
         self.read_blocks(span, |block| decoder.feed(block, emit))?;
         decoder.flush(emit)
     }
@@ -46,14 +46,14 @@ impl<'a> ShuffleReader<'a> {
     pub fn read_blocks(
         &mut self,
         span: &Range<u32>,
-        mut visit: impl FnMut(Block) -> Result<(), TaskError>,
+        mut visit: impl FnMut(RowBlock) -> Result<(), TaskError>,
     ) -> Result<(), TaskError> {
         let sub_buckets = span.start * self.sub_buckets..span.end * self.sub_buckets;
         while let Some(transfer) = self.transfers.next_transfer()? {
             self.attempt.report_progress();
             let holder = transfer.holder;
             for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
-                let lost = |corrupt: Corrupt| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
+                let lost = |corrupt: CorruptBlock| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
                 let seal = Seal::of(self.attempt.task.job, run);
                 while let Some(block) = self.blocks.next(&mut bytes, seal, &sub_buckets).map_err(lost)? {
                     visit(block)?;

@@ -5,7 +5,7 @@
 //! grouping set, which is combined here and routed by its set, key and value. Every row of the range is
 //! treated alike, so no value is counted both as rows and as pairs.
 
-use tidewater_aggregate::{Batch, Combiner, Stream, StreamId};
+use tidewater_aggregate::{ColumnarBatch, Combiner, RecordKind, RecordKindId};
 use tidewater_types::{Partitioning, TaskError, TaskStats};
 
 use crate::context::{TaskContext, JobContext};
@@ -26,15 +26,15 @@ pub fn run(attempt: &TaskContext, exchange: usize, partitioning: Partitioning) -
         partition_writer: PartitionWriter::repartitioned(attempt, exchange, partitioning, budget.buffer)?,
     };
     if partitioning.spreads_values {
-        reader.read_span(&spans[0], &mut |id: StreamId, records: Batch| match grouping.stream(id) {
-            Stream::Rows { column } => {
+        reader.read_span(&spans[0], &mut |id: RecordKindId, records: ColumnarBatch| match grouping.kind(id) {
+            RecordKind::Rows { column } => {
                 attempt.report_progress();
                 output.add_measures(column, &records)?;
                 (0..grouping.sets()).try_for_each(|set| {
-                    output.add(Stream::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
+                    output.add(RecordKind::Pairs { column, set }, &grouping.pairs_of(column, set, &records))
                 })
             }
-            stream => output.add(stream, &records),
+            kind => output.add(kind, &records),
         })?;
     } else {
         output.add_span(&mut reader, &spans[0])?;

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use tidewater_aggregate::{Batch, Combiner, Lane, Stream, StreamId, hash_lanes};
+use tidewater_aggregate::{ColumnarBatch, Combiner, ColumnVector, RecordKind, RecordKindId, hash_vectors};
 use tidewater_plan::Shares;
-use tidewater_record::{BATCH_BYTES, BATCH_ROWS, Block, Decoder, Partitioner};
+use tidewater_record::{BATCH_BYTES, BATCH_ROWS, RowBlock, RowDecoder, HashPartitioner};
 use tidewater_run::{Buckets, Run, RunBuilder, RunWriter, SpillSink};
 use tidewater_types::{Partitioning, Ranges, TaskError};
 
@@ -17,7 +17,7 @@ const SPREAD_DEPTH: u32 = 255;
 /// Hashes records, sorts them into buckets, and spills when its buffer is full.
 pub struct PartitionWriter<'a, S> {
     attempt: &'a TaskContext<'a>,
-    pub partitioner: Partitioner,
+    pub partitioner: HashPartitioner,
     writer: RunWriter<S>,
     exchange: usize,
     depth: u32,
@@ -40,7 +40,7 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         let buckets = job.buckets(exchange, level, ranges);
         let sub_buckets = job.sub_buckets(exchange, level);
         let codebook = job.output_codebook(exchange, level);
-        let partitioner = Partitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
+        let partitioner = HashPartitioner::new(buckets.subdivided(sub_buckets), memory, codebook);
         let whole_buckets = (sub_buckets > 1).then(|| buckets.clone());
         let writer = attempt.start_output_run(buckets)?.with_sub_buckets(sub_buckets);
         Ok(Self { attempt, partitioner, writer, exchange, depth: 0, whole_buckets, hashes: Vec::new() })
@@ -55,7 +55,7 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
     ) -> Result<Self, TaskError> {
         let job = attempt.job;
         let buckets = job.split_buckets(exchange, attempt.task.ranges, partitioning);
-        let partitioner = Partitioner::new(buckets.clone(), memory, job.output_codebook(exchange, 0));
+        let partitioner = HashPartitioner::new(buckets.clone(), memory, job.output_codebook(exchange, 0));
         let writer = attempt.start_output_run(buckets)?;
         let depth = if partitioning.spreads_values { SPREAD_DEPTH } else { 0 };
         Ok(Self { attempt, partitioner, writer, exchange, depth, whole_buckets: None, hashes: Vec::new() })
@@ -78,7 +78,7 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
         let writer = attempt.start_temporary_run(buckets.clone());
         Self {
             attempt,
-            partitioner: Partitioner::new(buckets, memory, attempt.job.codebook()),
+            partitioner: HashPartitioner::new(buckets, memory, attempt.job.codebook()),
             writer,
             exchange,
             depth,
@@ -105,7 +105,7 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
 
     /// Adds a block that is already sorted into this spool's buckets, as it is. It is refused
     /// only if it is larger than the whole buffer.
-    pub fn push_block(&mut self, block: &Block) -> Result<bool, TaskError> {
+    pub fn push_block(&mut self, block: &RowBlock) -> Result<bool, TaskError> {
         if self.partitioner.buffer.restore(block) {
             return Ok(true);
         }
@@ -121,35 +121,35 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
 }
 
 impl<S: SpillSink> PartitionWriter<'_, S> {
-    pub fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
-        let Some(preset) = self.partitioner.codebook().preset(stream) else {
-            return self.push_by(self.attempt.job.grouping.routing_lanes(stream, batch), stream, batch);
+    pub fn push(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
+        let Some(preset) = self.partitioner.codebook().preset(kind) else {
+            return self.push_by(self.attempt.job.grouping.routing_vectors(kind, batch), kind, batch);
         };
-        assert_eq!(self.depth, 0, "a stream with a preset has only the exchange's own hash");
+        assert_eq!(self.depth, 0, "a kind with a preset has only the exchange's own hash");
         self.attempt.report_progress();
         preset.hash(batch, &mut self.hashes);
-        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
+        self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
-    /// For a stream without a preset.
-    pub fn push_by(&mut self, routing: &[Lane], stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
+    /// For a kind without a preset.
+    pub fn push_by(&mut self, routing: &[ColumnVector], kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
         self.attempt.report_progress();
-        let seed = self.attempt.job.physical.seed(self.exchange, self.depth, stream);
-        hash_lanes(routing, batch.rows, seed, &mut self.hashes);
+        let seed = self.attempt.job.physical.seed(self.exchange, self.depth, kind);
+        hash_vectors(routing, batch.rows, seed, &mut self.hashes);
         if self.depth == 0 && !routing.is_empty() {
-            self.attempt.job.grouping.confine(stream, &mut self.hashes);
+            self.attempt.job.grouping.cluster_by_set(kind, &mut self.hashes);
         }
         // Sub-buckets do nothing for other records than rows, but cut them into many small blocks.
         if let Some(buckets) = &self.whole_buckets
-            && !matches!(self.attempt.job.grouping.stream(stream), Stream::Rows { .. })
+            && !matches!(self.attempt.job.grouping.kind(kind), RecordKind::Rows { .. })
         {
-            self.hashes.iter_mut().for_each(|hash| *hash = buckets.hash_in(buckets.of_hash(*hash)));
+            self.hashes.iter_mut().for_each(|hash| *hash = buckets.min_hash(buckets.bucket_of(*hash)));
         }
-        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
+        self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
     /// Adds a block's rows without decoding them, if they are in a preset's layout, and says whether they were.
-    pub fn forward(&mut self, block: Block) -> Result<bool, TaskError> {
+    pub fn forward(&mut self, block: RowBlock) -> Result<bool, TaskError> {
         self.writer.forward(&mut self.partitioner, block)
     }
 
@@ -157,12 +157,12 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
     pub fn push_to(
         &mut self,
         buckets: impl Iterator<Item = u32>,
-        stream: StreamId,
-        batch: &Batch,
+        kind: RecordKindId,
+        batch: &ColumnarBatch,
     ) -> Result<(), TaskError> {
         self.hashes.clear();
-        self.hashes.extend(buckets.map(|bucket| self.partitioner.buffer.buckets().hash_in(bucket)));
-        self.writer.add(&mut self.partitioner, stream, batch, &self.hashes)
+        self.hashes.extend(buckets.map(|bucket| self.partitioner.buffer.buckets().min_hash(bucket)));
+        self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
     /// Ends the run with what is left in the buffer.
@@ -195,11 +195,11 @@ impl<'a> ShuffleWriter<'a> {
         })
     }
 
-    pub fn add(&mut self, stream: Stream, batch: &Batch) -> Result<(), TaskError> {
-        let id = self.partition_writer.attempt.job.grouping.id(stream);
-        match stream {
+    pub fn add(&mut self, kind: RecordKind, batch: &ColumnarBatch) -> Result<(), TaskError> {
+        let id = self.partition_writer.attempt.job.grouping.id(kind);
+        match kind {
             _ if batch.rows == 0 => Ok(()),
-            Stream::Rows { .. } => self.partition_writer.push(id, batch),
+            RecordKind::Rows { .. } => self.partition_writer.push(id, batch),
             _ => self.combiner.add(id, batch, &mut |id, batch| self.partition_writer.push(id, &batch)),
         }
     }
@@ -207,21 +207,21 @@ impl<'a> ShuffleWriter<'a> {
     /// Adds all the records of the reader's next span. Rows that cannot be combined are not decoded.
     pub fn add_span(&mut self, reader: &mut ShuffleReader, span: &Range<u32>) -> Result<(), TaskError> {
         let grouping = &self.partition_writer.attempt.job.grouping;
-        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
+        let mut decoder = RowDecoder::new(BATCH_ROWS, BATCH_BYTES);
         reader.read_blocks(span, |block| match self.partition_writer.forward(block)? {
             true => Ok(()),
-            false => decoder.feed(block, &mut |id, batch| self.add(grouping.stream(id), &batch)),
+            false => decoder.feed(block, &mut |id, batch| self.add(grouping.kind(id), &batch)),
         })?;
-        decoder.flush(&mut |id, batch| self.add(grouping.stream(id), &batch))
+        decoder.flush(&mut |id, batch| self.add(grouping.kind(id), &batch))
     }
 
     /// Adds the measures that some rows carry, if they carry any, to every grouping set.
-    pub fn add_measures(&mut self, column: usize, rows: &Batch) -> Result<(), TaskError> {
+    pub fn add_measures(&mut self, column: usize, rows: &ColumnarBatch) -> Result<(), TaskError> {
         let grouping = &self.partition_writer.attempt.job.grouping;
         (0..grouping.sets()).try_for_each(|set| {
             grouping
                 .measures_of(column, set, rows)
-                .map_or(Ok(()), |partials| self.add(Stream::Partials { set }, &partials))
+                .map_or(Ok(()), |partials| self.add(RecordKind::Partials { set }, &partials))
         })
     }
 

@@ -1,7 +1,7 @@
 //! Choosing how the rows of a DISTINCT column are encoded, and measuring what records take.
 
-use tidewater_aggregate::{Encoded, Grouping, Stream};
-use tidewater_record::{Batch, Codebook, Preset, PresetFields, StreamId, encoded_bytes};
+use tidewater_aggregate::{EncodedInput, Grouping, RecordKind};
+use tidewater_record::{ColumnarBatch, Codebook, Preset, PresetFields, RecordKindId, encoded_bytes};
 
 use crate::PhysicalPlan;
 
@@ -23,53 +23,53 @@ impl RowEncoding {
         physical: &PhysicalPlan,
         grouping: &Grouping,
         column: usize,
-        sample: &[Encoded],
+        sample: &[EncodedInput],
         with_measures: bool,
     ) -> Self {
-        let stream = grouping.id(Stream::Rows { column });
-        // A row whose value is NULL never travels in this stream.
-        let without_nulls = |encoded: &Encoded| {
+        let kind = grouping.id(RecordKind::Rows { column });
+        // A row whose value is NULL never travels in this kind.
+        let without_nulls = |encoded: &EncodedInput| {
             let rows = encoded.rows(column, with_measures);
             let valid = encoded.nulls(column).map(|nulls| Vec::from_iter(nulls.inner().set_indices_u32()));
             valid.map_or_else(|| rows.clone(), |valid| rows.take(&valid))
         };
         let batches: Vec<_> = sample.iter().map(without_nulls).collect();
-        let common = |lane| grouping.common(lane).cloned();
+        let common = |vector| grouping.common(vector).cloned();
         let preset = PresetFields::learn(&batches, grouping.value_range(column), physical.compresses, common);
         let presets = preset.iter().filter_map(|fields| physical.preset(grouping, column, fields));
         let codebook =
-            Codebook { presets: presets.map(|it| (stream, it.into())).collect(), uses_classes: false };
+            Codebook { presets: presets.map(|it| (kind, it.into())).collect(), uses_classes: false };
         let hashed = batches.iter().map(|batch| {
             let mut hashes = Vec::new();
-            match codebook.preset(stream) {
+            match codebook.preset(kind) {
                 Some(preset) => preset.hash(batch, &mut hashes),
                 None => hashes.resize(batch.rows, 0),
             }
             (batch, hashes)
         });
-        let bytes = encoded_bytes(stream, hashed, &codebook, MAX_MAP_BUCKETS);
+        let bytes = encoded_bytes(kind, hashed, &codebook, MAX_MAP_BUCKETS);
         let rows: usize = batches.iter().map(|batch| batch.rows).sum();
         Self { preset, row_bytes: bytes as f64 / rows.max(1) as f64 }
     }
 }
 
 /// About what these records take with fields of fixed width.
-pub fn packed_bytes(batch: &Batch) -> usize {
-    encoded_bytes(StreamId(0), [(batch, vec![0; batch.rows])].into_iter(), &Codebook::default(), 1)
+pub fn packed_bytes(batch: &ColumnarBatch) -> usize {
+    encoded_bytes(RecordKindId(0), [(batch, vec![0; batch.rows])].into_iter(), &Codebook::default(), 1)
 }
 
 impl PhysicalPlan {
     /// Returns `None` if the fields make no sense, as those of a forged plan may not.
     fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
-        let stream = grouping.id(Stream::Rows { column });
-        let common = |lane| grouping.common(lane).cloned();
-        Preset::new(fields, grouping.value_range(column), self.seed(0, 0, stream), common)
+        let kind = grouping.id(RecordKind::Rows { column });
+        let common = |vector| grouping.common(vector).cloned();
+        Preset::new(fields, grouping.value_range(column), self.seed(0, 0, kind), common)
     }
 
     pub fn codebook(&self, grouping: &Grouping) -> Codebook {
         let presets = (0..grouping.distinct_columns()).zip(&self.presets).filter_map(|(column, fields)| {
             let preset = self.preset(grouping, column, fields.as_ref()?)?;
-            Some((grouping.id(Stream::Rows { column }), preset.into()))
+            Some((grouping.id(RecordKind::Rows { column }), preset.into()))
         });
         Codebook { presets: presets.collect(), uses_classes: self.compresses }
     }

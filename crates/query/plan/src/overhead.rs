@@ -9,29 +9,29 @@ use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
 use tidewater_sql::Query;
 use tidewater_types::{ByteCount, Failure, TaskBudget};
 
-/// A lane has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 12.
-const LANE_BYTES: usize = 600;
+/// A vector has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 12.
+const VECTOR_BYTES: usize = 600;
 /// And in each grouping set's table and packer.
-const LANE_BYTES_PER_SET: usize = 75;
+const VECTOR_BYTES_PER_SET: usize = 75;
 /// One group's opaque states must fit a record, which gets a sixteenth of what the overhead leaves of a task.
 const OPAQUE_STATE_COPIES: usize = 16;
-/// The most lanes that a key has, apart from those of a template, which count towards its dictionary.
-const LANES_PER_KEY: usize = 2;
-/// Each grouping set is a stream with a table and a packer, and is another for each DISTINCT column.
-const STREAM_BYTES: usize = 400;
+/// The most vectors that a key has, apart from those of a template, which count towards its dictionary.
+const VECTORS_PER_KEY: usize = 2;
+/// Each grouping set is a kind with a table and a packer, and is another for each DISTINCT column.
+const KIND_BYTES: usize = 400;
 /// A task's working memory has room for this much overhead, which is more than any ordinary query has.
 const FREE_BYTES: usize = 1 << 20;
 /// A block may name 65,536.
-const MAX_LANES: usize = 60_000;
+const MAX_VECTORS: usize = 60_000;
 
-/// What one more lane of a key takes in a query with this many streams.
-pub(crate) fn key_lane_bytes(streams: usize) -> usize {
-    LANE_BYTES + streams * LANE_BYTES_PER_SET
+/// What one more vector of a key takes in a query with this many kinds.
+pub(crate) fn key_vector_bytes(kinds: usize) -> usize {
+    VECTOR_BYTES + kinds * VECTOR_BYTES_PER_SET
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct QueryOverhead {
-    lanes: usize,
+    vectors: usize,
     aggregates: usize,
     result: usize,
     expressions: usize,
@@ -42,17 +42,17 @@ pub(crate) struct QueryOverhead {
 impl QueryOverhead {
     pub fn of(query: &Query) -> Self {
         let sets = query.sets().len();
-        let StateSize { lanes: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());
-        let keys = LANES_PER_KEY * query.keys().len();
-        let keys_of_sets = LANES_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
+        let StateSize { vectors: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());
+        let keys = VECTORS_PER_KEY * query.keys().len();
+        let keys_of_sets = VECTORS_PER_KEY * query.sets().iter().map(Vec::len).sum::<usize>();
         let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();
-        let streams = sets * STREAM_BYTES + keys_of_sets * LANE_BYTES_PER_SET;
-        let partials = (states + keys) * LANE_BYTES + states * sets * LANE_BYTES_PER_SET + streams;
-        // A DISTINCT column also has a stream of rows, with all of the keys.
-        let pairs = distinct * (streams + keys * LANE_BYTES_PER_SET);
+        let kinds = sets * KIND_BYTES + keys_of_sets * VECTOR_BYTES_PER_SET;
+        let partials = (states + keys) * VECTOR_BYTES + states * sets * VECTOR_BYTES_PER_SET + kinds;
+        // A DISTINCT column also has a kind of rows, with all of the keys.
+        let pairs = distinct * (kinds + keys * VECTOR_BYTES_PER_SET);
         let footprint = query.footprint();
         Self {
-            lanes: states + keys,
+            vectors: states + keys,
             aggregates: partials + pairs + opaque_bytes * OPAQUE_STATE_COPIES,
             result: query.result_schema().fields().len() * WRITER_BYTES_PER_COLUMN,
             expressions: footprint.expressions,
@@ -74,7 +74,7 @@ impl QueryOverhead {
 
     /// Refuses the query on workers with this `cap`. `task_with` gives a task's memory for any cap.
     pub fn check(self, cap: ByteCount, task_with: impl Fn(ByteCount) -> ByteCount) -> Result<(), Failure> {
-        if self.lanes > MAX_LANES {
+        if self.vectors > MAX_VECTORS {
             return Err(Failure::invalid(
                 "the query has too many aggregates: divide them among several queries",
             ));
@@ -88,7 +88,7 @@ impl QueryOverhead {
 
     /// For a worker, which checks a plan that it has been sent.
     pub fn check_task(self, task: ByteCount) -> Result<(), Failure> {
-        if self.lanes <= MAX_LANES && self.fits(task) {
+        if self.vectors <= MAX_VECTORS && self.fits(task) {
             return Ok(());
         }
         let (problem, remedy) = self.largest_part();

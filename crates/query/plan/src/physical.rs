@@ -3,7 +3,7 @@
 //! Everything that decides *where* a record goes is fixed here, so that every attempt agrees on it.
 
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::{Dictionary, Grouping, StreamId};
+use tidewater_aggregate::{KeyDictionary, Grouping, RecordKindId};
 use tidewater_datagen::DatasetSpec;
 use tidewater_record::PresetFields;
 use tidewater_sql::Query;
@@ -29,8 +29,8 @@ impl JobKind {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhysicalPlan {
     pub query: Query,
-    pub(crate) key_dictionaries: Vec<Dictionary>,
-    pub(crate) argument_dictionaries: Vec<Dictionary>,
+    pub(crate) key_dictionaries: Vec<KeyDictionary>,
+    pub(crate) argument_dictionaries: Vec<KeyDictionary>,
     /// For each DISTINCT column.
     pub routes: Vec<DistinctRoute>,
     /// The DISTINCT column whose rows carry the measures through the first exchange. With none, they
@@ -113,8 +113,8 @@ impl PhysicalPlan {
 
     pub(crate) fn new(query: Query, task_memory: ByteCount, workers: u32, compresses: bool) -> Self {
         Self {
-            key_dictionaries: vec![Dictionary::default(); query.keys().len()],
-            argument_dictionaries: vec![Dictionary::default(); query.arguments().len()],
+            key_dictionaries: vec![KeyDictionary::default(); query.keys().len()],
+            argument_dictionaries: vec![KeyDictionary::default(); query.arguments().len()],
             query,
             routes: Vec::new(),
             measure_carrier: None,
@@ -147,9 +147,9 @@ impl PhysicalPlan {
         self.measure_carrier.is_some() && self.routes.iter().all(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
 
-    /// The seed that routes a stream in an exchange. A task that sorts its range again does so at a
+    /// The seed that routes a kind in an exchange. A task that sorts its range again does so at a
     /// greater `depth`, since all its records share the top of the first hash.
-    pub fn seed(&self, exchange: usize, depth: u32, stream: StreamId) -> u64 {
-        self.job_seed ^ ((1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(stream.0))
+    pub fn seed(&self, exchange: usize, depth: u32, kind: RecordKindId) -> u64 {
+        self.job_seed ^ ((1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(kind.0))
     }
 }

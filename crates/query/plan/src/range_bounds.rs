@@ -4,7 +4,7 @@
 //! That is even for an order by keys. For one by counts or sums it is not, as the sample's are too small,
 //! and one task may get most rows. Wherever the dividers lie, the ranges are in order end to end.
 
-use tidewater_aggregate::{Batch, Combiner, Encoded, Grouping, Stream};
+use tidewater_aggregate::{ColumnarBatch, Combiner, EncodedInput, Grouping, RecordKind};
 use tidewater_sql::{GroupEvaluator, Query};
 
 /// The start of a sort key divides rows as well as all of it, unless many share that start.
@@ -17,7 +17,7 @@ pub struct SortKeys(Vec<Vec<u8>>);
 
 impl SortKeys {
     /// There are none if the query skips or limits rows, since only one task could count those.
-    pub fn of(query: &Query, grouping: &Grouping, sample: &[Encoded]) -> Self {
+    pub fn of(query: &Query, grouping: &Grouping, sample: &[EncodedInput]) -> Self {
         if !query.is_ordered() || query.limit().is_some() || query.offset() > 0 {
             return Self::default();
         }
@@ -25,7 +25,7 @@ impl SortKeys {
         let mut all = Vec::new();
         for set in 0..grouping.sets() {
             // What fails on part of a group may not on the whole, so failures are for the job to find.
-            let mut finish = |_, groups: Batch| {
+            let mut finish = |_, groups: ColumnarBatch| {
                 let (keys, aggregates) = grouping.finish(set, &groups)?;
                 for finished in evaluator.slices(set, groups.rows, keys, aggregates) {
                     let keys = finished?.sort_keys;
@@ -34,10 +34,10 @@ impl SortKeys {
                 }
                 Ok(())
             };
-            let stream = grouping.id(Stream::Partials { set });
+            let kind = grouping.id(RecordKind::Partials { set });
             let mut combiner = Combiner::new(grouping, COMBINER_BYTES, 0.0);
             let added =
-                sample.iter().try_for_each(|rows| combiner.add(stream, &rows.partials(set), &mut finish));
+                sample.iter().try_for_each(|rows| combiner.add(kind, &rows.partials(set), &mut finish));
             _ = added.and_then(|()| combiner.flush(&mut finish));
         }
         all.sort_unstable();

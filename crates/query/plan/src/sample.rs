@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use arrow::array::RecordBatch;
-use tidewater_aggregate::{Batch, Dictionary, Encoded, Encoder, Grouping, Stream, hash_lanes};
+use tidewater_aggregate::{ColumnarBatch, KeyDictionary, EncodedInput, InputEncoder, Grouping, RecordKind, hash_vectors};
 use tidewater_datasource::{Open, Source, longest_value};
 use tidewater_sql::{Query, RowEvaluator, Rows};
 use tidewater_types::{ByteCount, Failure, Hottest};
@@ -12,10 +12,10 @@ use crate::PhysicalPlan;
 use crate::cardinality::{CardinalityEstimate, FrequencySpectrum};
 use crate::compression::{RowEncoding, packed_bytes};
 use crate::range_bounds::SortKeys;
-use crate::overhead::key_lane_bytes;
+use crate::overhead::key_vector_bytes;
 
 const MAX_ROWS: usize = 128 << 10;
-/// Over all streams, so that a query with many grouping sets is still planned at once.
+/// Over all kinds, so that a query with many grouping sets is still planned at once.
 const MAX_RECORDS: usize = 1 << 20;
 /// Over all keys and arguments, so that a query with many of them is planned within the planner's memory limit.
 const MAX_VALUES: usize = 4 << 20;
@@ -74,7 +74,7 @@ pub struct DistinctColumnStats {
     pub hot_share: f64,
 }
 
-/// How varied the keys of one stream are, and how large its records.
+/// How varied the keys of one kind are, and how large its records.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct KeyStats {
     records: f64,
@@ -105,20 +105,20 @@ impl KeyStats {
     }
 }
 
-/// The sorted hashes of a stream's keys, and their spread.
+/// The sorted hashes of a kind's keys, and their spread.
 fn analyze(
     grouping: &Grouping,
     seed: u64,
-    stream: Stream,
-    batches: impl Iterator<Item = Batch>,
+    kind: RecordKind,
+    batches: impl Iterator<Item = ColumnarBatch>,
 ) -> (Vec<u64>, KeyStats) {
     // A sighting is a hash with the number of its batch in the low bits, so that one sort orders both.
     const BATCH_MASK: u64 = 0xffff;
     let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
     let mut seen = HashSet::new();
     for (number, batch) in (0..).zip(batches) {
-        let keys = grouping.routing_lanes(grouping.id(stream), &batch);
-        hash_lanes(keys, batch.rows, seed, &mut hashes);
+        let keys = grouping.routing_vectors(grouping.id(kind), &batch);
+        hash_vectors(keys, batch.rows, seed, &mut hashes);
         // Many keys in the same order again are a copy of a file, which would make them all look common.
         if !seen.insert(hashes.clone()) && hashes.iter().collect::<HashSet<_>>().len() > MANY_KEYS {
             continue;
@@ -147,14 +147,14 @@ fn key_with_fingerprint(
     grouping: &Grouping,
     seed: u64,
     set: usize,
-    mut batches: impl Iterator<Item = Batch>,
+    mut batches: impl Iterator<Item = ColumnarBatch>,
     fingerprint: u64,
 ) -> String {
-    let (stream, mut hashes) = (grouping.id(Stream::Partials { set }), Vec::new());
+    let (kind, mut hashes) = (grouping.id(RecordKind::Partials { set }), Vec::new());
     let found = batches.find_map(|batch| {
-        hash_lanes(grouping.routing_lanes(stream, &batch), batch.rows, seed, &mut hashes);
+        hash_vectors(grouping.routing_vectors(kind, &batch), batch.rows, seed, &mut hashes);
         let row = hashes.iter().position(|&hash| PhysicalPlan::fingerprint(hash) == fingerprint)?;
-        Some(grouping.key_in_words(set, &batch, row))
+        Some(grouping.format_key(set, &batch, row))
     });
     found.unwrap_or_default()
 }
@@ -168,7 +168,7 @@ impl SampleStats {
         workers: u32,
     ) -> Result<Self, Failure> {
         let computed = physical.query.keys().len() + physical.query.arguments().len();
-        let wanted = (MAX_RECORDS / physical.grouping().streams()).min(MAX_VALUES / computed.max(1));
+        let wanted = (MAX_RECORDS / physical.grouping().kinds()).min(MAX_VALUES / computed.max(1));
         let wanted = wanted.clamp(1024, MAX_ROWS);
         let sample = tidewater_datasource::sample(source, &physical.query.columns(), wanted, open)?;
         physical.input_dictionaries = sample.dictionary_bytes;
@@ -188,13 +188,13 @@ impl SampleStats {
 
         let grouping = physical.grouping();
         let seed = physical.sample_seed();
-        let mut encoder = Encoder::new(&grouping, usize::MAX);
+        let mut encoder = InputEncoder::new(&grouping, usize::MAX);
         let encode = |rows: &Rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
         let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
-            let (hashes, key_stats) = analyze(&grouping, seed, Stream::Partials { set }, partials());
+            let (hashes, key_stats) = analyze(&grouping, seed, RecordKind::Partials { set }, partials());
             // In a sample that is the whole input, nothing is chance.
             let min = if scale > 1.0 { MIN_HOT_OCCURRENCES } else { 1 };
             for occurrences in hashes.chunk_by(u64::eq).filter(|it| it.len() >= min && grouping.has_key(set))
@@ -259,7 +259,7 @@ fn learn_dictionaries(physical: &mut PhysicalPlan, sample: &[Rows], workers: u32
     let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
     for (at, field) in physical.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();
-        physical.key_dictionaries[at] = Dictionary::learn(field, &arrays);
+        physical.key_dictionaries[at] = KeyDictionary::learn(field, &arrays);
         if physical.compresses && physical.query.aggregates().iter().any(|aggregate| aggregate.distinct) {
             physical.key_dictionaries[at].learn_words(field, &arrays, MAX_COMMON_WORDS_PER_KEY);
         }
@@ -271,28 +271,28 @@ fn learn_dictionaries(physical: &mut PhysicalPlan, sample: &[Rows], workers: u32
     let coded = physical.query.aggregates().iter().flat_map(|aggregate| aggregate.coded_arguments(&fields));
     for at in coded.collect::<HashSet<_>>() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.arguments[at].clone()).collect();
-        physical.argument_dictionaries[at] = Dictionary::learn(&fields[at], &arrays);
+        physical.argument_dictionaries[at] = KeyDictionary::learn(&fields[at], &arrays);
     }
-    let lane_bytes = key_lane_bytes(physical.grouping().streams());
+    let vector_bytes = key_vector_bytes(physical.grouping().kinds());
     let mut free = MAX_DICTIONARY_BYTES;
     for dictionary in physical.key_dictionaries.iter_mut().chain(&mut physical.argument_dictionaries) {
-        match free.checked_sub(dictionary.memory() + dictionary.extra_lanes() * lane_bytes) {
+        match free.checked_sub(dictionary.memory() + dictionary.extra_vectors() * vector_bytes) {
             Some(rest) => free = rest,
-            None => *dictionary = Dictionary::default(),
+            None => *dictionary = KeyDictionary::default(),
         }
     }
 }
 
 impl DistinctColumnStats {
-    fn analyze(grouping: &Grouping, column: usize, sample: &[Encoded], physical: &PhysicalPlan) -> Self {
+    fn analyze(grouping: &Grouping, column: usize, sample: &[EncodedInput], physical: &PhysicalPlan) -> Self {
         let seed = physical.sample_seed();
         let rows = || sample.iter().map(move |rows| rows.rows(column, false));
-        let (hashes, values) = analyze(grouping, seed, Stream::Rows { column }, rows());
+        let (hashes, values) = analyze(grouping, seed, RecordKind::Rows { column }, rows());
         let pairs = |set| {
             analyze(
                 grouping,
                 seed,
-                Stream::Pairs { column, set },
+                RecordKind::Pairs { column, set },
                 rows().map(|rows| grouping.pairs_of(column, set, &rows)),
             )
             .1

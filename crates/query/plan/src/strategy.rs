@@ -6,7 +6,7 @@ use crate::explain::format_count;
 use crate::sample::{DistinctColumnStats, SampleStats, KeyStats};
 use crate::{PhysicalPlan, ExchangeKind, DistinctRoute, Shares};
 
-/// Adding up a lane widens it, so a partial is about this many times the size of a row.
+/// Adding up a vector widens it, so a partial is about this many times the size of a row.
 const PARTIAL_GROWTH: f64 = 1.7;
 /// What compression leaves of such partials. The sample has none to measure, since its groups are so small.
 const PARTIAL_COMPRESSION_RATIO: f64 = 0.7;
@@ -18,7 +18,7 @@ const MAX_COMBINER_OUTPUT_SHARE: f64 = 0.8;
 /// Each task that sorts reads from every worker, which pays for a connection from each.
 const MAX_SORT_TASKS: u32 = 64;
 
-/// One stream's part in an exchange.
+/// One kind's part in an exchange.
 #[derive(Clone, Debug)]
 pub struct RecordFlow {
     /// Before any combining.

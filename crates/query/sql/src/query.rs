@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
-use tidewater_aggregate::Aggregate;
+use tidewater_aggregate::AggregateExpr;
 
 use crate::scalar::{Scalar, Type};
 
@@ -34,7 +34,7 @@ pub struct Query {
     pub(crate) keys: Vec<Expression>,
     pub(crate) arguments: Vec<Expression>,
     pub(crate) sets: Vec<Vec<usize>>,
-    pub(crate) aggregates: Vec<Aggregate>,
+    pub(crate) aggregates: Vec<AggregateExpr>,
     /// For each call of GROUPING, its arguments as positions in `keys`.
     pub(crate) groupings: Vec<Vec<usize>>,
     pub(crate) group_columns: Vec<Column>,
@@ -98,7 +98,7 @@ impl Query {
     }
 
     /// No two are the same. One such as `min` is never distinct, since that would change nothing.
-    pub fn aggregates(&self) -> &[Aggregate] {
+    pub fn aggregates(&self) -> &[AggregateExpr] {
         &self.aggregates
     }
 

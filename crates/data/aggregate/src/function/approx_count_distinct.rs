@@ -15,9 +15,9 @@ use arrow::datatypes::DataType;
 use tidewater_types::Failure;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{AggregateFunction, Argument, Derived, Input, Opaque, Parameter, State};
-use crate::ordinal::{self, Class};
-use crate::state::Groups;
+use super::{AggregateFunction, Argument, Derived, Input, Opaque, ParameterType, State};
+use crate::ordinal::{self, StorageClass};
+use crate::state::CompleteGroups;
 
 static SKETCHES: Derived = Derived { data_type: DataType::Binary, compute: sketch_each_row };
 static UNION: Opaque = Opaque { merge, max_bytes: REGISTERS, is_idempotent: true };
@@ -41,8 +41,8 @@ impl AggregateFunction for ApproxCountDistinct {
         &["approx_count_distinct", "approx_distinct"]
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
-        &[Parameter::Any]
+    fn parameters(&self) -> &'static [ParameterType] {
+        &[ParameterType::Any]
     }
 
     fn result_type(&self, _: &[DataType]) -> DataType {
@@ -53,7 +53,7 @@ impl AggregateFunction for ApproxCountDistinct {
         vec![State::Opaque(Input::Derived(&SKETCHES), &UNION)]
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         let counts = groups.opaque(Input::Derived(&SKETCHES), &UNION).map(estimate);
         Ok(Arc::new(Int64Array::from_iter_values(counts)))
     }
@@ -62,10 +62,10 @@ impl AggregateFunction for ApproxCountDistinct {
 fn sketch_each_row(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
     let Argument { field, array } = arguments[0];
     let entries: Vec<Entry> = match ordinal::class(field.data_type()) {
-        Class::Narrow | Class::Wide => {
+        StorageClass::Narrow | StorageClass::Wide => {
             ordinal::words(field, array)?.iter().map(|word| entry_of(&word.to_le_bytes())).collect()
         }
-        Class::Bytes => {
+        StorageClass::Bytes => {
             let strings = ordinal::strings(array);
             (0..array.len()).map(|row| entry_of(strings.value(row))).collect()
         }

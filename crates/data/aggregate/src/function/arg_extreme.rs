@@ -10,10 +10,10 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::DataType;
 use tidewater_types::Failure;
 
-use super::{AggregateFunction, Argument, Derived, Input, Parameter, State};
+use super::{AggregateFunction, Argument, Derived, Input, ParameterType, State};
 use crate::key::valid_where;
-use crate::ordinal::{self, Class};
-use crate::state::Groups;
+use crate::ordinal::{self, StorageClass};
+use crate::state::CompleteGroups;
 
 static PAIRS: Derived = Derived { data_type: DataType::Binary, compute: encode_pairs };
 
@@ -36,8 +36,8 @@ impl AggregateFunction for ArgExtreme {
         }
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
-        &[Parameter::Any, Parameter::Any]
+    fn parameters(&self) -> &'static [ParameterType] {
+        &[ParameterType::Any, ParameterType::Any]
     }
 
     fn result_type(&self, arguments: &[DataType]) -> DataType {
@@ -51,7 +51,7 @@ impl AggregateFunction for ArgExtreme {
         }
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         let pairs = match self {
             Self::Min => groups.min(Input::Derived(&PAIRS)),
             Self::Max => groups.max(Input::Derived(&PAIRS)),
@@ -59,7 +59,7 @@ impl AggregateFunction for ArgExtreme {
         let order_class = ordinal::class(groups.argument_type(1));
         let values = pairs.as_binary::<i32>().iter().map(|pair| Some(value_of(pair?, order_class)));
         let data_type = groups.argument_type(0);
-        if ordinal::class(data_type) == Class::Bytes {
+        if ordinal::class(data_type) == StorageClass::Bytes {
             return Ok(ordinal::from_strings(data_type, values));
         }
         let word =
@@ -78,8 +78,8 @@ enum Ordinals {
 impl Ordinals {
     fn of(Argument { field, array }: Argument) -> Result<Self, Failure> {
         Ok(match ordinal::class(field.data_type()) {
-            Class::Narrow | Class::Wide => Self::Words(ordinal::words(field, array)?),
-            Class::Bytes => Self::Strings(ordinal::strings(array)),
+            StorageClass::Narrow | StorageClass::Wide => Self::Words(ordinal::words(field, array)?),
+            StorageClass::Bytes => Self::Strings(ordinal::strings(array)),
         })
     }
 
@@ -125,8 +125,8 @@ fn encode_pairs(arguments: &[Argument]) -> Result<ArrayRef, Failure> {
     Ok(Arc::new(pairs.finish()))
 }
 
-fn value_of(pair: &[u8], order_class: Class) -> &[u8] {
-    if order_class != Class::Bytes {
+fn value_of(pair: &[u8], order_class: StorageClass) -> &[u8] {
+    if order_class != StorageClass::Bytes {
         return &pair[WORD_BYTES..];
     }
     let end = pair.windows(END_OF_ORDER.len()).position(|bytes| bytes == END_OF_ORDER);

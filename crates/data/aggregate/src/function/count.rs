@@ -6,8 +6,8 @@ use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::DataType;
 use tidewater_types::Failure;
 
-use super::{AggregateFunction, Input, Parameter, State};
-use crate::state::Groups;
+use super::{AggregateFunction, Input, ParameterType, State};
+use crate::state::CompleteGroups;
 
 const VALUE: Input = Input::Argument(0);
 
@@ -19,7 +19,7 @@ impl AggregateFunction for CountRows {
         &["count_star"]
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
+    fn parameters(&self) -> &'static [ParameterType] {
         &[]
     }
 
@@ -31,7 +31,7 @@ impl AggregateFunction for CountRows {
         Vec::new()
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         Ok(Arc::new(Int64Array::new(groups.rows(), None)))
     }
 }
@@ -43,8 +43,8 @@ impl AggregateFunction for Count {
         &["count"]
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
-        &[Parameter::Any]
+    fn parameters(&self) -> &'static [ParameterType] {
+        &[ParameterType::Any]
     }
 
     fn result_type(&self, _: &[DataType]) -> DataType {
@@ -55,7 +55,7 @@ impl AggregateFunction for Count {
         vec![State::Count(VALUE)]
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         Ok(Arc::new(Int64Array::new(groups.count(VALUE), None)))
     }
 }

@@ -4,8 +4,8 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use tidewater_types::Failure;
 
-use super::{AggregateFunction, Input, Parameter, State};
-use crate::state::Groups;
+use super::{AggregateFunction, Input, ParameterType, State};
+use crate::state::CompleteGroups;
 
 const VALUE: Input = Input::Argument(0);
 
@@ -16,8 +16,8 @@ impl AggregateFunction for Min {
         &["min"]
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
-        &[Parameter::Any]
+    fn parameters(&self) -> &'static [ParameterType] {
+        &[ParameterType::Any]
     }
 
     fn result_type(&self, arguments: &[DataType]) -> DataType {
@@ -28,7 +28,7 @@ impl AggregateFunction for Min {
         vec![State::Min(VALUE)]
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         Ok(groups.min(VALUE))
     }
 }
@@ -40,8 +40,8 @@ impl AggregateFunction for Max {
         &["max"]
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
-        &[Parameter::Any]
+    fn parameters(&self) -> &'static [ParameterType] {
+        &[ParameterType::Any]
     }
 
     fn result_type(&self, arguments: &[DataType]) -> DataType {
@@ -52,7 +52,7 @@ impl AggregateFunction for Max {
         vec![State::Max(VALUE)]
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         Ok(groups.max(VALUE))
     }
 }

@@ -1,4 +1,4 @@
-//! Aggregate functions. To add one, implement [`AggregateFunction`] in a file of its own and list it in [`FUNCTIONS`].
+//! AggregateExpr functions. To add one, implement [`AggregateFunction`] in a file of its own and list it in [`FUNCTIONS`].
 //!
 //! A function does not update groups itself. It declares the [`State`]s that it needs, and computes its result from
 //! them once a group is complete. The engine stores, combines, spills and shuffles the states, and functions that
@@ -27,7 +27,7 @@ use arrow::datatypes::{DataType, Field};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tidewater_types::Failure;
 
-use crate::state::Groups;
+use crate::state::CompleteGroups;
 
 static FUNCTIONS: &[&dyn AggregateFunction] = &[
     &approx_count_distinct::ApproxCountDistinct,
@@ -46,7 +46,7 @@ pub trait AggregateFunction: Sync {
     /// Its name in SQL and in plans, followed by any synonyms.
     fn names(&self) -> &'static [&'static str];
 
-    fn parameters(&self) -> &'static [Parameter];
+    fn parameters(&self) -> &'static [ParameterType];
 
     fn result_type(&self, arguments: &[DataType]) -> DataType;
 
@@ -59,11 +59,11 @@ pub trait AggregateFunction: Sync {
     fn states(&self, arguments: &[DataType]) -> Vec<State>;
 
     /// One result for each group. It may read only the states that it has declared.
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure>;
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Parameter {
+pub enum ParameterType {
     Any,
     /// The planner casts a boolean to a number.
     Number,
@@ -138,9 +138,9 @@ pub enum DistinctEffect {
 
 /// One of [`FUNCTIONS`]. It travels in a plan as its name.
 #[derive(Clone, Copy)]
-pub struct Function(&'static dyn AggregateFunction);
+pub struct AggregateFunctionRef(&'static dyn AggregateFunction);
 
-impl Function {
+impl AggregateFunctionRef {
     /// `count(*)`.
     pub const COUNT_ROWS: Self = Self(&count::CountRows);
     pub const COUNT: Self = Self(&count::Count);
@@ -177,7 +177,7 @@ impl Function {
     }
 }
 
-impl Deref for Function {
+impl Deref for AggregateFunctionRef {
     type Target = dyn AggregateFunction;
 
     fn deref(&self) -> &Self::Target {
@@ -185,33 +185,33 @@ impl Deref for Function {
     }
 }
 
-impl PartialEq for Function {
+impl PartialEq for AggregateFunctionRef {
     fn eq(&self, other: &Self) -> bool {
         self.name() == other.name()
     }
 }
 
-impl Eq for Function {}
+impl Eq for AggregateFunctionRef {}
 
-impl Hash for Function {
+impl Hash for AggregateFunctionRef {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         self.name().hash(hasher);
     }
 }
 
-impl fmt::Debug for Function {
+impl fmt::Debug for AggregateFunctionRef {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str(self.name())
     }
 }
 
-impl Serialize for Function {
+impl Serialize for AggregateFunctionRef {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_str(self.name())
     }
 }
 
-impl<'de> Deserialize<'de> for Function {
+impl<'de> Deserialize<'de> for AggregateFunctionRef {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let name = String::deserialize(deserializer)?;
         Self::named(&name).ok_or_else(|| de::Error::custom("an unknown aggregate function"))
@@ -220,8 +220,8 @@ impl<'de> Deserialize<'de> for Function {
 
 /// One aggregate of a query. A FILTER has already been folded into its arguments, as NULLs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Aggregate {
-    pub function: Function,
+pub struct AggregateExpr {
+    pub function: AggregateFunctionRef,
     /// Positions among the query's arguments.
     pub arguments: Vec<usize>,
     /// It is set only for [`DistinctEffect::Deduplicates`].
@@ -231,14 +231,14 @@ pub struct Aggregate {
 }
 
 /// Each method takes all of the query's arguments.
-impl Aggregate {
+impl AggregateExpr {
     /// The type of its result, unless it is not one that the planner could have made.
     pub fn checked_result_type(&self, arguments: &[Field]) -> Option<DataType> {
         let parameters = self.function.parameters();
-        let fits = |(&at, parameter): (&usize, &Parameter)| {
+        let fits = |(&at, parameter): (&usize, &ParameterType)| {
             arguments.get(at).is_some_and(|field| match parameter {
-                Parameter::Any => true,
-                Parameter::Number => field.data_type().is_numeric(),
+                ParameterType::Any => true,
+                ParameterType::Number => field.data_type().is_numeric(),
             })
         };
         if self.arguments.len() != parameters.len() || !self.arguments.iter().zip(parameters).all(fits) {

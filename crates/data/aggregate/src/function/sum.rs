@@ -4,8 +4,8 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use tidewater_types::Failure;
 
-use super::{AggregateFunction, Input, Parameter, State};
-use crate::state::Groups;
+use super::{AggregateFunction, Input, ParameterType, State};
+use crate::state::CompleteGroups;
 
 const VALUE: Input = Input::Argument(0);
 /// The digits that Spark adds to a decimal for its sum.
@@ -18,8 +18,8 @@ impl AggregateFunction for Sum {
         &["sum"]
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
-        &[Parameter::Number]
+    fn parameters(&self) -> &'static [ParameterType] {
+        &[ParameterType::Number]
     }
 
     fn result_type(&self, arguments: &[DataType]) -> DataType {
@@ -43,7 +43,7 @@ impl AggregateFunction for Sum {
         vec![State::Sum(VALUE)]
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         groups.sum(VALUE)
     }
 }
@@ -55,8 +55,8 @@ impl AggregateFunction for Avg {
         &["avg", "mean"]
     }
 
-    fn parameters(&self) -> &'static [Parameter] {
-        &[Parameter::Number]
+    fn parameters(&self) -> &'static [ParameterType] {
+        &[ParameterType::Number]
     }
 
     fn result_type(&self, _: &[DataType]) -> DataType {
@@ -67,7 +67,7 @@ impl AggregateFunction for Avg {
         vec![State::Sum(VALUE)]
     }
 
-    fn finish(&self, groups: &Groups) -> Result<ArrayRef, Failure> {
+    fn finish(&self, groups: &CompleteGroups) -> Result<ArrayRef, Failure> {
         Ok(groups.mean(VALUE))
     }
 }

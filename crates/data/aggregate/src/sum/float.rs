@@ -1,37 +1,37 @@
-//! Turns doubles into the lanes of an exact sum (a superaccumulator).
+//! Turns doubles into the vectors of an exact sum (a superaccumulator).
 //!
-//! A value can be written in the lanes in more than one way, and all ways add up to the same sum.
+//! A value can be written in the vectors in more than one way, and all ways add up to the same sum.
 //!
 //! 1. **Scaled.** Money and measurements are usually the doubles nearest to short decimals. Ten thousand
 //!    times such a value is a small integer plus a small residual, and one fused multiply-add gives the
 //!    residual exactly. The two take less than half the bits of the value's own mantissa and exponent.
 //! 2. **Split.** In a batch with any other value, one vector pass for each limb rounds its part off.
-//! 3. **An outlier.** Only the limbs from about 10^-33 to 10^38 have lanes. A value beyond them, or one that is
-//!    not finite, goes to a lane of [`outliers`], and leaves the rest of its batch as it would be without it.
+//! 3. **An outlier.** Only the limbs from about 10^-33 to 10^38 have vectors. A value beyond them, or one that is
+//!    not finite, goes to a vector of [`outliers`], and leaves the rest of its batch as it would be without it.
 
 use std::ops::Range;
 
 use super::{outliers, unless_zero};
-use crate::Lane;
+use crate::ColumnVector;
 
 /// Short of a word, so that a limb takes 2^15 values before it first carries.
 pub const RADIX: usize = 48;
 /// The exponent of the smallest double, which is the unit of limb zero.
 pub const UNIT: i64 = -1074;
-/// The limbs that values are split among. They have the first lanes.
+/// The limbs that values are split among. They have the first vectors.
 pub const LIMBS: Range<usize> = 19..25;
 /// The next limb takes only carries. Then come the sums of the scaled integers and of their residuals, each in two
 /// limbs of 64 bits.
 pub const SCALED: usize = LIMBS.end - LIMBS.start + 1;
 pub const RESIDUAL: usize = SCALED + 2;
 pub const OUTLIERS: usize = RESIDUAL + 2;
-pub const LANES: usize = OUTLIERS + 1;
+pub const VECTORS: usize = OUTLIERS + 1;
 
 /// A smaller value could have bits below the first limb.
 const MIN_SPLIT: f64 = power_of_two(exponent_of(LIMBS.start) + 52);
 const MAX_SPLIT: f64 = power_of_two(exponent_of(LIMBS.end));
 
-/// It covers four decimal places. With fewer, both lanes hold multiples of 10, which a run packs away.
+/// It covers four decimal places. With fewer, both vectors hold multiples of 10, which a run packs away.
 const SCALE: f64 = 10_000.0;
 /// The scale is this times 2^4.
 pub const SCALE_ODD_FACTOR: u32 = 625;
@@ -72,41 +72,41 @@ impl Rounder {
     }
 }
 
-/// The lanes of these values, in the cheapest form that they have.
-pub fn encode(values: &[f64]) -> Vec<Lane> {
-    let mut lanes = vec![Lane::ZERO; LANES];
-    if write_scaled(values, &mut lanes) {
-        return lanes;
+/// The vectors of these values, in the cheapest form that they have.
+pub fn encode(values: &[f64]) -> Vec<ColumnVector> {
+    let mut vectors = vec![ColumnVector::ZERO; VECTORS];
+    if write_scaled(values, &mut vectors) {
+        return vectors;
     }
     let mut values = values.to_vec();
-    lanes[OUTLIERS] = take_outliers(&mut values);
-    if lanes[OUTLIERS].is_zero() || !write_scaled(&values, &mut lanes) {
-        write_split(limbs_spanned(&values), values, &mut lanes);
+    vectors[OUTLIERS] = take_outliers(&mut values);
+    if vectors[OUTLIERS].is_zero() || !write_scaled(&values, &mut vectors) {
+        write_split(limbs_spanned(&values), values, &mut vectors);
     }
-    lanes
+    vectors
 }
 
-/// The one form in which a value's lanes do not depend on the other values of its batch.
-pub fn canonical(values: &[f64]) -> Vec<Lane> {
-    let mut lanes = vec![Lane::ZERO; LANES];
+/// The one form in which a value's vectors do not depend on the other values of its batch.
+pub fn canonical(values: &[f64]) -> Vec<ColumnVector> {
+    let mut vectors = vec![ColumnVector::ZERO; VECTORS];
     let mut values = values.to_vec();
-    lanes[OUTLIERS] = take_outliers(&mut values);
-    write_split(LIMBS, values, &mut lanes);
-    lanes
+    vectors[OUTLIERS] = take_outliers(&mut values);
+    write_split(LIMBS, values, &mut vectors);
+    vectors
 }
 
-/// Replaces each outlier with zero, and returns their lane.
-fn take_outliers(values: &mut [f64]) -> Lane {
+/// Replaces each outlier with zero, and returns their vector.
+fn take_outliers(values: &mut [f64]) -> ColumnVector {
     let has_limbs = |value: f64| (value.abs() < MAX_SPLIT) & ((value.abs() >= MIN_SPLIT) | (value == 0.0));
     if values.iter().fold(true, |all, &value| all & has_limbs(value)) {
-        return Lane::ZERO;
+        return ColumnVector::ZERO;
     }
     let take = |value: &mut f64| (!has_limbs(*value)).then(|| outliers::state_of(std::mem::take(value)));
     let states: Vec<_> = values.iter_mut().map(take).collect();
-    Lane::strings(states.iter().map(|state| state.as_slice().as_flattened()))
+    ColumnVector::strings(states.iter().map(|state| state.as_slice().as_flattened()))
 }
 
-fn write_split(limbs: Range<usize>, mut rest: Vec<f64>, lanes: &mut [Lane]) {
+fn write_split(limbs: Range<usize>, mut rest: Vec<f64>, vectors: &mut [ColumnVector]) {
     for limb in limbs.rev() {
         let rounder = Rounder::with_unit(exponent_of(limb));
         let round_off = |rest: &mut f64| {
@@ -114,7 +114,7 @@ fn write_split(limbs: Range<usize>, mut rest: Vec<f64>, lanes: &mut [Lane]) {
             *rest -= sum - rounder.0;
             rounder.units_in(sum)
         };
-        lanes[limb - LIMBS.start] = unless_zero(rest.iter_mut().map(round_off).collect());
+        vectors[limb - LIMBS.start] = unless_zero(rest.iter_mut().map(round_off).collect());
     }
     debug_assert!(rest.iter().all(|&rest| rest == 0.0), "the lowest limb takes all that is left");
 }
@@ -131,21 +131,21 @@ fn limbs_spanned(values: &[f64]) -> Range<usize> {
 
 /// Writes the integer nearest to each value times [`SCALE`] and the exact residual, and returns true, if all of
 /// those are small.
-fn write_scaled(values: &[f64], lanes: &mut [Lane]) -> bool {
+fn write_scaled(values: &[f64], vectors: &mut [ColumnVector]) -> bool {
     const INTEGER: Rounder = Rounder::with_unit(0);
     const FRACTION: Rounder = Rounder::with_unit(-(RESIDUAL_BITS as i64));
     let rounded = |value: f64| value.mul_add(SCALE, INTEGER.0);
-    let mut misfits = 0u64;
+    let mut exceptions = 0u64;
     let residual_of = |&value: &f64| {
         let residual = value.mul_add(SCALE, INTEGER.0 - rounded(value));
         let is_in_range = (value.abs() < MAX_SCALED) & ((value.abs() >= MIN_SCALED) | (value == 0.0));
-        misfits |= u64::from(!(is_in_range & (residual.abs() < MAX_RESIDUAL)));
+        exceptions |= u64::from(!(is_in_range & (residual.abs() < MAX_RESIDUAL)));
         FRACTION.units_in(residual + FRACTION.0)
     };
     let residuals = values.iter().map(residual_of).collect();
-    if misfits == 0 {
-        lanes[SCALED] = unless_zero(values.iter().map(|&value| INTEGER.units_in(rounded(value))).collect());
-        lanes[RESIDUAL] = unless_zero(residuals);
+    if exceptions == 0 {
+        vectors[SCALED] = unless_zero(values.iter().map(|&value| INTEGER.units_in(rounded(value))).collect());
+        vectors[RESIDUAL] = unless_zero(residuals);
     }
-    misfits == 0
+    exceptions == 0
 }

@@ -1,7 +1,7 @@
-//! Exact sums, as lanes of signed *limbs*.
+//! Exact sums, as vectors of signed *limbs*.
 //!
-//! A sum is `limb[0] + limb[1] * 2^radix + limb[2] * 2^(2 * radix) + ...`. Limbs are added lane by
-//! lane, and one that wraps carries into the next. Nothing is ever rounded or lost on the way, so the
+//! A sum is `limb[0] + limb[1] * 2^radix + limb[2] * 2^(2 * radix) + ...`. Limbs are added vector by
+//! vector, and one that overflows carries into the next. Nothing is ever rounded or lost on the way, so the
 //! order in which partials meet cannot change the result.
 //!
 //! Every finite double is a whole multiple of 2^-1074, so a floating-point sum is just a long
@@ -19,10 +19,10 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, i256};
 use num_bigint::{BigInt, BigUint, Sign};
 use tidewater_types::Failure;
 
-use crate::Lane;
+use crate::ColumnVector;
 use crate::key::{fill_nulls, valid_where};
 use crate::ordinal::{self, WORD_DIGITS};
-use crate::state::Op;
+use crate::state::MergeOp;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sum {
@@ -48,57 +48,57 @@ impl Sum {
         }
     }
 
-    pub fn lanes(self) -> usize {
+    pub fn vectors(self) -> usize {
         match self {
             Self::Short { .. } => 2,
             Self::Long { .. } => 3,
-            Self::Float => float::LANES,
+            Self::Float => float::VECTORS,
         }
     }
 
-    /// How each lane is added: with what it gives to the next when it wraps upwards.
-    pub fn ops(self) -> Vec<Op> {
-        let op = |lane| match (self, lane) {
-            (Self::Float, ..float::SCALED) => Op::Add { carry: 1 << (64 - float::RADIX) },
-            (Self::Float, float::OUTLIERS) => Op::Opaque(&outliers::SUM),
-            _ => Op::Add { carry: 1 },
+    /// How each vector is added: with what it gives to the next when it overflows upwards.
+    pub fn ops(self) -> Vec<MergeOp> {
+        let op = |vector| match (self, vector) {
+            (Self::Float, ..float::SCALED) => MergeOp::Add { carry: 1 << (64 - float::RADIX) },
+            (Self::Float, float::OUTLIERS) => MergeOp::Opaque(&outliers::SUM),
+            _ => MergeOp::Add { carry: 1 },
         };
-        (0..self.lanes()).map(op).collect()
+        (0..self.vectors()).map(op).collect()
     }
 
     /// Appends each row's value as a sum of its own.
-    pub fn encode(self, field: &Field, array: &dyn Array, lanes: &mut Vec<Lane>) -> Result<(), Failure> {
+    pub fn encode(self, field: &Field, array: &dyn Array, vectors: &mut Vec<ColumnVector>) -> Result<(), Failure> {
         let nulls = ordinal::nulls(array);
         match (self, array.data_type()) {
             (Self::Short { .. }, _) => {
-                lanes.extend([fill_nulls(ordinal::words(field, array)?, nulls.as_ref(), 0), Lane::ZERO]);
+                vectors.extend([fill_nulls(ordinal::words(field, array)?, nulls.as_ref(), 0), ColumnVector::ZERO]);
             }
-            (Self::Long { .. }, DataType::UInt64) => lanes.extend(long_limbs(&widen::<u64, _>(array, nulls))),
-            (Self::Long { .. }, _) if nulls.is_none() => lanes.extend(long_limbs(&ordinal::native(array))),
-            (Self::Long { .. }, _) => lanes.extend(long_limbs(&widen::<i128, _>(array, nulls))),
-            (Self::Float, _) => lanes.extend(float::encode(&doubles(array))),
+            (Self::Long { .. }, DataType::UInt64) => vectors.extend(long_limbs(&widen::<u64, _>(array, nulls))),
+            (Self::Long { .. }, _) if nulls.is_none() => vectors.extend(long_limbs(&ordinal::native(array))),
+            (Self::Long { .. }, _) => vectors.extend(long_limbs(&widen::<i128, _>(array, nulls))),
+            (Self::Float, _) => vectors.extend(float::encode(&doubles(array))),
         }
         Ok(())
     }
 
-    /// As [`Sum::encode`], but equal values always get equal lanes, so that the lanes can be part of a key.
+    /// As [`Sum::encode`], but equal values always get equal vectors, so that the vectors can be part of a key.
     pub fn encode_canonical(
         self,
         field: &Field,
         array: &dyn Array,
-        lanes: &mut Vec<Lane>,
+        vectors: &mut Vec<ColumnVector>,
     ) -> Result<(), Failure> {
         if self != Self::Float {
-            return self.encode(field, array, lanes);
+            return self.encode(field, array, vectors);
         }
-        lanes.extend(float::canonical(&doubles(array)));
+        vectors.extend(float::canonical(&doubles(array)));
         Ok(())
     }
 
     /// The sums. `counts` says how many values went into each: with none, it is NULL.
-    pub fn total(self, name: &str, lanes: &[Lane], counts: &[i64]) -> Result<ArrayRef, Failure> {
+    pub fn total(self, name: &str, vectors: &[ColumnVector], counts: &[i64]) -> Result<ArrayRef, Failure> {
         let (limbs, nulls) =
-            (Limbs::new(self, lanes, counts.len()), valid_where(counts.len(), |row| counts[row] > 0));
+            (Limbs::new(self, vectors, counts.len()), valid_where(counts.len(), |row| counts[row] > 0));
         let (Self::Short { scale } | Self::Long { scale }) = self else {
             let only_scaled =
                 limbs.scaled.as_ref().filter(|_| limbs.limbs.is_empty() && limbs.outliers.is_zero());
@@ -122,8 +122,8 @@ impl Sum {
     }
 
     /// Each exact sum over its count, rounded once.
-    pub fn mean(self, lanes: &[Lane], counts: &[i64]) -> ArrayRef {
-        let limbs = Limbs::new(self, lanes, counts.len());
+    pub fn mean(self, vectors: &[ColumnVector], counts: &[i64]) -> ArrayRef {
+        let limbs = Limbs::new(self, vectors, counts.len());
         let mean = |(row, &count): (usize, &i64)| match self {
             _ if count == 0 => 0.0,
             Self::Float => limbs.float(row, count),
@@ -157,14 +157,14 @@ fn doubles(array: &dyn Array) -> ScalarBuffer<f64> {
     fill_nulls(ordinal::native(array), nulls.as_ref(), 0).words(array.len()).into_inner().into()
 }
 
-fn unless_zero(words: Vec<i64>) -> Lane {
-    if words.iter().all(|&word| word == 0) { Lane::ZERO } else { Lane::Words(words.into()) }
+fn unless_zero(words: Vec<i64>) -> ColumnVector {
+    if words.iter().all(|&word| word == 0) { ColumnVector::ZERO } else { ColumnVector::Words(words.into()) }
 }
 
 /// The limbs are signed, so a small value of either sign has only its first.
-fn long_limbs(values: &[i128]) -> [Lane; 3] {
+fn long_limbs(values: &[i128]) -> [ColumnVector; 3] {
     if values.iter().fold(true, |all, &value| all & (value == i128::from(value as i64))) {
-        return [values.iter().map(|&value| value as i64).collect(), Lane::ZERO, Lane::ZERO];
+        return [values.iter().map(|&value| value as i64).collect(), ColumnVector::ZERO, ColumnVector::ZERO];
     }
     let above = |value: i128| (value >> 64) + i128::from((value as i64) < 0);
     let limb =
@@ -172,11 +172,11 @@ fn long_limbs(values: &[i128]) -> [Lane; 3] {
     [limb(&|value| value), limb(&above), limb(&|value| above(above(value)))]
 }
 
-/// The lanes of a finished sum that are not zero, with their positions.
+/// The vectors of a finished sum that are not zero, with their positions.
 struct Limbs {
     radix: usize,
     limbs: Vec<(usize, ScalarBuffer<i64>)>,
-    outliers: Lane,
+    outliers: ColumnVector,
     scaled: Option<Scaled>,
 }
 
@@ -211,20 +211,20 @@ impl Scaled {
 }
 
 impl Limbs {
-    fn new(sum: Sum, lanes: &[Lane], rows: usize) -> Self {
-        let used = |lanes: &[Lane], first_limb: usize| {
-            let used = (first_limb..).zip(lanes).filter(|(_, lane)| !lane.is_zero());
-            used.map(|(limb, lane)| (limb, lane.words(rows))).collect()
+    fn new(sum: Sum, vectors: &[ColumnVector], rows: usize) -> Self {
+        let used = |vectors: &[ColumnVector], first_limb: usize| {
+            let used = (first_limb..).zip(vectors).filter(|(_, vector)| !vector.is_zero());
+            used.map(|(limb, vector)| (limb, vector.words(rows))).collect()
         };
         if sum != Sum::Float {
-            return Self { radix: 64, limbs: used(lanes, 0), outliers: Lane::ZERO, scaled: None };
+            return Self { radix: 64, limbs: used(vectors, 0), outliers: ColumnVector::ZERO, scaled: None };
         }
-        let pair = |first: usize| [first, first + 1].map(|at| lanes[at].words(rows));
-        let has_scaled = !lanes[float::SCALED..float::OUTLIERS].iter().all(Lane::is_zero);
+        let pair = |first: usize| [first, first + 1].map(|at| vectors[at].words(rows));
+        let has_scaled = !vectors[float::SCALED..float::OUTLIERS].iter().all(ColumnVector::is_zero);
         Self {
             radix: float::RADIX,
-            limbs: used(&lanes[..float::SCALED], float::LIMBS.start),
-            outliers: lanes[float::OUTLIERS].clone(),
+            limbs: used(&vectors[..float::SCALED], float::LIMBS.start),
+            outliers: vectors[float::OUTLIERS].clone(),
             scaled: has_scaled
                 .then(|| Scaled { integers: pair(float::SCALED), residuals: pair(float::RESIDUAL) }),
         }
@@ -355,13 +355,13 @@ mod tests {
     use super::*;
 
     /// Adds every row of a batch to one sum, as a table does.
-    fn add_batch(sums: &mut [i64], held: &mut Vec<u8>, lanes: &[Lane], rows: usize) {
+    fn add_batch(sums: &mut [i64], held: &mut Vec<u8>, vectors: &[ColumnVector], rows: usize) {
         let ops = Sum::Float.ops();
-        for (first, lane) in lanes[..float::OUTLIERS].iter().enumerate() {
-            for &word in lane.words(rows).iter() {
+        for (first, vector) in vectors[..float::OUTLIERS].iter().enumerate() {
+            for &word in vector.words(rows).iter() {
                 let mut owed = (first, word);
                 while let (sum, true) = sums[owed.0].overflowing_add(owed.1) {
-                    let Op::Add { carry } = ops[owed.0] else { unreachable!("limbs are added") };
+                    let MergeOp::Add { carry } = ops[owed.0] else { unreachable!("limbs are added") };
                     sums[owed.0] = sum;
                     owed = (owed.0 + 1, owed.1.signum() * carry);
                 }
@@ -370,7 +370,7 @@ mod tests {
         }
         // The batch's outliers meet each other first, so that merged states meet too.
         let mut partial = Vec::new();
-        (0..rows).for_each(|row| merge(&mut partial, lanes[float::OUTLIERS].string(row)));
+        (0..rows).for_each(|row| merge(&mut partial, vectors[float::OUTLIERS].string(row)));
         merge(held, &partial);
     }
 
@@ -386,13 +386,13 @@ mod tests {
         }
     }
 
-    fn add_up(batches: &[Vec<f64>], encode: fn(&[f64]) -> Vec<Lane>) -> Vec<Lane> {
+    fn add_up(batches: &[Vec<f64>], encode: fn(&[f64]) -> Vec<ColumnVector>) -> Vec<ColumnVector> {
         let mut sums = vec![0i64; float::OUTLIERS];
         let mut outliers = Vec::new();
         batches.iter().for_each(|values| add_batch(&mut sums, &mut outliers, &encode(values), values.len()));
         let outliers =
-            if outliers.is_empty() { Lane::ZERO } else { Lane::strings([&outliers[..]].into_iter()) };
-        sums.into_iter().map(Lane::Constant).chain([outliers]).collect()
+            if outliers.is_empty() { ColumnVector::ZERO } else { ColumnVector::strings([&outliers[..]].into_iter()) };
+        sums.into_iter().map(ColumnVector::Constant).chain([outliers]).collect()
     }
 
     fn in_smallest_units(value: &f64) -> BigInt {
@@ -412,11 +412,11 @@ mod tests {
         let exact: BigInt = batches.iter().flatten().map(in_smallest_units).sum();
         let first = |array: ArrayRef| array.as_primitive::<Float64Type>().value(0).to_bits();
         let expected = |divisor: i64| divide(exact.clone(), (divisor as u64).into(), float::UNIT).to_bits();
-        for lanes in [add_up(batches, float::encode), add_up(batches, float::canonical)] {
-            let outliers = outliers::total(lanes[float::OUTLIERS].string(0)).unwrap();
-            assert_eq!(Limbs::new(Sum::Float, &lanes, 1).big(0, 0) + outliers, exact);
-            assert_eq!(first(Sum::Float.total("sum", &lanes, &[count]).unwrap()), expected(1));
-            assert_eq!(first(Sum::Float.mean(&lanes, &[count])), expected(count));
+        for vectors in [add_up(batches, float::encode), add_up(batches, float::canonical)] {
+            let outliers = outliers::total(vectors[float::OUTLIERS].string(0)).unwrap();
+            assert_eq!(Limbs::new(Sum::Float, &vectors, 1).big(0, 0) + outliers, exact);
+            assert_eq!(first(Sum::Float.total("sum", &vectors, &[count]).unwrap()), expected(1));
+            assert_eq!(first(Sum::Float.mean(&vectors, &[count])), expected(count));
         }
     }
 
@@ -456,8 +456,8 @@ mod tests {
     #[test]
     fn scaled_integers_and_residuals_carry() {
         let batches = vec![vec![268_435_455.37; 100_000]; 50];
-        let lanes = add_up(&batches, float::encode);
-        assert!(!lanes[float::SCALED + 1].is_zero() && !lanes[float::RESIDUAL + 1].is_zero());
+        let vectors = add_up(&batches, float::encode);
+        assert!(!vectors[float::SCALED + 1].is_zero() && !vectors[float::RESIDUAL + 1].is_zero());
         check(&batches);
     }
 
@@ -478,18 +478,18 @@ mod tests {
     }
 
     #[test]
-    fn money_packs_into_two_lanes_and_a_distinct_sum_does_not_depend_on_its_batch() {
-        let used = |lanes: Vec<Lane>| Vec::from_iter((0..float::LANES).filter(|&at| !lanes[at].is_zero()));
+    fn money_packs_into_two_vectors_and_a_distinct_sum_does_not_depend_on_its_batch() {
+        let used = |vectors: Vec<ColumnVector>| Vec::from_iter((0..float::VECTORS).filter(|&at| !vectors[at].is_zero()));
         assert_eq!(used(float::encode(&[0.01, 0.0, -49.99])), [float::SCALED, float::RESIDUAL]);
         let with_outliers = float::encode(&[0.01, f64::NAN, 1e250, -49.99]);
         assert_eq!(used(with_outliers), [float::SCALED, float::RESIDUAL, float::OUTLIERS]);
 
         let first_row = |values: Vec<f64>| {
-            let mut lanes = Vec::new();
+            let mut vectors = Vec::new();
             let rows = values.len();
             let field = Field::new("x", DataType::Float64, true);
-            Sum::Float.encode_canonical(&field, &Float64Array::from(values), &mut lanes).unwrap();
-            Vec::from_iter(lanes.iter().map(|lane| lane.words(rows)[0]))
+            Sum::Float.encode_canonical(&field, &Float64Array::from(values), &mut vectors).unwrap();
+            Vec::from_iter(vectors.iter().map(|vector| vector.words(rows)[0]))
         };
         assert_eq!(first_row(vec![0.1]), first_row(vec![0.1, 1.0 / 3.0]));
     }

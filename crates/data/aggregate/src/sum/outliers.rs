@@ -1,4 +1,4 @@
-//! The exact sum of the doubles that have no lanes of their own: NaN, the infinities, and the very large and small.
+//! The exact sum of the doubles that have no vectors of their own: NaN, the infinities, and the very large and small.
 //!
 //! It is an opaque state, so it costs nothing in the groups that have none. A few values are simply listed, with
 //! zeros after them up to a power of two. More become one long integer that spans every double.

@@ -4,7 +4,7 @@ use tidewater_sys::{Pages, prefetch};
 
 use crate::function::Merge;
 
-pub struct Heap {
+pub struct StringHeap {
     bytes: Pages,
     used: usize,
     /// Where a merge writes a state that replaces the one it was given.
@@ -23,7 +23,7 @@ fn word_for(start: usize, length: usize) -> i64 {
     (start as i64) << 32 | length as i64
 }
 
-impl Heap {
+impl StringHeap {
     pub fn new() -> Self {
         Self { bytes: Pages::empty(), used: 0, replacement: Vec::new() }
     }

@@ -1,6 +1,6 @@
 //! A hash table of groups.
 //!
-//! Each group is one row of words, holding only the lanes that have ever been other than zero. So a group of the
+//! Each group is one row of words, holding only the vectors that have ever been other than zero. So a group of the
 //! usual sums, counts and extremes fills one cache line. A string lies in a heap, and its word says where. An index
 //! of tagged group numbers, probed linearly, leads to the rows.
 //!
@@ -9,7 +9,7 @@
 mod heap;
 mod layout;
 mod probe;
-mod shortcut;
+mod perfect_hash;
 mod update;
 
 use std::sync::Arc;
@@ -17,11 +17,11 @@ use std::sync::Arc;
 use tidewater_sys::Pages;
 
 use crate::duplicates::Duplicates;
-use crate::state::Op;
-use crate::{BATCH_BYTES, BATCH_ROWS, Batch, Lane, random_seed};
-use heap::Heap;
-use layout::{Place, RowLayout, inversion};
-use shortcut::Shortcut;
+use crate::state::MergeOp;
+use crate::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, ColumnVector, random_seed};
+use heap::StringHeap;
+use layout::{RowOffset, GroupLayout, inversion};
+use perfect_hash::PerfectHashCache;
 
 /// A slot of the index has 24 bits for a group's number.
 const MAX_GROUPS: usize = 1 << 24;
@@ -30,52 +30,52 @@ const MAX_BYTES: usize = 1 << 31;
 const SLOTS_PER_GROUP: usize = 3;
 const INDEX_BYTES_PER_GROUP: usize = SLOTS_PER_GROUP * size_of::<u32>();
 
-/// What a stream's records hold: `keys` lanes of key, then a lane of state for each of `ops`.
+/// What a kind's records hold: `keys` vectors of key, then a vector of state for each of `ops`.
 #[derive(Clone, Debug)]
-pub struct Shape {
+pub struct TableSchema {
     pub keys: usize,
-    pub ops: Arc<[Op]>,
+    pub ops: Arc<[MergeOp]>,
 }
 
-impl Shape {
+impl TableSchema {
     pub fn keys_only(keys: usize) -> Self {
         Self { keys, ops: Arc::new([]) }
     }
 
-    /// How a lane is combined, unless it is part of the key.
-    fn op(&self, lane: usize) -> Option<Op> {
-        lane.checked_sub(self.keys).map(|state| self.ops[state])
+    /// How a vector is combined, unless it is part of the key.
+    fn op(&self, vector: usize) -> Option<MergeOp> {
+        vector.checked_sub(self.keys).map(|state| self.ops[state])
     }
 }
 
-pub struct Table {
-    shape: Shape,
-    layout: RowLayout,
+pub struct GroupTable {
+    schema: TableSchema,
+    layout: GroupLayout,
     rows: Pages,
     index: Pages,
-    shortcut: Shortcut,
-    heap: Heap,
+    perfect_hash: PerfectHashCache,
+    heap: StringHeap,
     groups: usize,
     capacity: usize,
     hashes: Vec<u64>,
     /// Random, so that neither chosen keys nor the records of one range crowd one part of the index.
-    /// Groups are numbered in the order of their arrival, so no output depends on it.
+    /// CompleteGroups are numbered in the order of their arrival, so no output depends on it.
     seed: u64,
 }
 
-impl Table {
-    pub fn new(shape: Shape) -> Self {
+impl GroupTable {
+    pub fn new(schema: TableSchema) -> Self {
         Self {
-            layout: RowLayout::new(&shape),
+            layout: GroupLayout::new(&schema),
             rows: Pages::empty(),
             index: Pages::empty(),
-            shortcut: Shortcut::default(),
-            heap: Heap::new(),
+            perfect_hash: PerfectHashCache::default(),
+            heap: StringHeap::new(),
             groups: 0,
             capacity: 0,
             hashes: Vec::new(),
             seed: random_seed(),
-            shape,
+            schema,
         }
     }
 
@@ -85,7 +85,7 @@ impl Table {
 
     /// The most input rows that any group stands for, if its groups count their rows.
     pub fn largest_count(&self) -> Option<i64> {
-        let at = self.layout.places().get(self.shape.keys)?.position()?;
+        let at = self.layout.offsets().get(self.schema.keys)?.position()?;
         self.rows.words().chunks_exact(self.layout.width()).take(self.groups).map(|row| row[at]).max()
     }
 
@@ -95,36 +95,36 @@ impl Table {
             + self.index.len()
             + self.heap.capacity()
             + self.hashes.capacity() * size_of::<u64>()
-            + self.shortcut.bytes()
+            + self.perfect_hash.bytes()
     }
 
     /// The room that each of these records needs, apart from its own strings.
-    pub fn bytes_per_record(&self, batch: &Batch) -> usize {
-        self.group_bytes(self.layout.missing(&batch.lanes).count()) + self.growth_bytes(batch)
+    pub fn bytes_per_record(&self, batch: &ColumnarBatch) -> usize {
+        self.group_bytes(self.layout.missing(&batch.vectors).count()) + self.growth_bytes(batch)
     }
 
     /// The most that merging one of these records adds to the heap, beyond the size of its own states.
-    pub fn growth_bytes(&self, batch: &Batch) -> usize {
-        let states = self.shape.ops.iter().zip(&batch.lanes[self.shape.keys..]);
-        states.filter(|(_, lane)| !lane.is_zero()).map(|(op, _)| op.max_bytes()).sum()
+    pub fn growth_bytes(&self, batch: &ColumnarBatch) -> usize {
+        let states = self.schema.ops.iter().zip(&batch.vectors[self.schema.keys..]);
+        states.filter(|(_, vector)| !vector.is_zero()).map(|(op, _)| op.max_bytes()).sum()
     }
 
-    fn group_bytes(&self, new_lanes: usize) -> usize {
-        self.layout.width_with(new_lanes) * size_of::<i64>() + INDEX_BYTES_PER_GROUP
+    fn group_bytes(&self, new_vectors: usize) -> usize {
+        self.layout.width_with(new_vectors) * size_of::<i64>() + INDEX_BYTES_PER_GROUP
     }
 
-    /// Combines records into their groups. [`Table::make_room`] comes first.
-    pub fn add(&mut self, batch: &Batch) {
-        let (keys, states) = batch.lanes.split_at(self.shape.keys);
+    /// Combines records into their groups. [`GroupTable::try_reserve`] comes first.
+    pub fn add(&mut self, batch: &ColumnarBatch) {
+        let (keys, states) = batch.vectors.split_at(self.schema.keys);
         let groups = self.find(keys, batch.rows);
         self.update(&groups, states);
     }
 
-    /// Like [`Table::add`], but looks up only the first record of each class, since all of them have the same key.
-    pub fn add_with_duplicates(&mut self, batch: &Batch, duplicates: &Duplicates) {
+    /// Like [`GroupTable::add`], but looks up only the first record of each class, since all of them have the same key.
+    pub fn add_with_duplicates(&mut self, batch: &ColumnarBatch, duplicates: &Duplicates) {
         let Duplicates { first_of, firsts } = duplicates;
-        let (keys, states) = batch.lanes.split_at(self.shape.keys);
-        let keys: Vec<_> = keys.iter().map(|lane| lane.take(firsts)).collect();
+        let (keys, states) = batch.vectors.split_at(self.schema.keys);
+        let keys: Vec<_> = keys.iter().map(|vector| vector.take(firsts)).collect();
         let mut groups_of_firsts = vec![0; batch.rows];
         for (&first, group) in firsts.iter().zip(self.find(&keys, firsts.len())) {
             groups_of_firsts[first as usize] = group;
@@ -135,26 +135,26 @@ impl Table {
 
     /// Grows until it can take a batch that makes up to `new_groups` groups, unless that takes over `limit` bytes.
     /// An empty table grows whatever the limit, since nothing else would help.
-    pub fn make_room(&mut self, batch: &Batch, new_groups: usize, limit: usize) -> bool {
+    pub fn try_reserve(&mut self, batch: &ColumnarBatch, new_groups: usize, limit: usize) -> bool {
         // Merging grows the heap as it needs to, so a table may pass its limit by one step.
         if self.groups > 0 && self.bytes() > limit.min(MAX_BYTES) && self.growth_bytes(batch) > 0 {
             return false;
         }
-        let mut new_lanes: Vec<_> = self.layout.missing(&batch.lanes).collect();
+        let mut new_vectors: Vec<_> = self.layout.missing(&batch.vectors).collect();
         let groups = self.groups + new_groups;
         let heap = self.heap.used() + batch.string_bytes();
-        if new_lanes.is_empty() && groups <= self.capacity && heap <= self.heap.capacity() {
+        if new_vectors.is_empty() && groups <= self.capacity && heap <= self.heap.capacity() {
             return true;
         }
-        let group_bytes = self.group_bytes(new_lanes.len());
-        let least_bytes = groups.max(self.capacity) * group_bytes + heap.max(self.heap.capacity());
-        let spare = limit.min(MAX_BYTES).saturating_sub(least_bytes);
+        let group_bytes = self.group_bytes(new_vectors.len());
+        let min_bytes = groups.max(self.capacity) * group_bytes + heap.max(self.heap.capacity());
+        let spare = limit.min(MAX_BYTES).saturating_sub(min_bytes);
         // Its capacity was granted to narrower groups. Filled with these, it would be far over the limit.
-        if self.groups == 0 && self.capacity > 0 && !new_lanes.is_empty() && spare == 0 {
+        if self.groups == 0 && self.capacity > 0 && !new_vectors.is_empty() && spare == 0 {
             self.rows = Pages::empty();
             self.index = Pages::empty();
             self.capacity = 0;
-            return self.make_room(batch, new_groups, limit);
+            return self.try_reserve(batch, new_groups, limit);
         }
         // Growing by a sliver would rebuild the index for almost nothing.
         let is_full = groups > self.capacity && spare < self.capacity * group_bytes / 16;
@@ -165,9 +165,9 @@ impl Table {
         if heap > self.heap.capacity() {
             self.heap.grow(heap + (heap / 2).min(spare_groups * (heap / groups)));
         }
-        if !new_lanes.is_empty() {
-            new_lanes.sort_by_key(|&lane| update::looks_sparse(&batch.lanes[lane]));
-            self.widen(new_lanes.into_iter().map(|lane| (lane, matches!(batch.lanes[lane], Lane::Bytes(_)))));
+        if !new_vectors.is_empty() {
+            new_vectors.sort_by_key(|&vector| update::looks_sparse(&batch.vectors[vector]));
+            self.widen(new_vectors.into_iter().map(|vector| (vector, matches!(batch.vectors[vector], ColumnVector::Bytes(_)))));
         }
         if groups > self.capacity {
             // Round sizes, so that the next task can use this one's pages.
@@ -176,13 +176,13 @@ impl Table {
         true
     }
 
-    /// Gives every row a word for more lanes, each of which comes with whether it holds strings.
-    fn widen(&mut self, lanes: impl Iterator<Item = (usize, bool)>) {
-        let wider = self.layout.with_lanes(&self.shape, lanes);
+    /// Gives every row a word for more vectors, each of which comes with whether it holds strings.
+    fn widen(&mut self, vectors: impl Iterator<Item = (usize, bool)>) {
+        let wider = self.layout.with_vectors(&self.schema, vectors);
         self.rows.resize(self.capacity * wider.width() * size_of::<i64>());
         self.layout.convert(&wider, self.rows.words_mut(), self.groups);
         self.layout = wider;
-        self.shortcut = Shortcut::default();
+        self.perfect_hash = PerfectHashCache::default();
     }
 
     fn grow(&mut self, capacity: usize) {
@@ -195,52 +195,52 @@ impl Table {
         self.rebuild_index();
     }
 
-    /// The groups from `first` on, as many as make a batch, with their first `lanes` lanes.
-    fn batch(&self, first: usize, lanes: usize) -> Batch {
+    /// The groups from `first` on, as many as make a batch, with their first `vectors` vectors.
+    fn batch(&self, first: usize, vectors: usize) -> ColumnarBatch {
         let width = self.layout.width();
-        let places = &self.layout.places()[..lanes];
+        let offsets = &self.layout.offsets()[..vectors];
         let words = &self.rows.words()[first * width..];
         let column =
             |at: usize, rows: usize| words[..rows * width].chunks_exact(width).map(move |row| row[at]);
         let string_bytes = |rows: usize| -> usize {
-            let bytes_in = |place: &Place| match *place {
-                Place::String(at) => column(at, rows).map(heap::length_of).sum(),
-                Place::Absent | Place::Word(_) => 0,
+            let bytes_in = |place: &RowOffset| match *place {
+                RowOffset::String(at) => column(at, rows).map(heap::length_of).sum(),
+                RowOffset::Absent | RowOffset::Word(_) => 0,
             };
-            places.iter().map(bytes_in).sum()
+            offsets.iter().map(bytes_in).sum()
         };
         let mut rows = (BATCH_BYTES / (8 * width.max(1))).clamp(1, BATCH_ROWS).min(self.groups - first);
         while rows > 1 && string_bytes(rows) > BATCH_BYTES {
             rows /= 2;
         }
-        let lane = |(lane, place): (usize, &Place)| match *place {
-            Place::Absent => Lane::ZERO,
-            Place::Word(at) => {
-                let inversion = inversion(self.shape.op(lane));
+        let vector = |(vector, place): (usize, &RowOffset)| match *place {
+            RowOffset::Absent => ColumnVector::ZERO,
+            RowOffset::Word(at) => {
+                let inversion = inversion(self.schema.op(vector));
                 column(at, rows).map(|word| word ^ inversion).collect()
             }
-            Place::String(at) => Lane::strings(column(at, rows).map(|word| self.heap.get(word))),
+            RowOffset::String(at) => ColumnVector::strings(column(at, rows).map(|word| self.heap.get(word))),
         };
-        Batch { rows, lanes: places.iter().enumerate().map(lane).collect() }
+        ColumnarBatch { rows, vectors: offsets.iter().enumerate().map(vector).collect() }
     }
 
     /// Gives up every group, and keeps the memory for the next.
-    pub fn drain<E>(&mut self, mut emit: impl FnMut(Batch) -> Result<(), E>) -> Result<(), E> {
+    pub fn drain<E>(&mut self, mut emit: impl FnMut(ColumnarBatch) -> Result<(), E>) -> Result<(), E> {
         let mut first = 0;
         while first < self.groups {
-            let batch = self.batch(first, self.layout.places().len());
+            let batch = self.batch(first, self.layout.offsets().len());
             first += batch.rows;
             emit(batch)?;
         }
         self.index.fill(0);
-        self.shortcut = Shortcut::default();
+        self.perfect_hash = PerfectHashCache::default();
         self.heap.clear();
         self.groups = 0;
         Ok(())
     }
 
     /// Moves an empty table that has reached its size onto huge pages, which is free just then.
-    pub fn settle(&mut self) {
+    pub fn move_to_huge_pages(&mut self) {
         assert_eq!(self.groups, 0);
         let bytes = self.rows.len();
         self.rows = Pages::empty();

@@ -3,22 +3,22 @@
 use arrow::buffer::ScalarBuffer;
 use tidewater_sys::prefetch;
 
-use super::heap::Heap;
-use super::layout::Place;
-use super::shortcut::UNKNOWN;
-use super::{SLOTS_PER_GROUP, Table};
-use crate::{Lane, hash_lanes};
+use super::heap::StringHeap;
+use super::layout::RowOffset;
+use super::perfect_hash::UNKNOWN;
+use super::{SLOTS_PER_GROUP, GroupTable};
+use crate::{ColumnVector, hash_vectors};
 
 const GROUP_MASK: u32 = (1 << 24) - 1;
 /// A table smaller than this is in the cache already.
 const CACHED_BYTES: usize = 256 << 10;
-/// The shortcut is tried for a batch in which at most this fraction of the keys have strings.
-const SHORTCUT_MISSES_DIVISOR: usize = 32;
+/// The perfect_hash is tried for a batch in which at most this fraction of the keys have strings.
+const PERFECT_HASH_MISSES_DIVISOR: usize = 32;
 const PREFETCH_DISTANCE: usize = 20;
 
 /// The hash's high bits choose the slot...
 #[inline(always)]
-fn home(hash: u64, slots: usize) -> usize {
+fn home_slot(hash: u64, slots: usize) -> usize {
     (((hash >> 32) * slots as u64) >> 32) as usize
 }
 
@@ -30,100 +30,100 @@ fn tag(hash: u64) -> u32 {
 
 /// A batch's keys. The probe is compiled once for each kind, so that the usual ones need no loops.
 trait Keys {
-    fn matches(&self, record: usize, row: &[i64], heap: &Heap) -> bool;
-    fn store(&self, record: usize, row: &mut [i64], heap: &mut Heap);
+    fn matches(&self, record: usize, row: &[i64], heap: &StringHeap) -> bool;
+    fn store(&self, record: usize, row: &mut [i64], heap: &mut StringHeap);
 
     /// Fetches what `matches` will need beyond the row itself.
     #[inline(always)]
-    fn prefetch<'a>(&self, _row: impl FnOnce() -> &'a [i64], _: &Heap) {}
+    fn prefetch<'a>(&self, _row: impl FnOnce() -> &'a [i64], _: &StringHeap) {}
 }
 
-/// Lanes of words, each with its position in a row.
+/// Vectors of words, each with its position in a row.
 struct Words<T>(T);
 
 impl<'a, T: AsRef<[(usize, &'a [i64])]>> Keys for Words<T> {
     #[inline(always)]
-    fn matches(&self, record: usize, row: &[i64], _: &Heap) -> bool {
+    fn matches(&self, record: usize, row: &[i64], _: &StringHeap) -> bool {
         self.0.as_ref().iter().all(|&(at, words)| row[at] == words[record])
     }
 
     #[inline(always)]
-    fn store(&self, record: usize, row: &mut [i64], _: &mut Heap) {
+    fn store(&self, record: usize, row: &mut [i64], _: &mut StringHeap) {
         self.0.as_ref().iter().for_each(|&(at, words)| row[at] = words[record]);
     }
 }
 
-struct WithStrings<'a>(Words<&'a [(usize, &'a [i64])]>, &'a [(usize, &'a Lane)]);
+struct WithStrings<'a>(Words<&'a [(usize, &'a [i64])]>, &'a [(usize, &'a ColumnVector)]);
 
 impl Keys for WithStrings<'_> {
     #[inline(always)]
-    fn matches(&self, record: usize, row: &[i64], heap: &Heap) -> bool {
+    fn matches(&self, record: usize, row: &[i64], heap: &StringHeap) -> bool {
         self.0.matches(record, row, heap)
-            && self.1.iter().all(|&(at, lane)| heap.holds(row[at], lane.string(record)))
+            && self.1.iter().all(|&(at, vector)| heap.holds(row[at], vector.string(record)))
     }
 
     #[inline(always)]
-    fn store(&self, record: usize, row: &mut [i64], heap: &mut Heap) {
+    fn store(&self, record: usize, row: &mut [i64], heap: &mut StringHeap) {
         self.0.store(record, row, heap);
-        self.1.iter().for_each(|&(at, lane)| row[at] = heap.push(lane.string(record)));
+        self.1.iter().for_each(|&(at, vector)| row[at] = heap.push(vector.string(record)));
     }
 
     #[inline(always)]
-    fn prefetch<'a>(&self, row: impl FnOnce() -> &'a [i64], heap: &Heap) {
+    fn prefetch<'a>(&self, row: impl FnOnce() -> &'a [i64], heap: &StringHeap) {
         let row = row();
         self.1.iter().for_each(|&(at, _)| heap.prefetch(row[at]));
     }
 }
 
-impl Table {
-    /// Each record's group, made if need be. Groups are numbered from zero as they are made.
-    /// [`Table::make_room`] comes first.
-    pub(super) fn find(&mut self, keys: &[Lane], rows: usize) -> Vec<u32> {
+impl GroupTable {
+    /// Each record's group, made if need be. CompleteGroups are numbered from zero as they are made.
+    /// [`GroupTable::try_reserve`] comes first.
+    pub(super) fn find(&mut self, keys: &[ColumnVector], rows: usize) -> Vec<u32> {
         let buffers = self.key_words(keys, rows);
         let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
-        let is_absent = |place: &Place| matches!(place, Place::Absent);
-        if self.groups == 1 && self.layout.places()[..keys.len()].iter().all(is_absent) {
+        let is_absent = |place: &RowOffset| matches!(place, RowOffset::Absent);
+        if self.groups == 1 && self.layout.offsets()[..keys.len()].iter().all(is_absent) {
             return vec![0; rows];
         }
-        // The shortcut knows only keys without strings. A dictionary may have missed a few.
-        let max_misses = rows / SHORTCUT_MISSES_DIVISOR;
-        let with_strings = Lane::rows_with_strings(keys, max_misses).filter(|_| self.groups > 0);
-        let Some((with_strings, places)) =
-            with_strings.and_then(|rows| Some((rows, self.shortcut.places(&words)?)))
+        // The perfect_hash knows only keys without strings. A dictionary may have missed a few.
+        let max_misses = rows / PERFECT_HASH_MISSES_DIVISOR;
+        let with_strings = ColumnVector::rows_with_strings(keys, max_misses).filter(|_| self.groups > 0);
+        let Some((with_strings, slots)) =
+            with_strings.and_then(|rows| Some((rows, self.perfect_hash.slots(&words)?)))
         else {
             return self.find_by_hash(keys, rows);
         };
-        let mut found = self.shortcut.find(&places);
+        let mut found = self.perfect_hash.find(&slots);
         with_strings.iter().for_each(|&row| found[row as usize] = UNKNOWN);
         if !found.contains(&UNKNOWN) {
             return found;
         }
         let misses: Vec<_> =
             (0..).zip(&found).filter(|(_, group)| **group == UNKNOWN).map(|(row, _)| row).collect();
-        let missed_keys: Vec<_> = keys.iter().map(|lane| lane.take(&misses)).collect();
+        let missed_keys: Vec<_> = keys.iter().map(|vector| vector.take(&misses)).collect();
         for (&row, group) in misses.iter().zip(self.find_by_hash(&missed_keys, misses.len())) {
             found[row as usize] = group;
             if with_strings.binary_search(&row).is_err() {
-                self.shortcut.learn(places[row as usize], group);
+                self.perfect_hash.learn(slots[row as usize], group);
             }
         }
         found
     }
 
-    /// The key's lanes that the table holds as words, each with its position in a row.
-    fn key_words(&self, keys: &[Lane], rows: usize) -> Vec<(usize, ScalarBuffer<i64>)> {
-        let words = |(place, lane): (&Place, &Lane)| {
-            if let Place::Word(at) = *place { Some((at, lane.words(rows))) } else { None }
+    /// The key's vectors that the table holds as words, each with its position in a row.
+    fn key_words(&self, keys: &[ColumnVector], rows: usize) -> Vec<(usize, ScalarBuffer<i64>)> {
+        let words = |(place, vector): (&RowOffset, &ColumnVector)| {
+            if let RowOffset::Word(at) = *place { Some((at, vector.words(rows))) } else { None }
         };
-        self.layout.places().iter().zip(keys).filter_map(words).collect()
+        self.layout.offsets().iter().zip(keys).filter_map(words).collect()
     }
 
-    fn find_by_hash(&mut self, keys: &[Lane], rows: usize) -> Vec<u32> {
+    fn find_by_hash(&mut self, keys: &[ColumnVector], rows: usize) -> Vec<u32> {
         let buffers = self.key_words(keys, rows);
         let words: Vec<(usize, &[i64])> = buffers.iter().map(|(at, words)| (*at, &words[..])).collect();
-        let string = |(place, lane)| if let &Place::String(at) = place { Some((at, lane)) } else { None };
-        let strings: Vec<(usize, &Lane)> = self.layout.places().iter().zip(keys).filter_map(string).collect();
-        hash_lanes(keys, rows, self.seed, &mut self.hashes);
+        let string = |(place, vector)| if let &RowOffset::String(at) = place { Some((at, vector)) } else { None };
+        let strings: Vec<(usize, &ColumnVector)> = self.layout.offsets().iter().zip(keys).filter_map(string).collect();
+        hash_vectors(keys, rows, self.seed, &mut self.hashes);
         match words[..] {
             _ if !strings.is_empty() => self.probe(WithStrings(Words(&words), &strings)),
             [a] => self.probe(Words([a])),
@@ -137,25 +137,25 @@ impl Table {
         let (width, is_large) = (self.layout.width(), self.groups * self.layout.width() * 8 > CACHED_BYTES);
         let index = &mut self.index.half_words_mut()[..self.capacity * SLOTS_PER_GROUP];
         let (rows, hashes, mut groups) = (self.rows.words_mut(), &self.hashes[..], self.groups);
-        let blank = self.layout.blank();
+        let initial_row = self.layout.initial_row();
         let mut found = vec![0; hashes.len()];
         if is_large {
             hashes
                 .iter()
                 .take(2 * PREFETCH_DISTANCE)
-                .for_each(|&hash| prefetch(index, home(hash, index.len())));
+                .for_each(|&hash| prefetch(index, home_slot(hash, index.len())));
         }
         for (record, (&hash, found)) in hashes.iter().zip(&mut found).enumerate() {
             if is_large && let Some(&far) = hashes.get(record + 2 * PREFETCH_DISTANCE) {
-                prefetch(index, home(far, index.len()));
-                let near = index[home(hashes[record + PREFETCH_DISTANCE], index.len())];
+                prefetch(index, home_slot(far, index.len()));
+                let near = index[home_slot(hashes[record + PREFETCH_DISTANCE], index.len())];
                 prefetch(rows, (near & GROUP_MASK) as usize * width);
                 prefetch(rows, (near & GROUP_MASK) as usize * width + width - 1);
                 let nearest =
-                    || index[home(hashes[record + PREFETCH_DISTANCE / 2], index.len())] & GROUP_MASK;
+                    || index[home_slot(hashes[record + PREFETCH_DISTANCE / 2], index.len())] & GROUP_MASK;
                 keys.prefetch(|| &rows[nearest() as usize * width..], &self.heap);
             }
-            let mut at = home(hash, index.len());
+            let mut at = home_slot(hash, index.len());
             *found = loop {
                 let (slot, group) = (index[at], index[at] & GROUP_MASK);
                 if slot & !GROUP_MASK == tag(hash)
@@ -165,7 +165,7 @@ impl Table {
                 }
                 if slot == 0 {
                     let row = &mut rows[groups * width..][..width];
-                    row.copy_from_slice(blank);
+                    row.copy_from_slice(initial_row);
                     keys.store(record, row, &mut self.heap);
                     index[at] = tag(hash) | groups as u32;
                     groups += 1;
@@ -182,11 +182,11 @@ impl Table {
     pub(super) fn rebuild_index(&mut self) {
         let mut group = 0;
         while group < self.groups {
-            let keys = self.batch(group, self.shape.keys);
-            hash_lanes(&keys.lanes, keys.rows, self.seed, &mut self.hashes);
+            let keys = self.batch(group, self.schema.keys);
+            hash_vectors(&keys.vectors, keys.rows, self.seed, &mut self.hashes);
             let index = &mut self.index.half_words_mut()[..self.capacity * SLOTS_PER_GROUP];
             for &hash in &self.hashes {
-                let mut at = home(hash, index.len());
+                let mut at = home_slot(hash, index.len());
                 while index[at] != 0 {
                     at = if at + 1 == index.len() { 0 } else { at + 1 };
                 }

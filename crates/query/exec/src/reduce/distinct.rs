@@ -10,8 +10,8 @@
 
 use std::ops::Range;
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, DistinctCounter, Grouping, Stream, StreamId};
-use tidewater_record::{Block, BucketBuffer, Decoder};
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, DistinctCounter, Grouping, RecordKind, RecordKindId};
+use tidewater_record::{RowBlock, BucketBuffer, RowDecoder};
 use tidewater_run::{Buckets, Run, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
@@ -42,7 +42,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
         grouping,
         values: DistinctCounter::new(grouping),
         pairs: ExternalHashAggregate::new(reduce),
-        decoder: Decoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
+        decoder: RowDecoder::new(MAX_PARTITION_ROWS, MAX_PARTITION_BYTES),
         output: ShuffleWriter::new(attempt, exchange + 1, 0, None, budget)?,
     };
     for span in &spans {
@@ -98,7 +98,7 @@ struct DistinctReducer<'a> {
     grouping: &'a Grouping,
     values: DistinctCounter<'a>,
     pairs: ExternalHashAggregate<'a>,
-    decoder: Decoder,
+    decoder: RowDecoder,
     output: ShuffleWriter<'a>,
 }
 
@@ -113,19 +113,19 @@ impl DistinctReducer<'_> {
         are_presorted: bool,
     ) -> Result<(), TaskError> {
         let grouping = self.grouping;
-        let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
-        let mut add = |rows: &mut PartitionWriter<RunBuilder>, id, records: Batch| match grouping.stream(id) {
-            Stream::Rows { .. } if are_presorted => {
+        let mut decoder = RowDecoder::new(BATCH_ROWS, BATCH_BYTES);
+        let mut add = |rows: &mut PartitionWriter<RunBuilder>, id, records: ColumnarBatch| match grouping.kind(id) {
+            RecordKind::Rows { .. } if are_presorted => {
                 Err(Failure::data("a row is too large for the memory cap: give the workers more memory")
                     .into())
             }
-            Stream::Rows { .. } => rows.push(id, &records),
-            Stream::Pairs { .. } => self.pairs.add(id, &records),
-            partials @ Stream::Partials { .. } => self.output.add(partials, &records),
+            RecordKind::Rows { .. } => rows.push(id, &records),
+            RecordKind::Pairs { .. } => self.pairs.add(id, &records),
+            partials @ RecordKind::Partials { .. } => self.output.add(partials, &records),
         };
         reader.read_blocks(span, |block| {
-            let is_moved = match grouping.stream(block.stream) {
-                Stream::Rows { .. } if are_presorted => rows.push_block(&block)?,
+            let is_moved = match grouping.kind(block.kind) {
+                RecordKind::Rows { .. } if are_presorted => rows.push_block(&block)?,
                 _ => rows.forward(block)?,
             };
             if is_moved { Ok(()) } else { decoder.feed(block, &mut |id, records| add(rows, id, records)) }
@@ -135,17 +135,17 @@ impl DistinctReducer<'_> {
 
     fn count_partitions(&mut self, buffer: &BucketBuffer, partitions: Range<u32>) -> Result<(), TaskError> {
         // Partitions are nearly empty where most records were pairs, and each costs a visit to every set's table.
-        let size = |block: Block| block.size_at_least((PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
+        let size = |block: RowBlock| block.padded_size((PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
         let sizes: Vec<u64> =
             partitions.clone().map(|partition| buffer.blocks(partition).map(size).sum()).collect();
         for joined in tidewater_run::spans(partitions.start, &sizes, PARTITION_BYTES) {
             self.reduce.attempt.report_progress();
             let mut blocks: Vec<_> = joined.flat_map(|partition| buffer.blocks(partition)).collect();
-            blocks.sort_by_key(|block| block.stream.0);
+            blocks.sort_by_key(|block| block.kind.0);
             let mut blocks = blocks.into_iter().peekable();
-            while let Some(id) = blocks.peek().map(|block| block.stream) {
+            while let Some(id) = blocks.peek().map(|block| block.kind) {
                 let mut is_whole = true;
-                while let Some(mut block) = blocks.next_if(|block| block.stream == id) {
+                while let Some(mut block) = blocks.next_if(|block| block.kind == id) {
                     self.decoder.gather(&mut block)?;
                     while !block.is_empty() {
                         is_whole = false;
@@ -159,7 +159,7 @@ impl DistinctReducer<'_> {
         Ok(())
     }
 
-    fn count_gathered(&mut self, id: StreamId, is_whole: bool) -> Result<(), TaskError> {
+    fn count_gathered(&mut self, id: RecordKindId, is_whole: bool) -> Result<(), TaskError> {
         let Some(rows) = self.decoder.take() else { return Ok(()) };
         if !is_whole {
             return self.make_pairs(id, &rows);
@@ -182,35 +182,35 @@ impl DistinctReducer<'_> {
                 self.count_partitions(buffer, partitions)?;
                 continue;
             }
-            let mut decoder = Decoder::new(PARTITION_ROWS as usize, BATCH_BYTES);
-            let mut make_pairs = |id, rows: Batch| self.make_pairs(id, &rows);
+            let mut decoder = RowDecoder::new(PARTITION_ROWS as usize, BATCH_BYTES);
+            let mut make_pairs = |id, rows: ColumnarBatch| self.make_pairs(id, &rows);
             run.read(&partitions, &codebook, |block| decoder.feed(block, &mut make_pairs))?;
             decoder.flush(&mut make_pairs)?;
         }
         Ok(())
     }
 
-    fn make_pairs(&mut self, id: StreamId, rows: &Batch) -> Result<(), TaskError> {
+    fn make_pairs(&mut self, id: RecordKindId, rows: &ColumnarBatch) -> Result<(), TaskError> {
         let (grouping, column) = (self.grouping, self.column_of(id));
         self.reduce.attempt.report_progress();
         self.output.add_measures(column, rows)?;
         (0..grouping.sets()).try_for_each(|set| {
-            self.pairs.add(grouping.id(Stream::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
+            self.pairs.add(grouping.id(RecordKind::Pairs { column, set }), &grouping.pairs_of(column, set, rows))
         })
     }
 
     /// Counts the span's pairs: those that the map made, and those made here.
     fn count_pairs(&mut self) -> Result<(), TaskError> {
         self.pairs.finish(&mut |id, pairs| {
-            let Stream::Pairs { column, set } = self.grouping.stream(id) else {
+            let RecordKind::Pairs { column, set } = self.grouping.kind(id) else {
                 unreachable!("only pairs were added")
             };
-            self.output.add(Stream::Partials { set }, &self.grouping.count_pairs(column, set, &pairs))
+            self.output.add(RecordKind::Partials { set }, &self.grouping.count_pairs(column, set, &pairs))
         })
     }
 
-    fn column_of(&self, id: StreamId) -> usize {
-        let Stream::Rows { column } = self.grouping.stream(id) else {
+    fn column_of(&self, id: RecordKindId) -> usize {
+        let RecordKind::Rows { column } = self.grouping.kind(id) else {
             unreachable!("only rows are sorted into partitions")
         };
         column

@@ -3,20 +3,20 @@
 //! If the keys fit the table, that is all. If not, what overflows is sorted by another hash into a run
 //! on this worker, and each part of that run is completed in turn, in as many passes as it takes.
 
-use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, Batch, Combiner, Emit, StreamId};
-use tidewater_record::Decoder;
+use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, Combiner, BatchSink, RecordKindId};
+use tidewater_record::RowDecoder;
 use tidewater_run::{Buckets, RunBuilder};
 use tidewater_types::{Failure, TaskError};
 
 use super::ReduceContext;
 use crate::writer::PartitionWriter;
 
-/// Each pass divides the keys, or at first the streams, by at least eight.
+/// Each pass divides the keys, or at first the kinds, by at least eight.
 const MAX_PASSES: u32 = 16;
 /// Depth 0 is the exchange's own hash.
 const FIRST_DEPTH: u32 = 1;
 const BLOCK_BYTES: usize = 16 << 10;
-/// What a stream's table takes, however few groups it has.
+/// What a kind's table takes, however few groups it has.
 const MIN_TABLE_BYTES: usize = 16 << 10;
 
 pub struct ExternalHashAggregate<'a> {
@@ -28,15 +28,15 @@ struct OverflowSpill<'a> {
     reduce: ReduceContext<'a>,
     pass: u32,
     partition_writer: Option<PartitionWriter<'a, RunBuilder>>,
-    /// The streams that have overflowed in this pass. The others' keys are complete in the table.
-    streams: Vec<bool>,
+    /// The kinds that have overflowed in this pass. The others' keys are complete in the table.
+    kinds: Vec<bool>,
     /// What the records that overflowed would take in the table.
     table_bytes: u64,
 }
 
 impl OverflowSpill<'_> {
-    fn push(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
-        if !std::mem::replace(&mut self.streams[stream.index()], true) {
+    fn push(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
+        if !std::mem::replace(&mut self.kinds[kind.index()], true) {
             self.table_bytes += MIN_TABLE_BYTES as u64;
         }
         self.table_bytes += (batch.group_bytes() * batch.rows) as u64;
@@ -44,11 +44,11 @@ impl OverflowSpill<'_> {
         let buckets = Buckets::all((budget.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
         let start = || PartitionWriter::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, budget.overflow);
         let partition_writer = self.partition_writer.get_or_insert_with(start);
-        // Every part of the keys has some of every stream. So where the streams alone would crowd the
+        // Every part of the keys has some of every kind. So where the kinds alone would crowd the
         // table, as those of a large CUBE do, the first pass parts them and not the keys.
-        match self.pass == 0 && self.streams.len() * MIN_TABLE_BYTES > budget.table.max(1 << 20) / 2 {
-            true => partition_writer.push_by(&[], stream, batch),
-            false => partition_writer.push(stream, batch),
+        match self.pass == 0 && self.kinds.len() * MIN_TABLE_BYTES > budget.table.max(1 << 20) / 2 {
+            true => partition_writer.push_by(&[], kind, batch),
+            false => partition_writer.push(kind, batch),
         }
     }
 }
@@ -56,26 +56,26 @@ impl OverflowSpill<'_> {
 impl<'a> ExternalHashAggregate<'a> {
     pub fn new(reduce: ReduceContext<'a>) -> Self {
         let job = reduce.attempt.job;
-        let streams = vec![false; job.grouping.streams()];
+        let kinds = vec![false; job.grouping.kinds()];
         Self {
             table: Combiner::new(&job.grouping, reduce.budget.table, job.physical.hot_share),
-            overflow: OverflowSpill { reduce, pass: 0, partition_writer: None, streams, table_bytes: 0 },
+            overflow: OverflowSpill { reduce, pass: 0, partition_writer: None, kinds, table_bytes: 0 },
         }
     }
 
-    pub fn add(&mut self, stream: StreamId, batch: &Batch) -> Result<(), TaskError> {
-        self.table.add(stream, batch, &mut |stream, batch| self.overflow.push(stream, &batch))
+    pub fn add(&mut self, kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
+        self.table.add(kind, batch, &mut |kind, batch| self.overflow.push(kind, &batch))
     }
 
     /// Gives each key that was added exactly once, and is then ready for other keys.
-    pub fn finish(&mut self, complete: Emit) -> Result<(), TaskError> {
+    pub fn finish(&mut self, complete: BatchSink) -> Result<(), TaskError> {
         let Self { table, overflow } = self;
-        table.flush(&mut |stream, batch| match overflow.streams[stream.index()] {
-            true => overflow.push(stream, &batch),
-            false => complete(stream, batch),
+        table.flush(&mut |kind, batch| match overflow.kinds[kind.index()] {
+            true => overflow.push(kind, &batch),
+            false => complete(kind, batch),
         })?;
         let Some(partition_writer) = overflow.partition_writer.take() else { return Ok(()) };
-        overflow.streams.fill(false);
+        overflow.kinds.fill(false);
         let (run, table_bytes) = (partition_writer.finish()?, std::mem::take(&mut overflow.table_bytes));
         let ReduceContext { attempt, budget, .. } = overflow.reduce;
 
@@ -93,8 +93,8 @@ impl<'a> ExternalHashAggregate<'a> {
         let fitting = run.bytes() as f64 * share * budget.table as f64 / table_bytes as f64;
         for span in run.spans(fitting as u64)? {
             attempt.report_progress();
-            let mut decoder = Decoder::new(BATCH_ROWS, BATCH_BYTES);
-            let mut add = |stream, batch: Batch| self.add(stream, &batch);
+            let mut decoder = RowDecoder::new(BATCH_ROWS, BATCH_BYTES);
+            let mut add = |kind, batch: ColumnarBatch| self.add(kind, &batch);
             run.read(&span, &attempt.job.codebook(), |block| decoder.feed(block, &mut add))?;
             decoder.flush(&mut add)?;
             self.finish(complete)?;

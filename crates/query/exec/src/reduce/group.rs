@@ -1,6 +1,6 @@
 //! The reduce that adds up each group's partials, and makes the result's rows of them.
 
-use tidewater_aggregate::Stream;
+use tidewater_aggregate::RecordKind;
 use tidewater_sql::{Finished, GroupEvaluator};
 use tidewater_types::{TaskError, TaskStats};
 
@@ -38,11 +38,11 @@ fn finish_groups(
     for span in &spans {
         reader.read_span(span, &mut |id, partials| groups.add(id, &partials))?;
         groups.finish(&mut |id, groups| {
-            let Stream::Partials { set } = job.grouping.stream(id) else {
+            let RecordKind::Partials { set } = job.grouping.kind(id) else {
                 unreachable!("only partials come this far")
             };
             stats.grouped_rows += job.grouping.rows_in(set, &groups);
-            job.grouping.offer_hottest(set, &groups, &mut stats.hottest);
+            job.grouping.offer_hot_keys(set, &groups, &mut stats.hottest);
             let (keys, aggregates) = job.grouping.finish(set, &groups)?;
             evaluator.slices(set, groups.rows, keys, aggregates).try_for_each(|finished| {
                 reduce.attempt.report_progress();

@@ -3,7 +3,7 @@
 //! The plan's dividers say which that is. With LIMIT or OFFSET there is only one.
 
 use arrow::array::{Array, BinaryArray};
-use tidewater_aggregate::{Batch, Lane, StreamId};
+use tidewater_aggregate::{ColumnarBatch, ColumnVector, RecordKindId};
 use tidewater_sort::ExternalSorter;
 use tidewater_sql::Finished;
 use tidewater_types::{Failure, TaskError};
@@ -82,8 +82,8 @@ fn send(
 ) -> Result<(), TaskError> {
     let range_bounds = &reduce.attempt.job.physical.range_bounds;
     let range = |row| range_bounds.partition_point(|bound| &bound[..] <= keys.value(row)) as u32;
-    let rows = Batch { rows: keys.len(), lanes: vec![Lane::Bytes(keys.clone()), Lane::Bytes(payloads)] };
-    partition_writer.push_to((0..rows.rows).map(range), StreamId(0), &rows)
+    let rows = ColumnarBatch { rows: keys.len(), vectors: vec![ColumnVector::Bytes(keys.clone()), ColumnVector::Bytes(payloads)] };
+    partition_writer.push_to((0..rows.rows).map(range), RecordKindId(0), &rows)
 }
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
@@ -91,9 +91,9 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let mut sorter = sorter(reduce, reduce.budget.table);
     let spans = [reduce.input.buckets.clone()];
     reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| {
-        // Strings that are all empty may arrive as a lane of zeros.
-        let strings = |lane: usize| match &rows.lanes[lane] {
-            Lane::Bytes(strings) => strings.clone(),
+        // Strings that are all empty may arrive as a vector of zeros.
+        let strings = |vector: usize| match &rows.vectors[vector] {
+            ColumnVector::Bytes(strings) => strings.clone(),
             _ => BinaryArray::from_iter_values(std::iter::repeat_n([0u8; 0], rows.rows)),
         };
         sorter.push(&strings(0), &strings(1))

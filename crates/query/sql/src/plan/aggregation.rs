@@ -8,7 +8,7 @@ use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode, Tre
 use datafusion_common::{Result, not_impl_err, plan_datafusion_err, plan_err};
 use datafusion_expr::expr::AggregateFunction;
 use datafusion_expr::{Expr, cast, when};
-use tidewater_aggregate::{Aggregate, DistinctEffect, Function};
+use tidewater_aggregate::{AggregateExpr, DistinctEffect, AggregateFunctionRef};
 
 use super::lower::{Lowerer, text_of};
 use super::scope::{Item, Scope, column, item_named, unique};
@@ -84,7 +84,7 @@ struct Cut<'a> {
     written_keys: Vec<Expr>,
     keys: Vec<Part>,
     arguments: Vec<Part>,
-    aggregates: Vec<(Aggregate, String)>,
+    aggregates: Vec<(AggregateExpr, String)>,
     groupings: Vec<(Vec<usize>, String)>,
     names: HashSet<String>,
 }
@@ -129,7 +129,7 @@ impl<'a> Cut<'a> {
             let key = self.key_position(&expr).filter(|_| expr.any_column_refs() || expr == *whole);
             let lifted = match (key, &expr) {
                 (Some(key), _) => column(&self.keys[key].text),
-                (None, Expr::AggregateFunction(call)) => match Function::named(call.func.name()) {
+                (None, Expr::AggregateFunction(call)) => match AggregateFunctionRef::named(call.func.name()) {
                     Some(function) => column(&self.aggregate(function, call)?),
                     None => column(&self.grouping(call)?),
                 },
@@ -146,13 +146,13 @@ impl<'a> Cut<'a> {
         lifted.data()
     }
 
-    fn aggregate(&mut self, function: Function, call: &AggregateFunction) -> Result<String> {
+    fn aggregate(&mut self, function: AggregateFunctionRef, call: &AggregateFunction) -> Result<String> {
         let params = &call.params;
         let name = function.name();
         let over_table = |written: &Expr| self.scope.over_table(written.clone(), "another aggregate");
         let exprs = params.args.iter().map(over_table).collect::<Result<Vec<_>>>()?;
         let given = exprs.iter().map(|expr| self.scope.type_of(expr)).collect::<Result<Vec<_>>>()?;
-        let counts_rows = function == Function::COUNT
+        let counts_rows = function == AggregateFunctionRef::COUNT
             && !params.distinct
             && matches!(&params.args[..], [Expr::Literal(value, _)] if !value.is_null());
         let operands =
@@ -172,7 +172,7 @@ impl<'a> Cut<'a> {
             operands.join(", ")
         );
 
-        let mut aggregate = Aggregate { function, arguments: Vec::new(), distinct, name: text };
+        let mut aggregate = AggregateExpr { function, arguments: Vec::new(), distinct, name: text };
         for (at, mut expr) in exprs.into_iter().enumerate() {
             if given[at] == DataType::Boolean && held[at] != given[at] {
                 expr = cast(expr, held[at].clone());
@@ -180,7 +180,7 @@ impl<'a> Cut<'a> {
             if let Some(filter) = &params.filter {
                 expr = when(self.scope.over_table(*filter.clone(), "FILTER")?, expr).end()?;
             } else if counts_rows {
-                aggregate.function = Function::COUNT_ROWS;
+                aggregate.function = AggregateFunctionRef::COUNT_ROWS;
                 continue;
             }
             aggregate.arguments.push(self.argument(expr, format!("{}{filter_text}", operands[at])));
@@ -189,8 +189,8 @@ impl<'a> Cut<'a> {
     }
 
     /// The name of the column of an aggregate, which it shares with any that computes the same.
-    fn column_for(&mut self, aggregate: Aggregate) -> String {
-        let is_same = |known: &Aggregate| {
+    fn column_for(&mut self, aggregate: AggregateExpr) -> String {
+        let is_same = |known: &AggregateExpr| {
             known.function == aggregate.function
                 && known.arguments == aggregate.arguments
                 && known.distinct == aggregate.distinct

@@ -17,7 +17,7 @@ use datafusion_functions::datetime::planner::DatetimeFunctionPlanner;
 use datafusion_functions::unicode::planner::UnicodeFunctionPlanner;
 use datafusion_sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion_sql::sqlparser::ast;
-use tidewater_aggregate::Function;
+use tidewater_aggregate::AggregateFunctionRef;
 
 use super::types;
 use crate::functions;
@@ -40,8 +40,8 @@ fn own_name(name: &str) -> &str {
 }
 
 /// Rows are counted only as `count(*)`, which has an argument that a FILTER can be folded into.
-fn is_callable(function: &Function) -> bool {
-    *function != Function::COUNT_ROWS
+fn is_callable(function: &AggregateFunctionRef) -> bool {
+    *function != AggregateFunctionRef::COUNT_ROWS
 }
 
 pub struct Context {
@@ -103,8 +103,8 @@ impl ContextProvider for Context {
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        let function = Function::named(name).filter(is_callable);
-        let name = function.map(Function::name).or((own_name(name) == GROUPING).then_some(GROUPING))?;
+        let function = AggregateFunctionRef::named(name).filter(is_callable);
+        let name = function.map(AggregateFunctionRef::name).or((own_name(name) == GROUPING).then_some(GROUPING))?;
         let signature = Signature::variadic_any(Volatility::Immutable);
         Some(Arc::new(Declared { name, function, signature }.into()))
     }
@@ -130,7 +130,7 @@ impl ContextProvider for Context {
     }
 
     fn udaf_names(&self) -> Vec<String> {
-        Function::all().filter(is_callable).map(Function::name).chain([GROUPING]).map(String::from).collect()
+        AggregateFunctionRef::all().filter(is_callable).map(AggregateFunctionRef::name).chain([GROUPING]).map(String::from).collect()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {
@@ -146,7 +146,7 @@ impl ContextProvider for Context {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Declared {
     name: &'static str,
-    function: Option<Function>,
+    function: Option<AggregateFunctionRef>,
     signature: Signature,
 }
 

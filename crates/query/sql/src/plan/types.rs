@@ -2,7 +2,7 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
 use datafusion_common::{Result, plan_err};
-use tidewater_aggregate::{Function, Parameter};
+use tidewater_aggregate::{AggregateFunctionRef, ParameterType};
 
 /// The type in which a key, an argument or a result is held, if there is one.
 pub fn logical(data_type: &DataType) -> Option<DataType> {
@@ -35,7 +35,7 @@ pub fn logical(data_type: &DataType) -> Option<DataType> {
 }
 
 /// The types in which a function gets these arguments. `call` names it in a message.
-pub fn arguments_of(function: Function, call: &str, arguments: &[DataType]) -> Result<Vec<DataType>> {
+pub fn arguments_of(function: AggregateFunctionRef, call: &str, arguments: &[DataType]) -> Result<Vec<DataType>> {
     let parameters = function.parameters();
     if arguments.len() != parameters.len() {
         return match parameters.len() {
@@ -43,18 +43,18 @@ pub fn arguments_of(function: Function, call: &str, arguments: &[DataType]) -> R
             count => plan_err!("{} takes {count} arguments", function.name()),
         };
     }
-    let held = |(parameter, argument): (&Parameter, &DataType)| match (
+    let held = |(parameter, argument): (&ParameterType, &DataType)| match (
         parameter,
         logical(argument).unwrap_or_else(|| argument.clone()),
     ) {
-        (Parameter::Any, held) => Ok(held),
-        (Parameter::Number, DataType::Boolean) => Ok(DataType::UInt8),
-        (Parameter::Number, held) if held.is_numeric() => Ok(held),
-        (Parameter::Number, _) => plan_err!("{call} needs a number, but its argument is {argument}"),
+        (ParameterType::Any, held) => Ok(held),
+        (ParameterType::Number, DataType::Boolean) => Ok(DataType::UInt8),
+        (ParameterType::Number, held) if held.is_numeric() => Ok(held),
+        (ParameterType::Number, _) => plan_err!("{call} needs a number, but its argument is {argument}"),
     };
     parameters.iter().zip(arguments).map(held).collect()
 }
 
-pub fn result_of(function: Function, arguments: &[DataType]) -> Result<DataType> {
+pub fn result_of(function: AggregateFunctionRef, arguments: &[DataType]) -> Result<DataType> {
     Ok(function.result_type(&arguments_of(function, function.name(), arguments)?))
 }

@@ -5,19 +5,19 @@ use std::fmt::{self, Write};
 use arrow::util::display::FormatOptions;
 use tidewater_types::Hottest;
 
-use crate::{Batch, Grouping, ValueFormatter};
+use crate::{ColumnarBatch, Grouping, ValueFormatter};
 
 /// A key may be a megabyte of text.
-const MOST_KEY_CHARS: usize = 80;
+const MAX_KEY_CHARS: usize = 80;
 
 impl Grouping {
     /// Offers complete groups. Only the few that get in are put into words.
-    pub fn offer_hottest(&self, set: usize, groups: &Batch, hottest: &mut Hottest) {
+    pub fn offer_hot_keys(&self, set: usize, groups: &ColumnarBatch, hottest: &mut Hottest) {
         if self.has_key(set) {
             let mut to_beat = hottest.rows_to_beat();
             for (group, &rows) in self.row_counts(set, groups).iter().enumerate() {
                 if rows as u64 > to_beat {
-                    hottest.offer(rows as u64, || self.key_in_words(set, groups, group));
+                    hottest.offer(rows as u64, || self.format_key(set, groups, group));
                     to_beat = hottest.rows_to_beat();
                 }
             }
@@ -25,8 +25,8 @@ impl Grouping {
     }
 
     /// The key of one of these partials, as in `depot=HUB, day=2027-01-01`.
-    pub fn key_in_words(&self, set: usize, partials: &Batch, row: usize) -> String {
-        let (mut words, options) = (Clipped::default(), FormatOptions::new().with_null("NULL"));
+    pub fn format_key(&self, set: usize, partials: &ColumnarBatch, row: usize) -> String {
+        let (mut words, options) = (TruncatedText::default(), FormatOptions::new().with_null("NULL"));
         for (at, (field, value)) in self.keys_of(set, &partials.slice(row, 1)).enumerate() {
             let _ = write!(words, "{}{}=", if at > 0 { ", " } else { "" }, field.name());
             let _ = ValueFormatter::new(&value, &options).and_then(|text| text.write(0, &mut words));
@@ -37,19 +37,19 @@ impl Grouping {
 
 /// Text that ends in an ellipsis once it is too long, and cannot move a terminal's cursor.
 #[derive(Default)]
-struct Clipped {
+struct TruncatedText {
     text: String,
     chars: usize,
 }
 
-impl Write for Clipped {
+impl Write for TruncatedText {
     fn write_str(&mut self, more: &str) -> fmt::Result {
         for next in more.chars() {
             self.chars += 1;
             match self.chars {
-                ..=MOST_KEY_CHARS => self.text.push(if next.is_control() { '\u{fffd}' } else { next }),
+                ..=MAX_KEY_CHARS => self.text.push(if next.is_control() { '\u{fffd}' } else { next }),
                 chars => {
-                    self.text.extend((chars == MOST_KEY_CHARS + 1).then_some('…'));
+                    self.text.extend((chars == MAX_KEY_CHARS + 1).then_some('…'));
                     return Err(fmt::Error);
                 }
             }

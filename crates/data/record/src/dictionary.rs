@@ -1,4 +1,4 @@
-//! The commonest words of a key, so that an encoded row can name each by its rank.
+//! The most_frequent words of a key, so that an encoded row can name each by its rank.
 
 use std::sync::Arc;
 
@@ -14,14 +14,14 @@ const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// A word's hash is a bijection. Its top bits choose the slot, which holds the rest of the hash and then the rank
 /// (quotienting). So one load both finds a rank and shows whether it is this word's.
 #[derive(Clone, Debug)]
-pub struct CommonWords {
+pub struct WordDictionary {
     /// Padded to a power of two.
     by_rank: Arc<[u64]>,
     slots: Arc<[u64]>,
 }
 
-impl CommonWords {
-    /// The words of a sample that are worth a rank, the commonest first.
+impl WordDictionary {
+    /// The words of a sample that are worth a rank, the most_frequent first.
     pub fn learn(sample: &[i64], max_words: usize) -> Vec<i64> {
         let (Some(min), Some(max)) = (sample.iter().min(), sample.iter().max()) else { return Vec::new() };
         let mut counts: HashMap<i64, usize> = HashMap::new();
@@ -39,7 +39,7 @@ impl CommonWords {
         if pays { counts.into_iter().map(|(word, _)| word).collect() } else { Vec::new() }
     }
 
-    /// From its words, the commonest first.
+    /// From its words, the most_frequent first.
     pub fn new(words: &[i64]) -> Option<Self> {
         u16::try_from(words.len()).ok().filter(|&count| count > 0)?;
         let count = (MIN_SLOTS_PER_WORD * words.len()).next_power_of_two();
@@ -81,7 +81,7 @@ impl CommonWords {
             .for_each(|(sum, &rank)| *sum = sum.wrapping_add(by_rank[rank as usize & last]));
     }
 
-    pub(crate) fn commonest(&self) -> u64 {
+    pub(crate) fn most_frequent(&self) -> u64 {
         self.by_rank[0]
     }
 }

@@ -4,16 +4,16 @@ use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer, ScalarBuffer};
 use tidewater_types::TaskError;
 
-/// A batch is cut at about this many rows, so that its lanes stay in the processor's cache...
+/// A batch is cut at about this many rows, so that its vectors stay in the processor's cache...
 pub const BATCH_ROWS: usize = 2048;
 /// ...or at about this many bytes of words or of strings.
 pub const BATCH_BYTES: usize = 256 << 10;
 
-/// A stream's number among those of its query.
+/// A kind's number among those of its query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StreamId(pub u32);
+pub struct RecordKindId(pub u32);
 
-impl StreamId {
+impl RecordKindId {
     pub fn at(index: usize) -> Self {
         Self(index as u32)
     }
@@ -24,18 +24,18 @@ impl StreamId {
 }
 
 /// Where records go next.
-pub type Emit<'a> = &'a mut dyn FnMut(StreamId, Batch) -> Result<(), TaskError>;
+pub type BatchSink<'a> = &'a mut dyn FnMut(RecordKindId, ColumnarBatch) -> Result<(), TaskError>;
 
-/// One column of a batch. There are no NULLs here: those that matter have a lane of their own.
+/// One column of a batch. There are no NULLs here: those that matter have a vector of their own.
 #[derive(Clone, Debug)]
-pub enum Lane {
-    /// The same word in every row. Zero also stands for a lane of empty strings.
+pub enum ColumnVector {
+    /// The same word in every row. Zero also stands for a vector of empty strings.
     Constant(i64),
     Words(ScalarBuffer<i64>),
     Bytes(BinaryArray),
 }
 
-impl Lane {
+impl ColumnVector {
     pub const ZERO: Self = Self::Constant(0);
 
     pub(crate) fn from_bits(words: Vec<u64>) -> Self {
@@ -46,8 +46,8 @@ impl Lane {
         matches!(self, Self::Constant(0))
     }
 
-    /// Whether both are the very same words, as the lanes of `min(x)` and `max(x)` are for input rows.
-    pub fn is_same(&self, other: &Self) -> bool {
+    /// Whether both are the very same words, as the vectors of `min(x)` and `max(x)` are for input rows.
+    pub fn shares_buffer(&self, other: &Self) -> bool {
         matches!((self, other), (Self::Words(a), Self::Words(b)) if a.ptr_eq(b))
     }
 
@@ -55,7 +55,7 @@ impl Lane {
         match self {
             Self::Constant(word) => vec![*word; rows].into(),
             Self::Words(words) => words.clone(),
-            Self::Bytes(_) => unreachable!("a lane holds words or strings, never both"),
+            Self::Bytes(_) => unreachable!("a vector holds words or strings, never both"),
         }
     }
 
@@ -63,7 +63,7 @@ impl Lane {
         if let Self::Bytes(strings) = self { Some(strings) } else { None }
     }
 
-    /// One row of a lane of strings.
+    /// One row of a vector of strings.
     #[inline]
     pub fn string(&self, row: usize) -> &[u8] {
         match self {
@@ -88,16 +88,16 @@ impl Lane {
         }
     }
 
-    /// The rows in which any of `lanes` has a string, in rising order, unless there are more than `max`.
-    pub fn rows_with_strings(lanes: &[Self], max: usize) -> Option<Vec<u32>> {
+    /// The rows in which any of `vectors` has a string, in rising order, unless there are more than `max`.
+    pub fn rows_with_strings(vectors: &[Self], max: usize) -> Option<Vec<u32>> {
         /// Strings with more than this for each row allowed are taken to be too many, without being counted.
         const USUAL_BYTES: usize = 32;
-        if lanes.iter().map(Self::string_bytes).sum::<usize>() > max * USUAL_BYTES {
+        if vectors.iter().map(Self::string_bytes).sum::<usize>() > max * USUAL_BYTES {
             return None;
         }
         let mut rows = Vec::new();
-        for lane in lanes {
-            lane.for_each_string(|row, _| rows.push(row as u32));
+        for vector in vectors {
+            vector.for_each_string(|row, _| rows.push(row as u32));
             rows.sort_unstable();
             rows.dedup();
             if rows.len() > max {
@@ -135,7 +135,7 @@ impl Lane {
         Self::Bytes(BinaryArray::from_iter_values(strings))
     }
 
-    /// A lane of empty strings, but for those given with their rows, in rising order.
+    /// A vector of empty strings, but for those given with their rows, in rising order.
     pub fn sparse_strings<'a>(rows: usize, strings: impl Iterator<Item = (usize, &'a [u8])>) -> Self {
         let mut offsets = Vec::with_capacity(rows + 1);
         let mut bytes = Vec::new();
@@ -148,23 +148,23 @@ impl Lane {
     }
 }
 
-impl FromIterator<i64> for Lane {
+impl FromIterator<i64> for ColumnVector {
     #[inline]
     fn from_iter<I: IntoIterator<Item = i64>>(words: I) -> Self {
         Self::Words(words.into_iter().collect::<Vec<_>>().into())
     }
 }
 
-/// Records of one stream.
+/// Records of one kind.
 #[derive(Clone, Debug)]
-pub struct Batch {
+pub struct ColumnarBatch {
     pub rows: usize,
-    pub lanes: Vec<Lane>,
+    pub vectors: Vec<ColumnVector>,
 }
 
-impl Batch {
+impl ColumnarBatch {
     pub fn slice(&self, start: usize, rows: usize) -> Self {
-        Self { rows, lanes: self.lanes.iter().map(|lane| lane.slice(start, rows)).collect() }
+        Self { rows, vectors: self.vectors.iter().map(|vector| vector.slice(start, rows)).collect() }
     }
 
     /// Cuts it into batches of at most `rows` rows, without copying.
@@ -172,34 +172,34 @@ impl Batch {
         (0..self.rows).step_by(rows).map(move |start| self.slice(start, rows.min(self.rows - start)))
     }
 
-    /// Copies some rows, given in rising order. Lanes that were the same stay the same.
+    /// Copies some rows, given in rising order. Vectors that were the same stay the same.
     pub fn take(&self, rows: &[u32]) -> Self {
         if rows.len() == self.rows {
             return self.clone();
         }
-        let mut lanes: Vec<Lane> = Vec::with_capacity(self.lanes.len());
-        for (index, lane) in self.lanes.iter().enumerate() {
-            lanes.push(match self.twin_of(index) {
-                Some(twin) => lanes[twin].clone(),
-                None => lane.take(rows),
+        let mut vectors: Vec<ColumnVector> = Vec::with_capacity(self.vectors.len());
+        for (index, vector) in self.vectors.iter().enumerate() {
+            vectors.push(match self.alias_of(index) {
+                Some(alias) => vectors[alias].clone(),
+                None => vector.take(rows),
             });
         }
-        Self { rows: rows.len(), lanes }
+        Self { rows: rows.len(), vectors }
     }
 
-    /// The first lane that is the same as this one, if it is an earlier one.
-    pub fn twin_of(&self, index: usize) -> Option<usize> {
-        let lane @ Lane::Words(_) = &self.lanes[index] else { return None };
-        self.lanes[..index].iter().position(|earlier| earlier.is_same(lane))
+    /// The first vector that is the same as this one, if it is an earlier one.
+    pub fn alias_of(&self, index: usize) -> Option<usize> {
+        let vector @ ColumnVector::Words(_) = &self.vectors[index] else { return None };
+        self.vectors[..index].iter().position(|earlier| earlier.shares_buffer(vector))
     }
 
     /// About what one of these records takes as a group in a table.
     pub fn group_bytes(&self) -> usize {
-        16 + 8 * self.lanes.iter().filter(|lane| !lane.is_zero()).count()
+        16 + 8 * self.vectors.iter().filter(|vector| !vector.is_zero()).count()
             + self.string_bytes() / self.rows.max(1)
     }
 
     pub fn string_bytes(&self) -> usize {
-        self.lanes.iter().map(Lane::string_bytes).sum()
+        self.vectors.iter().map(ColumnVector::string_bytes).sum()
     }
 }
