@@ -9,7 +9,7 @@ use tidewater_record::{
     BATCH_BYTES, BATCH_ROWS, ColumnarBatch, RowBlock, Codebook, WordDictionary, RowDecoder, ColumnVector, HashPartitioner, Preset,
     PresetFields, RecordKindId, hash_vectors,
 };
-use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
+use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, ChecksumSeed};
 use tidewater_types::{AttemptId, JobId, TaskError};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -55,7 +55,7 @@ fn preset_batch(kind: RecordKindId, first: i64, rows: usize) -> ColumnarBatch {
 pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
     let buckets = Buckets::all(BUCKETS);
     let mut buffer = HashPartitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
-    let mut writer = RunWriter::local(path.into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(memory));
+    let mut writer = RunWriter::local(path.into(), ChecksumSeed::new(JOB, ATTEMPT), buckets, RunMemory::new(memory));
     let strings = ColumnVector::strings((0..rows as usize).map(|row| &b"Larkspur"[..row % 9]));
     for (kind, step, last) in
         [(0, 1, ColumnVector::ZERO), (0, 1000, strings), (1, i64::MAX / 999, ColumnVector::Constant(5))]
@@ -74,7 +74,7 @@ pub fn write(path: &Path, memory: usize, rows: i64) -> Run {
 fn write_preset(kind: RecordKindId) -> Run {
     let buckets = Buckets::all(BUCKETS);
     let mut buffer = HashPartitioner::new(buckets.clone(), 64 << 10, CODEBOOK.clone());
-    let mut writer = RunWriter::local("".into(), Seal::of(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
+    let mut writer = RunWriter::local("".into(), ChecksumSeed::new(JOB, ATTEMPT), buckets, RunMemory::new(1 << 20));
     let batch = preset_batch(kind, 1 << 20, 60);
     let mut hashes = Vec::new();
     CODEBOOK.preset(kind).expect("a preset").hash(&batch, &mut hashes);
@@ -109,7 +109,7 @@ fn count_rows(input: &[u8]) -> Result<usize, TaskError> {
         Ok(())
     };
     for mut piece in bytes.chunks(1 + input.len() / 3) {
-        while let Some(block) = reader.next(&mut piece, Seal::of(JOB, ATTEMPT), &(0..BUCKETS))? {
+        while let Some(block) = reader.next(&mut piece, ChecksumSeed::new(JOB, ATTEMPT), &(0..BUCKETS))? {
             merged.forward(block, &mut |_| Ok(()))?;
             decoder.feed(block, &mut count)?;
         }

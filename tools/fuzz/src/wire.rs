@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use tempfile::TempDir;
 use tidewater_rpc::{Arrival, Credentials, Dialer, Identity, Listener, Service, credentials};
-use tidewater_shuffle::{HeldRun, RunStore};
+use tidewater_shuffle::{StoredRun, RunStore};
 use tidewater_storage::{Store, StoreConfig};
 use tidewater_types::{ByteCount, Coverage, FileId, StageId};
 use tokio::runtime::Runtime;
@@ -37,7 +37,7 @@ static WORKER: LazyLock<Worker> = LazyLock::new(|| {
     let (folder, dialer) = (tempfile::tempdir().expect("a folder"), Dialer::new(Identity::UNKNOWN, None));
     let runs = RunStore::new(1 << 20);
     let run = run::write(Path::new(""), 1 << 20, 40);
-    runs.insert(JOB, ATTEMPT, HeldRun { run, stage: StageId(0), covers: Coverage::one(0) });
+    runs.insert(JOB, ATTEMPT, StoredRun { run, stage: StageId(0), covers: Coverage::one(0) });
     let store = Store::new(StoreConfig {
         folder: folder.path().join("files"),
         memory: ByteCount::mib(1),

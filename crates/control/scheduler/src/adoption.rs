@@ -30,7 +30,7 @@ struct Candidate {
 }
 
 /// What to do with sealed output that no running attempt accounts for.
-pub enum Verdict {
+pub enum AdoptionDecision {
     /// It is known already, or is part of the result, whose files are never dropped from here.
     Ignore,
     /// It is a merged run, and has been kept until the schedule starts.
@@ -40,14 +40,14 @@ pub enum Verdict {
 }
 
 impl Adoption {
-    pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &Sealed) -> Verdict {
+    pub fn consider(&mut self, execution: &Execution, holder: WorkerIdx, sealed: &Sealed) -> AdoptionDecision {
         let graph = &execution.graph;
         if sealed.fragment.is_some() {
             return consider_fragment(graph, holder, sealed);
         }
         let task = identify(graph, sealed);
         if task.is_some_and(|task| graph.accepted(task) == Some((holder, sealed.attempt))) {
-            return Verdict::Ignore;
+            return AdoptionDecision::Ignore;
         }
         let stage = usize::from(sealed.stage.0);
         // This leader's own attempts count only while they run, since a cancelled one may have been deleted.
@@ -64,15 +64,15 @@ impl Adoption {
                 .entry((stage, ranges.start / merge.ranges_per_batch(), sealed.covers.clone()))
                 .or_default();
             if runs.contains(&run) {
-                return Verdict::Ignore;
+                return AdoptionDecision::Ignore;
             }
             runs.push(run);
-            return Verdict::Candidate;
+            return AdoptionDecision::Candidate;
         }
         match task.filter(|&task| is_usable && graph.awaits_output(task)) {
-            Some(task) => Verdict::Accept(task),
-            None if graph.is_last(stage) => Verdict::Ignore,
-            None => Verdict::Drop,
+            Some(task) => AdoptionDecision::Accept(task),
+            None if graph.is_last(stage) => AdoptionDecision::Ignore,
+            None => AdoptionDecision::Drop,
         }
     }
 
@@ -99,10 +99,10 @@ impl Adoption {
 }
 
 /// A fragment's report is only ever a repeat, or else too late.
-fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &Sealed) -> Verdict {
+fn consider_fragment(graph: &TaskGraph, holder: WorkerIdx, sealed: &Sealed) -> AdoptionDecision {
     let mut fragments = graph.split_tasks().flat_map(|task| graph.fragments(task));
     let is_known = fragments.any(|fragment| graph.accepted(fragment) == Some((holder, sealed.attempt)));
-    if is_known || !sealed.files.is_empty() { Verdict::Ignore } else { Verdict::Drop }
+    if is_known || !sealed.files.is_empty() { AdoptionDecision::Ignore } else { AdoptionDecision::Drop }
 }
 
 /// Rebuilds a batch and accepts its runs, or drops them if it overlaps one that has been kept.
@@ -125,7 +125,7 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
     for run in runs {
         let graph = &execution.graph;
         let task = batch
-            .zip(graph[stage].part_named(run.ranges))
+            .zip(graph[stage].part_with_ranges(run.ranges))
             .map(|(batch, part)| TaskId::whole(stage, batch * width + part % width));
         match task.filter(|&task| graph.state(task) != TaskState::Done).zip(graph.age_of(run.attempt)) {
             Some((task, age)) => {
@@ -141,7 +141,7 @@ fn keep_batch(execution: &mut Execution, stage: usize, part: u32, covers: &Cover
 fn identify(graph: &TaskGraph, sealed: &Sealed) -> Option<TaskId> {
     let number = usize::from(sealed.stage.0);
     let stage = graph.stages().get(number)?;
-    let part = stage.part_named(sealed.ranges)?;
+    let part = stage.part_with_ranges(sealed.ranges)?;
     let piece = sealed.covers.iter().next().filter(|&piece| piece < stage.pieces)?;
     let task = match stage.is_map() {
         true => TaskId::whole(number, piece),

@@ -79,18 +79,18 @@ impl LoadBalancer {
         {
             return false;
         }
-        let may_go = |worker| {
+        let is_eligible = |worker| {
             !execution.workers[worker].is_in(stage, group)
                 && (is_open || has_finished_stage(execution, worker, stage))
         };
-        let Some(at) = free.iter().position(|&worker| may_go(worker)) else { return false };
+        let Some(at) = free.iter().position(|&worker| is_eligible(worker)) else { return false };
         let worker = free.swap_remove(at);
         execution.assign_remote_group(worker, stage, group);
         true
     }
 
     /// Whether one more range would put a worker too far above the median in bytes received.
-    pub fn has_received_enough(
+    pub fn exceeds_receive_limit(
         &self,
         execution: &Execution,
         worker: WorkerIdx,
@@ -190,7 +190,7 @@ fn needs_remote_workers(execution: &Execution, stage: usize, group: usize, now: 
 /// Whether no member is present, or the members are no closer to the input than other workers.
 fn is_open_to_all(execution: &Execution, stage: usize, group: usize, now: Duration) -> bool {
     let timeout = execution.absence_timeout();
-    execution.graph.has_left_its_owner(stage, group)
+    execution.graph.has_moved_from_owner(stage, group)
         || execution.graph[stage].groups[group]
             .workers()
             .all(|worker| execution.workers[worker].is_absent(now, timeout))

@@ -1,6 +1,6 @@
 //! Which workers have read from which, for the job's report.
 
-use crate::compact::BitSet;
+use crate::containers::BitSet;
 use crate::workers::WorkerIdx;
 
 /// A set of ordered pairs of workers: for each reader, the workers that it reads from.
@@ -17,7 +17,7 @@ impl ConnectionSet {
     }
 
     pub fn add(&mut self, reader: WorkerIdx, sources: &BitSet) {
-        self.count += u64::from(self.sources_of(reader).absorb(sources));
+        self.count += u64::from(self.sources_of(reader).union_with(sources));
     }
 
     fn sources_of(&mut self, reader: WorkerIdx) -> &mut BitSet {

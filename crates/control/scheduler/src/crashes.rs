@@ -17,7 +17,7 @@ const MAX_CRASHED_WORKERS: usize = 2;
 
 /// One crash of a process that was running a task.
 #[derive(Clone, Debug)]
-pub struct Crash {
+pub struct CrashRecord {
     pub worker: WorkerId,
     /// Tells this crash from the worker's others, so that a repeated report counts once.
     pub id: u64,
@@ -28,7 +28,7 @@ pub struct Crash {
 
 #[derive(Debug, Default)]
 pub struct CrashTracker {
-    crashes: BTreeMap<TaskKey, Vec<Crash>>,
+    crashes: BTreeMap<TaskKey, Vec<CrashRecord>>,
 }
 
 impl CrashTracker {
@@ -37,7 +37,7 @@ impl CrashTracker {
     }
 
     /// Returns whether the crash is news.
-    pub fn record(&mut self, key: TaskKey, crash: Crash) -> bool {
+    pub fn record(&mut self, key: TaskKey, crash: CrashRecord) -> bool {
         let crashes = self.crashes.entry(key).or_default();
         let is_new = !crashes.iter().any(|known| (known.worker, known.id) == (crash.worker, crash.id));
         crashes.extend(is_new.then_some(crash));
@@ -81,7 +81,7 @@ impl CrashTracker {
     pub fn awaits_retry(&self, execution: &Execution, worker: WorkerId) -> bool {
         let graph = &execution.graph;
         let is_pending =
-            |&key| graph.tasks_with_key(key).into_iter().any(|task| graph.state(task).has_its_inputs());
+            |&key| graph.tasks_with_key(key).into_iter().any(|task| graph.state(task).is_runnable());
         self.crashes.keys().any(|&key| self.has_crashed(key, worker)) && self.crashes.keys().any(is_pending)
     }
 

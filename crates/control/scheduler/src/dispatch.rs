@@ -137,7 +137,7 @@ impl Dispatcher<'_> {
             false => !self.has_fair_share(membership),
         };
         if !has_room
-            || self.balancer.has_received_enough(execution, self.worker, membership)
+            || self.balancer.exceeds_receive_limit(execution, self.worker, membership)
             || balance::is_throttled(execution, stage, membership.group as usize)
         {
             return None;

@@ -60,7 +60,7 @@ pub struct LinkFailure {
 #[derive(Debug, Default)]
 pub struct ExclusionTracker {
     /// For each worker, when its attempts have failed since its last success.
-    streaks: BTreeMap<WorkerIdx, Vec<Duration>>,
+    consecutive_failures: BTreeMap<WorkerIdx, Vec<Duration>>,
     /// Oldest first. They are kept when one end is excluded, or one worker with many broken links could have
     /// all its peers excluded in turn.
     link_failures: Vec<LinkFailure>,
@@ -92,14 +92,14 @@ impl ExclusionTracker {
         error: &str,
         now: Duration,
     ) -> Option<Exclusion> {
-        let streak = self.streaks.entry(worker).or_default();
-        if streak.last().is_none_or(|&last| started >= last) {
-            streak.push(now);
+        let failures = self.consecutive_failures.entry(worker).or_default();
+        if failures.last().is_none_or(|&last| started >= last) {
+            failures.push(now);
         }
-        (streak.len() >= MAX_FAILURES).then(|| Exclusion {
+        (failures.len() >= MAX_FAILURES).then(|| Exclusion {
             worker,
             state: WorkerState::Excluded,
-            reason: format!("{} attempts in a row failed on it, the last because {error}", streak.len()),
+            reason: format!("{} attempts in a row failed on it, the last because {error}", failures.len()),
             evidence: Evidence::RepeatedFailures,
         })
     }
@@ -116,12 +116,12 @@ impl ExclusionTracker {
         started: Duration,
         reached: impl Fn(WorkerIdx) -> bool,
     ) {
-        self.streaks.remove(&worker);
+        self.consecutive_failures.remove(&worker);
         self.link_failures.retain(|it| !(it.caller == worker && it.at <= started && reached(it.peer)));
     }
 
     /// The worker to exclude for the oldest link failure that is confirmed, if there is one.
-    pub fn review_links(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
+    pub fn check_links(&mut self, workers: &Workers, now: Duration) -> Option<Exclusion> {
         self.link_failures.retain(|failure| now < failure.at + LINK_FAILURE_WINDOW);
         let mut broken_links = BTreeMap::<WorkerIdx, BTreeSet<WorkerIdx>>::new();
         let mut open_failures = BTreeMap::<WorkerIdx, usize>::new();
@@ -159,7 +159,7 @@ impl ExclusionTracker {
     }
 
     /// `age` is that of the schedule.
-    pub fn begin(&mut self, workers: &Workers, exclusion: Exclusion, age: Duration, now: Duration) {
+    pub fn start(&mut self, workers: &Workers, exclusion: Exclusion, age: Duration, now: Duration) {
         let Exclusion { worker, state, mut reason, evidence } = exclusion;
         let base =
             if evidence == Evidence::LinkTimeout { MIN_EXCLUSION_AFTER_LINK_TIMEOUT } else { MIN_EXCLUSION };
@@ -183,7 +183,7 @@ impl ExclusionTracker {
     /// Gives a worker that has died, or whose exclusion is over, a clean record.
     pub fn forget(&mut self, worker: WorkerIdx) {
         self.current.remove(&worker);
-        self.streaks.remove(&worker);
+        self.consecutive_failures.remove(&worker);
         self.link_failures.retain(|failure| !failure.has_end(worker));
     }
 

@@ -12,15 +12,15 @@ use crate::exclusion::{Evidence, Exclusion, LinkFailure};
 use crate::graph::{TaskId, TaskState};
 use crate::retry::{FailureCause, MAX_TASK_FAILURES, TaskFailure, backoff};
 use crate::workers::{WorkerIdx, WorkerState};
-use crate::{Crash, Schedule, speculation, splitting};
+use crate::{CrashRecord, JobScheduler, speculation, splitting};
 
 /// Retries are meant to last for a time. An attempt that has waited this long for its input uses up several.
 const LONG_WAIT_FOR_INPUT: Duration = Duration::from_secs(10);
 const FAILURES_PER_LONG_WAIT: usize = 4;
 
-impl Schedule {
+impl JobScheduler {
     /// An attempt that never reached its worker fails with [`TaskError::Cancelled`].
-    pub fn failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
+    pub fn attempt_failed(&mut self, worker: WorkerId, attempt: AttemptId, error: TaskError, now: Duration) {
         let Some(index) = self.find_if_running(worker) else { return };
         let Some(task) = self.execution.task_of(index, attempt) else { return };
         let error = match error {
@@ -35,7 +35,7 @@ impl Schedule {
         };
         if let TaskError::Crashed(cause) = &error {
             let crash =
-                Crash { worker, id: attempt.serial.into(), cause: cause.clone(), is_conclusive: true };
+                CrashRecord { worker, id: attempt.serial.into(), cause: cause.clone(), is_conclusive: true };
             self.count_crash(self.execution.graph.key_of(task), crash);
         }
         let started = self.execution.end_attempt(task, index, now).started;
@@ -44,7 +44,7 @@ impl Schedule {
 
     /// A worker has crashed while it ran this task. Attempts at the task that began before this was known are
     /// started again, since they may be on that worker or beside another job. Repeats are safe.
-    pub fn task_crashed(&mut self, key: TaskKey, crash: Crash, now: Duration) {
+    pub fn task_crashed(&mut self, key: TaskKey, crash: CrashRecord, now: Duration) {
         if self.outcome.is_none() && self.count_crash(key, crash) {
             for task in self.execution.graph.tasks_with_key(key) {
                 self.execution.cancel_all(task, now);
@@ -63,7 +63,7 @@ impl Schedule {
     }
 
     /// Returns whether the crash is news.
-    fn count_crash(&mut self, key: TaskKey, crash: Crash) -> bool {
+    fn count_crash(&mut self, key: TaskKey, crash: CrashRecord) -> bool {
         let is_new = self.crashes.record(key, crash);
         let cluster_size = self.execution.workers.all().count();
         if let Some(failure) = self.crashes.failure(key, &self.describe_task(key), cluster_size) {
@@ -74,7 +74,7 @@ impl Schedule {
 
     /// The part of a tick that deals with slow attempts and with workers that fail or do not ask for tasks.
     pub(crate) fn check_health(&mut self, now: Duration) {
-        while let Some(exclusion) = self.exclusions.review_links(&self.execution.workers, now) {
+        while let Some(exclusion) = self.exclusions.check_links(&self.execution.workers, now) {
             self.exclude(exclusion, now);
         }
         let excluded = self.exclusions.current().map(|(worker, ..)| worker);
@@ -129,7 +129,7 @@ impl Schedule {
             TaskError::Oversize { bytes_by_holder, received }
                 if splitting::max_input_bytes(&self.execution, task).is_some() =>
             {
-                self.hand_back(task, worker, &bytes_by_holder, received, now)
+                self.split_oversize_task(task, worker, &bytes_by_holder, received, now)
             }
             TaskError::Crashed(_) | TaskError::Local(_) | TaskError::Oversize { .. } => {
                 self.execution.workers[worker].back_off(now);
@@ -186,7 +186,7 @@ impl Schedule {
         let workers = &self.execution.workers;
         let unfit = self.retries.unfit_workers(task);
         let have_all_tried = workers.usable().all(|other| unfit.contains_key(&other));
-        let is_majority = 2 * unfit.len() > workers.iter().filter(|it| it.label.is_some()).count();
+        let is_majority = 2 * unfit.len() > workers.iter().filter(|it| it.failure_domain.is_some()).count();
         if (have_all_tried && is_majority) || failures >= MAX_TASK_FAILURES {
             let ids: Vec<_> = unfit.keys().map(|&other| workers[other].id.to_string()).collect();
             return self.fail(Failure::new(failure.kind, format!("{failure} (tried on {})", ids.join(", "))));
@@ -259,7 +259,7 @@ impl Schedule {
 
     fn hold_for_retry(&mut self, task: TaskId, until: Duration) {
         let is_runnable = matches!(self.execution.graph.state(task), TaskState::Running | TaskState::Ready);
-        if is_runnable && self.execution.runners(task).next().is_none() {
+        if is_runnable && self.execution.workers_running(task).next().is_none() {
             self.retries.hold(&mut self.execution, task, until);
         }
     }

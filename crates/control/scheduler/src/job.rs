@@ -12,7 +12,7 @@ const MIN_JOB_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 
 #[derive(Debug)]
-pub struct Job {
+pub struct JobInfo {
     pub id: JobId,
     pub plan: Arc<JobPlan>,
     pub splits: Splits,
@@ -21,7 +21,7 @@ pub struct Job {
     pub timeout: Duration,
 }
 
-impl Job {
+impl JobInfo {
     pub fn new(id: JobId, plan: Arc<JobPlan>, workers: usize, now: Duration) -> Self {
         let input_size = plan.input.size();
         let bytes_per_worker = input_size.0 / workers.max(1) as u64;

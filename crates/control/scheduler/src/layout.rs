@@ -12,14 +12,14 @@ use std::time::Duration;
 use tidewater_types::{FileId, InputFile, Location, WorkerId};
 
 use crate::adoption::Adoption;
-use crate::compact::{TaskQueue, mix};
+use crate::containers::{TaskQueue, splitmix64};
 use crate::execution::Execution;
 use crate::graph::{LocalityGroup, MemberQueue, Membership, QueueKind, TaskState};
-use crate::job::Job;
+use crate::job::JobInfo;
 use crate::workers::WorkerIdx;
 
 #[derive(Debug, Default)]
-pub struct Layout {
+pub struct GroupLayout {
     /// The map stage's group for each set of replica holders. With no holders, every worker is a member.
     map_groups: BTreeMap<Vec<WorkerIdx>, u32>,
     /// Each file's index in `split_groups`, sorted. It is built when a file first moves, which is rare.
@@ -29,15 +29,15 @@ pub struct Layout {
 }
 
 #[derive(Clone, Copy)]
-struct TeamMember {
+struct SubgridMember {
     worker: Option<WorkerIdx>,
     /// The group of the previous stage, and the slice that this member owns there.
     from: Option<(usize, usize)>,
 }
 
-impl Layout {
+impl GroupLayout {
     /// Forms every stage's groups from the workers that are usable now.
-    pub fn form_groups(&mut self, job: &Job, execution: &mut Execution, adoption: &Adoption, now: Duration) {
+    pub fn form_groups(&mut self, job: &JobInfo, execution: &mut Execution, adoption: &Adoption, now: Duration) {
         for (split, file) in job.splits.starts(&job.plan.input) {
             let group = self.map_group(execution, file.as_ref().map_or(&[], InputFile::holders), now);
             execution.graph[0].split_groups.push((split, group));
@@ -47,17 +47,17 @@ impl Layout {
 
         let mut order: Vec<WorkerIdx> = execution.workers.usable().collect();
         // Without this, small jobs and the roots of trees would all go to the same few workers.
-        let rotation = mix(job.id.0) as usize % order.len().max(1);
+        let rotation = splitmix64(job.id.0) as usize % order.len().max(1);
         order.rotate_left(rotation);
         let everyone: Vec<_> =
-            order.iter().map(|&worker| TeamMember { worker: Some(worker), from: None }).collect();
-        let mut teams = Vec::new();
+            order.iter().map(|&worker| SubgridMember { worker: Some(worker), from: None }).collect();
+        let mut subgrids = Vec::new();
         for stage in 1..execution.graph.stage_count() {
             if !execution.graph[stage - 1].is_merge() {
-                teams = vec![everyone.clone()];
+                subgrids = vec![everyone.clone()];
             }
             execution.graph.restore_parts(stage, adoption.merged_runs(stage).map(|(ranges, _)| ranges));
-            teams = form_stage_groups(execution, adoption, stage, &teams);
+            subgrids = form_stage_groups(execution, adoption, stage, &subgrids);
         }
         order.iter().for_each(|&worker| self.add_worker(execution, worker));
         for (file, holders) in std::mem::take(&mut self.early_moves) {
@@ -82,7 +82,7 @@ impl Layout {
 
     pub fn file_moved(
         &mut self,
-        job: &Job,
+        job: &JobInfo,
         execution: &mut Execution,
         file: FileId,
         holders: &[WorkerId],
@@ -98,7 +98,7 @@ impl Layout {
     /// Gives a file's splits to the group of its new holders.
     fn reassign_splits(
         &mut self,
-        job: &Job,
+        job: &JobInfo,
         execution: &mut Execution,
         file: FileId,
         holders: &[WorkerId],
@@ -116,12 +116,12 @@ impl Layout {
         for split in ready {
             map.set_state(split, TaskState::Ready);
             let kind =
-                if map.ever_accepted.contains(split) { QueueKind::Recovery } else { QueueKind::Shared };
+                if map.accepted_once.contains(split) { QueueKind::Recovery } else { QueueKind::Shared };
             map.groups[group as usize].queue(kind).push(split);
         }
     }
 
-    fn span_of(&mut self, job: &Job, file: FileId) -> Option<usize> {
+    fn span_of(&mut self, job: &JobInfo, file: FileId) -> Option<usize> {
         if self.spans.is_empty() {
             let starts = (0..).zip(job.splits.starts(&job.plan.input));
             let stored = starts.filter_map(|(span, (_, file))| match file?.location {
@@ -154,12 +154,12 @@ impl Layout {
 
 /// Divides each map group's splits among its members in contiguous spans, so that a worker reads on
 /// through one file.
-pub fn distribute_splits(job: &Job, execution: &mut Execution) {
+pub fn distribute_splits(job: &JobInfo, execution: &mut Execution) {
     let Execution { graph, workers, .. } = execution;
     for (number, group) in graph[0].groups.iter_mut().enumerate() {
         let mut members: Vec<_> =
             group.members.iter_mut().filter(|it| workers[it.worker].is_usable()).collect();
-        let rotation = mix(job.id.0 ^ number as u64) as usize % members.len().max(1);
+        let rotation = splitmix64(job.id.0 ^ number as u64) as usize % members.len().max(1);
         members.rotate_left(rotation);
         while let Some(member) = members.pop() {
             member.queue = group.shared.split_off(group.shared.len() / (members.len() as u32 + 1));
@@ -175,13 +175,13 @@ fn form_stage_groups(
     execution: &mut Execution,
     adoption: &Adoption,
     stage: usize,
-    teams: &[Vec<TeamMember>],
-) -> Vec<Vec<TeamMember>> {
+    subgrids: &[Vec<SubgridMember>],
+) -> Vec<Vec<SubgridMember>> {
     let is_merge = execution.graph[stage].is_merge();
     let width = if is_merge { execution.graph[stage].width as usize } else { 0 };
-    let mut next_teams = vec![Vec::new(); teams.len() * width];
-    for (part, team) in teams.iter().enumerate() {
-        let rows = execution.graph[stage].rows_for(team.len());
+    let mut next_subgrids = vec![Vec::new(); subgrids.len() * width];
+    for (part, subgrid) in subgrids.iter().enumerate() {
+        let rows = execution.graph[stage].rows_for(subgrid.len());
         for row in 0..rows {
             let group = execution.graph[stage].groups.len();
             let open_batches = vec![(!is_merge).then_some(part as u32); execution.graph[stage].source_sets()];
@@ -190,7 +190,7 @@ fn form_stage_groups(
                 open_batches,
                 ..LocalityGroup::default()
             });
-            for member in &team[row * team.len() / rows..(row + 1) * team.len() / rows] {
+            for member in &subgrid[row * subgrid.len() / rows..(row + 1) * subgrid.len() / rows] {
                 member.worker.into_iter().for_each(|worker| join_group(execution, worker, stage, group));
                 if let Some((previous, slice)) = member.from {
                     execution.graph[stage - 1].groups[previous].next_groups[slice] = group as u32;
@@ -203,11 +203,11 @@ fn form_stage_groups(
             formed.next_groups = vec![0; width];
             for (slice, &owner) in formed.owners.iter().enumerate() {
                 let worker = formed.members.get(owner as usize).map(|member| member.worker);
-                next_teams[part * width + slice].push(TeamMember { worker, from: Some((group, slice)) });
+                next_subgrids[part * width + slice].push(SubgridMember { worker, from: Some((group, slice)) });
             }
         }
     }
-    next_teams
+    next_subgrids
 }
 
 fn join_group(execution: &mut Execution, index: WorkerIdx, stage: usize, group: usize) {

@@ -8,11 +8,11 @@
 //! - One attempt at each task is accepted, and only if it covers exactly what was asked for.
 //! - A run joins one batch, after it is accepted, and stays there. So nothing is counted twice.
 //! - A lost run is recomputed only while something needs it, from the same inputs, and before other tasks.
-//! - Retries have a limit, every attempt has a timeout, and the job has a [`Schedule::time_bound`].
+//! - Retries have a limit, every attempt has a timeout, and the job has a [`JobScheduler::time_bound`].
 //! - A job succeeds only when each range covers each piece once, the rows add up, and the result has its
 //!   replicas.
 //!
-//! [`Schedule`] only passes events to its parts, here, in `faults` and in `transitions`. No part refers back to it.
+//! [`JobScheduler`] only passes events to its parts, here, in `faults` and in `transitions`. No part refers back to it.
 //!
 //! | Module | Owns or decides |
 //! |---|---|
@@ -32,7 +32,7 @@
 
 mod adoption;
 mod balance;
-mod compact;
+mod containers;
 mod connections;
 mod crashes;
 mod dispatch;
@@ -55,23 +55,23 @@ mod workers;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use placement::Placement;
+pub use placement::ReplicaPlacement;
 use tidewater_types::{
     AttemptId, ByteCount, Failure, FailureKind, FileId, JobId, JobPlan, JobReport, Manifest, Member,
     MemoryPlan, Receipt, RedoneReport, RunMove, Sealed, StageId, Task, TaskError, TaskKey, TaskStats,
     WorkerId,
 };
 
-use crate::adoption::{Adoption, Verdict};
+use crate::adoption::{Adoption, AdoptionDecision};
 use crate::balance::LoadBalancer;
-pub use crate::crashes::Crash;
+pub use crate::crashes::CrashRecord;
 use crate::crashes::CrashTracker;
 use crate::dispatch::Dispatcher;
 use crate::exclusion::ExclusionTracker;
 use crate::execution::Execution;
-use crate::graph::{Stage, TaskGraph, TaskId, TaskState};
-use crate::job::Job;
-use crate::layout::Layout;
+use crate::graph::{StageState, TaskGraph, TaskId, TaskState};
+use crate::job::JobInfo;
+use crate::layout::GroupLayout;
 use crate::metrics::JobMetrics;
 use crate::result::ResultFiles;
 use crate::retry::RetryTracker;
@@ -81,7 +81,7 @@ use crate::workers::WorkerIdx;
 /// Something for the caller to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SchedulerAction {
-    /// This worker was refused a task, and may now get one: call [`Schedule::next_task`] again.
+    /// This worker was refused a task, and may now get one: call [`JobScheduler::next_task`] again.
     Wake(WorkerId),
     /// Stop this attempt. The schedule has already forgotten it, and its end need not be reported.
     Cancel(WorkerId, AttemptId),
@@ -89,23 +89,23 @@ pub enum SchedulerAction {
     /// tells it to wait for that.
     Redirect(WorkerId, AttemptId, Arc<[RunMove]>),
     /// Delete this attempt's run, and forget that it was sealed. Never given for files of the result.
-    Drop(WorkerId, AttemptId),
+DropRun(WorkerId, AttemptId),
 }
 
 /// A job whose coverage adds up, ready to commit.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Finished {
+pub struct CompletedJob {
     pub manifest: Manifest,
     pub receipt: Receipt,
 }
 
-/// A schedule *starts* at the first call of [`Schedule::next_task`] or [`Schedule::tick`]. Until then it
+/// A schedule *starts* at the first call of [`JobScheduler::next_task`] or [`JobScheduler::tick`]. Until then it
 /// only collects what it is told about workers and about runs from earlier terms.
 #[derive(Debug)]
-pub struct Schedule {
-    job: Job,
+pub struct JobScheduler {
+    job: JobInfo,
     execution: Execution,
-    layout: Layout,
+    layout: GroupLayout,
     adoption: Adoption,
     balancer: LoadBalancer,
     retries: RetryTracker,
@@ -114,11 +114,11 @@ pub struct Schedule {
     crashes: CrashTracker,
     result: ResultFiles,
     metrics: JobMetrics,
-    outcome: Option<Result<Finished, Failure>>,
+    outcome: Option<Result<CompletedJob, Failure>>,
 }
 
-impl Schedule {
-    /// Pass every member, and then call [`Schedule::worker_lost`] for those that are down. They too count
+impl JobScheduler {
+    /// Pass every member, and then call [`JobScheduler::worker_lost`] for those that are down. They too count
     /// for the copysets, and for whether the result needs two failure domains.
     pub fn new<'a>(
         id: JobId,
@@ -128,17 +128,17 @@ impl Schedule {
         now: Duration,
     ) -> Self {
         let members: Vec<_> = members.into_iter().collect();
-        let job = Job::new(id, plan, members.len(), now);
+        let job = JobInfo::new(id, plan, members.len(), now);
         // Any member may become the leader, and must then have room for the tasks.
         let cap = members.iter().map(|member| member.memory).min().unwrap_or_default();
         let (stages, outcome) =
-            match Stage::all(&job.plan, job.splits.count(), cap.max(MemoryPlan::SMALLEST_CAP)) {
+            match StageState::from_plan(&job.plan, job.splits.count(), cap.max(MemoryPlan::SMALLEST_CAP)) {
                 Ok(stages) => (stages, None),
                 Err(failure) => (Vec::new(), Some(Err(failure))),
             };
         let mut schedule = Self {
             execution: Execution::new(TaskGraph::new(stages, term), term),
-            layout: Layout::default(),
+            layout: GroupLayout::default(),
             adoption: Adoption::default(),
             balancer: LoadBalancer::default(),
             retries: RetryTracker::default(),
@@ -166,12 +166,12 @@ impl Schedule {
     pub fn adopt(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
         let Some(worker) = self.find_if_running(worker) else { return };
         match self.adoption.consider(&self.execution, worker, &sealed) {
-            Verdict::Ignore => {}
-            Verdict::Candidate => {
+            AdoptionDecision::Ignore => {}
+            AdoptionDecision::Candidate => {
                 self.metrics.count_traffic(&mut self.execution, sealed.stage.0.into(), worker, &sealed.stats)
             }
-            Verdict::Accept(task) => self.accept(task, worker, sealed, now),
-            Verdict::Drop => self.execution.drop_run(worker, sealed.attempt),
+            AdoptionDecision::Accept(task) => self.accept(task, worker, sealed, now),
+            AdoptionDecision::Drop => self.execution.drop_run(worker, sealed.attempt),
         }
     }
 
@@ -198,7 +198,7 @@ impl Schedule {
     }
 
     /// Repeats, and reports of attempts that were cancelled or belong to other terms, are safe.
-    pub fn sealed(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
+    pub fn attempt_succeeded(&mut self, worker: WorkerId, sealed: Sealed, now: Duration) {
         let Some(index) = self.find_if_running(worker) else { return };
         match self.execution.task_of(index, sealed.attempt) {
             Some(task) => self.complete_attempt(task, index, sealed, now),
@@ -207,7 +207,7 @@ impl Schedule {
     }
 
     /// Whether a worker runs an attempt, or holds a run or a replica that the job may need.
-    pub fn uses(&self, id: WorkerId) -> bool {
+    pub fn needs_worker(&self, id: WorkerId) -> bool {
         let Some(worker) = self.find_if_running(id) else { return false };
         let worker = &self.execution.workers[worker];
         worker.runs > 0
@@ -273,14 +273,14 @@ impl Schedule {
         self.execution.poll_action()
     }
 
-    /// Only [`Schedule::reconsider`] changes an outcome. The caller drops all of the job's attempts and runs.
-    pub fn outcome(&self) -> Option<&Result<Finished, Failure>> {
+    /// Only [`JobScheduler::update_uncommitted`] changes an outcome. The caller drops all of the job's attempts and runs.
+    pub fn outcome(&self) -> Option<&Result<CompletedJob, Failure>> {
         self.outcome.as_ref()
     }
 
     /// Tells the schedule something even if it has succeeded, for a caller that has not committed the
     /// result yet. The success stands unless `change` leaves a file with too few replicas.
-    pub fn reconsider(&mut self, change: impl FnOnce(&mut Self)) {
+    pub fn update_uncommitted(&mut self, change: impl FnOnce(&mut Self)) {
         let had_succeeded = self.outcome.take_if(|outcome| outcome.is_ok()).is_some();
         change(self);
         if had_succeeded {
@@ -294,16 +294,16 @@ impl Schedule {
     }
 
     /// The input of every map attempt that this schedule has begun, including repeated ones.
-    pub fn input_begun(&self) -> ByteCount {
-        self.metrics.input_begun()
+    pub fn input_bytes_started(&self) -> ByteCount {
+        self.metrics.input_bytes_started()
     }
 
     /// Including the speculative ones.
-    pub fn attempts_begun(&self) -> u64 {
+    pub fn attempts_started(&self) -> u64 {
         self.execution.attempts_started()
     }
 
-    pub fn speculative_attempts_begun(&self) -> u64 {
+    pub fn speculative_attempts_started(&self) -> u64 {
         self.metrics.speculative_attempts()
     }
 
@@ -432,14 +432,14 @@ impl Schedule {
             );
             return self.fail(Failure::internal(message));
         }
-        let took = now.saturating_sub(attempt.started);
+        let elapsed = now.saturating_sub(attempt.started);
         let metrics = &mut execution.graph[task.stage].metrics;
         match task.is_fragment() {
             true => metrics.record_fragment_end(now),
-            false => metrics.record_task_time(task.index, worker, took, now),
+            false => metrics.record_task_time(task.index, worker, elapsed, now),
         }
-        execution.graph.record_speed(task, worker, sealed.stats.run_bytes.0, took);
-        let stuck = speculation::stuck_runners(execution, task, took, now);
+        execution.graph.record_speed(task, worker, sealed.stats.run_bytes.0, elapsed);
+        let stalled = speculation::stalled_attempts(execution, task, elapsed, now);
         execution.workers[worker].reset_backoff();
         let inputs = execution.graph.has_inputs(task).then(|| execution.inputs_of(task));
         let reached = |peer: WorkerIdx| {
@@ -452,13 +452,13 @@ impl Schedule {
             let error = TaskError::Local("its result has too few copies".into());
             self.handle_error(task, worker, error, attempt.started, now);
         }
-        for (other, started) in stuck {
+        for (other, started) in stalled {
             self.count_worker_failure(other, started, "another worker ran its task far faster", now);
         }
     }
 
     /// Splits a task whose attempt has found it oversize. One that has lost an input meanwhile finds out again.
-    fn hand_back(
+    fn split_oversize_task(
         &mut self,
         task: TaskId,
         worker: WorkerIdx,
@@ -482,10 +482,10 @@ impl Schedule {
         if execution.graph.writes_result(task) && !self.result.add(&execution.workers, task, sealed.files) {
             return;
         }
-        let is_recomputation = execution.graph[task.stage].ever_accepted.contains(task.index);
+        let is_recomputation = execution.graph[task.stage].accepted_once.contains(task.index);
         execution.cancel_all(task, now);
         execution.mark_done(task, worker, sealed.attempt.serial, age);
-        self.metrics.count_sealed(execution, task, worker, &sealed.stats);
+        self.metrics.count_accepted(execution, task, worker, &sealed.stats);
         if execution.has_started {
             execution.publish_run(task, sealed.stats.run_bytes.0, now);
             if is_recomputation {
@@ -508,7 +508,7 @@ impl Schedule {
             schema: self.job.plan.result_schema.clone(),
             files: self.result.iter().cloned().collect(),
         };
-        self.outcome.get_or_insert(receipt.map(|receipt| Finished { manifest: manifest(), receipt }));
+        self.outcome.get_or_insert(receipt.map(|receipt| CompletedJob { manifest: manifest(), receipt }));
     }
 
     fn fail(&mut self, failure: Failure) {

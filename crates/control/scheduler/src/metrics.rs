@@ -10,8 +10,8 @@ use tidewater_types::{
 
 use crate::connections::ConnectionSet;
 use crate::execution::Execution;
-use crate::graph::{Stage, TaskGraph, TaskId, TaskState};
-use crate::job::Job;
+use crate::graph::{StageState, TaskGraph, TaskId, TaskState};
+use crate::job::JobInfo;
 use crate::result::ResultFiles;
 use crate::workers::{WorkerIdx, Workers};
 
@@ -50,7 +50,7 @@ pub struct JobMetrics {
     input_rows: u64,
     pruned: PrunedReport,
     hottest: Hottest,
-    input_begun: ByteCount,
+    input_bytes_started: ByteCount,
     redone: RedoneReport,
     /// How many transfers there were of each size.
     transfers: BTreeMap<ByteCount, u64>,
@@ -58,13 +58,13 @@ pub struct JobMetrics {
 }
 
 impl StageMetrics {
-    pub fn record_task_time(&mut self, task: u32, worker: WorkerIdx, took: Duration, now: Duration) {
-        let rank = self.slowest.partition_point(|&(other, ..)| other >= took);
-        self.slowest.insert(rank, (took, task, worker));
+    pub fn record_task_time(&mut self, task: u32, worker: WorkerIdx, elapsed: Duration, now: Duration) {
+        let rank = self.slowest.partition_point(|&(other, ..)| other >= elapsed);
+        self.slowest.insert(rank, (elapsed, task, worker));
         self.slowest.truncate(MAX_SLOWEST_TASKS);
         self.ended = now;
         self.timed += 1;
-        self.total_time += took;
+        self.total_time += elapsed;
     }
 
     /// A fragment's time says nothing about that of the stage's other tasks.
@@ -81,10 +81,10 @@ impl StageMetrics {
     }
 }
 
-impl Stage {
+impl StageState {
     /// Returns whether this is the task's first acceptance. Only that one is counted.
     pub fn count_acceptance(&mut self, task: u32, run_bytes: u64) -> bool {
-        let is_first = self.ever_accepted.insert(task);
+        let is_first = self.accepted_once.insert(task);
         if is_first {
             self.metrics.accepted += 1;
             self.metrics.pieces += u64::from(self.pieces_of(task));
@@ -120,8 +120,8 @@ impl JobMetrics {
         self.progress
     }
 
-    pub fn input_begun(&self) -> ByteCount {
-        self.input_begun
+    pub fn input_bytes_started(&self) -> ByteCount {
+        self.input_bytes_started
     }
 
     pub fn speculative_attempts(&self) -> u64 {
@@ -129,10 +129,10 @@ impl JobMetrics {
     }
 
     /// Call this before the attempt changes its task's state.
-    pub fn count_start(&mut self, job: &Job, graph: &mut TaskGraph, task: TaskId, now: Duration) {
+    pub fn count_start(&mut self, job: &JobInfo, graph: &mut TaskGraph, task: TaskId, now: Duration) {
         let is_speculative = graph.state(task) == TaskState::Running;
         let bytes = ByteCount(if task.stage == 0 { job.split_bytes(task.index) } else { 0 });
-        self.input_begun += bytes;
+        self.input_bytes_started += bytes;
         let stage = &mut graph[task.stage];
         stage.metrics.started.get_or_insert(now);
         let is_first = match task.is_fragment() {
@@ -148,7 +148,7 @@ impl JobMetrics {
     }
 
     /// Rows are counted at a task's first acceptance only, since every attempt at it has the same rows.
-    pub fn count_sealed(
+    pub fn count_accepted(
         &mut self,
         execution: &mut Execution,
         task: TaskId,
@@ -157,7 +157,7 @@ impl JobMetrics {
     ) {
         self.count_traffic(execution, task.stage, worker, stats);
         let graph = &mut execution.graph;
-        let was_whole_accepted = graph[task.stage].ever_accepted.contains(task.index);
+        let was_whole_accepted = graph[task.stage].accepted_once.contains(task.index);
         let is_first = match task.is_fragment() {
             true => graph.count_fragment_acceptance(task, stats.run_bytes.0) && !was_whole_accepted,
             false => graph[task.stage].count_acceptance(task.index, stats.run_bytes.0),
@@ -190,7 +190,7 @@ impl JobMetrics {
     }
 
     /// Weighs each stage by the time that its tasks take, or until that is known, by the bytes that it reads.
-    pub fn update_progress(&mut self, job: &Job, graph: &TaskGraph) {
+    pub fn update_progress(&mut self, job: &JobInfo, graph: &TaskGraph) {
         let mut done = 0.0;
         let mut all = 0.0;
         let mut bytes = job.input_size.0.max(1) as f64;
@@ -220,7 +220,7 @@ impl JobMetrics {
     ///
     /// Every accepted reduce task has been checked to cover each piece once. What is left to check is that
     /// every range has such a task, and that the rows add up.
-    pub fn receipt(&self, job: &Job, graph: &TaskGraph) -> Option<Result<Receipt, Failure>> {
+    pub fn receipt(&self, job: &JobInfo, graph: &TaskGraph) -> Option<Result<Receipt, Failure>> {
         let last = graph.stages().last()?;
         let mut fixed = graph.stages().iter().filter(|stage| !stage.is_merge());
         if last.done < last.ranges || fixed.any(|stage| stage.metrics.accepted < stage.tasks().end) {
@@ -247,12 +247,12 @@ impl JobMetrics {
     /// Leaves out `progress` and `redone`, which depend on the job's outcome.
     pub fn report(
         &self,
-        job: &Job,
+        job: &JobInfo,
         execution: &Execution,
         result: &ResultFiles,
         receipt: Option<&Receipt>,
     ) -> JobReport {
-        let members = execution.workers.iter().filter(|worker| worker.label.is_some());
+        let members = execution.workers.iter().filter(|worker| worker.failure_domain.is_some());
         let workers = members.map(|worker| WorkerReport {
             id: worker.id.to_string(),
             spilled_bytes: worker.spilled,
@@ -284,7 +284,7 @@ impl JobMetrics {
         }
     }
 
-    fn shuffle_report(&self, job: &Job, execution: &Execution) -> ShuffleReport {
+    fn shuffle_report(&self, job: &JobInfo, execution: &Execution) -> ShuffleReport {
         let first = job.plan.exchanges.first();
         let transfers: u64 = self.transfers.values().sum();
         let mut so_far = 0;
@@ -307,7 +307,7 @@ impl JobMetrics {
     }
 }
 
-fn stage_report(job: &Job, Execution { graph, workers, .. }: &Execution, number: usize) -> StageReport {
+fn stage_report(job: &JobInfo, Execution { graph, workers, .. }: &Execution, number: usize) -> StageReport {
     let stage = &graph[number];
     let split_tasks = || graph.split_tasks().filter(|task| task.stage == number);
     let metrics = &stage.metrics;
@@ -315,10 +315,10 @@ fn stage_report(job: &Job, Execution { graph, workers, .. }: &Execution, number:
     let batches_to_come =
         stage.batched.iter().map(|batched| (stage.pieces - batched).div_ceil(stage.batch_pieces.max(1)));
     let to_come = if stage.is_merge() { batches_to_come.sum::<u32>().saturating_mul(stage.width) } else { 0 };
-    let task_report = |&(took, task, worker): &(Duration, u32, WorkerIdx)| TaskReport {
+    let task_report = |&(elapsed, task, worker): &(Duration, u32, WorkerIdx)| TaskReport {
         input: if stage.is_map() { format!("split {task}") } else { stage.ranges_of(task).to_string() },
         worker: workers[worker].id.to_string(),
-        seconds: took.as_secs_f64(),
+        seconds: elapsed.as_secs_f64(),
     };
     StageReport {
         name: job.plan.stage_name(stage.kind),

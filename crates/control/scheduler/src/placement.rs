@@ -12,58 +12,58 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_types::{Member, WorkerId};
 
-use crate::compact::mix;
+use crate::containers::splitmix64;
 
 /// With three copies, this gives each worker eight partners.
-const LAYOUTS: usize = 4;
-const SET_SIZE: usize = 3;
+const PERMUTATIONS: usize = 4;
+const COPYSET_SIZE: usize = 3;
 /// The mean number of workers between two fresh starts: how far a change of membership spreads.
-const STRETCH: u64 = 48;
+const MEAN_SEGMENT_LENGTH: u64 = 48;
 /// With fewer labels than these, a stretch would have too many of one, so there are no fresh starts.
-const MANY_DOMAINS: usize = 8;
+const MIN_DOMAINS_FOR_SEGMENTS: usize = 8;
 
 /// Copysets over one list of members. Any leader derives the same ones from the same list.
 #[derive(Clone, Debug)]
-pub struct Placement {
+pub struct ReplicaPlacement {
     /// In the order of their ids.
-    members: Vec<Holder>,
+    members: Vec<CopysetMember>,
     domains: usize,
 }
 
 #[derive(Clone, Debug)]
-struct Holder {
+struct CopysetMember {
     id: WorkerId,
     domain: u32,
     /// The others in its copyset, for each layout. Its own position stands in where there are too few.
-    partners: [[u32; SET_SIZE - 1]; LAYOUTS],
+    partners: [[u32; COPYSET_SIZE - 1]; PERMUTATIONS],
 }
 
-impl Placement {
+impl ReplicaPlacement {
     pub fn new<'a>(members: impl IntoIterator<Item = &'a Member>) -> Self {
-        Self::of(members.into_iter().map(|member| (member.id, member.label.as_str())).collect())
+        Self::from_failure_domains(members.into_iter().map(|member| (member.id, member.label.as_str())).collect())
     }
 
-    pub(crate) fn of(labels: BTreeMap<WorkerId, &str>) -> Self {
+    pub(crate) fn from_failure_domains(domain_names: BTreeMap<WorkerId, &str>) -> Self {
         let mut domains = BTreeMap::new();
-        let holder = |(position, (&id, &label))| {
+        let holder = |(position, (&id, &failure_domain))| {
             let next = domains.len() as u32;
-            let domain = *domains.entry(label).or_insert(next);
-            Holder { id, domain, partners: [[position; SET_SIZE - 1]; LAYOUTS] }
+            let domain = *domains.entry(failure_domain).or_insert(next);
+            CopysetMember { id, domain, partners: [[position; COPYSET_SIZE - 1]; PERMUTATIONS] }
         };
-        let members = (0..).zip(&labels).map(holder).collect();
+        let members = (0..).zip(&domain_names).map(holder).collect();
         let mut placement = Self { members, domains: domains.len() };
-        (0..LAYOUTS).for_each(|layout| placement.lay_out(layout));
+        (0..PERMUTATIONS).for_each(|permutation| placement.add_permutation(permutation));
         placement
     }
 
     /// How many different labels there are, and so the most copies that a file can have.
-    pub fn domains(&self) -> usize {
+    pub fn failure_domain_count(&self) -> usize {
         self.domains
     }
 
     /// The other members of each of a worker's copysets.
     pub fn partners(&self, worker: WorkerId) -> Vec<Vec<WorkerId>> {
-        let ids = |set: &[u32; SET_SIZE - 1]| {
+        let ids = |set: &[u32; COPYSET_SIZE - 1]| {
             set.iter().map(|&at| self.members[at as usize].id).filter(|&id| id != worker).collect()
         };
         let own = self.members.binary_search_by_key(&worker, |holder| holder.id).into_iter();
@@ -77,7 +77,7 @@ impl Placement {
     pub fn choose(
         &self,
         holders: &[WorkerId],
-        copies: usize,
+        replicas: usize,
         serial: u64,
         usable: impl Fn(WorkerId) -> bool,
     ) -> Vec<WorkerId> {
@@ -85,37 +85,37 @@ impl Placement {
         let position = |id: &WorkerId| self.members.binary_search_by_key(id, |holder| holder.id).ok();
         let mut taken: Vec<usize> = holders.iter().filter_map(position).collect();
         let mut added = Vec::new();
-        let first_layout = (if holders.is_empty() { serial / count.max(1) } else { serial }) as usize;
-        while holders.len() + added.len() < copies {
+        let first_permutation = (if holders.is_empty() { serial / count.max(1) } else { serial }) as usize;
+        while holders.len() + added.len() < replicas {
             let fits = |&at: &usize| {
                 let holder = &self.members[at];
                 taken.iter().all(|&other| self.members[other].domain != holder.domain) && usable(holder.id)
             };
             let partners = taken.iter().flat_map(|&at| {
-                let layouts = (0..LAYOUTS).map(move |step| (first_layout % LAYOUTS + step) % LAYOUTS);
-                layouts.flat_map(move |layout| self.members[at].partners[layout].map(|other| other as usize))
+                let permutations = (0..PERMUTATIONS).map(move |step| (first_permutation % PERMUTATIONS + step) % PERMUTATIONS);
+                permutations.flat_map(move |permutation| self.members[at].partners[permutation].map(|other| other as usize))
             });
-            let start = if taken.is_empty() { serial } else { mix(serial) };
-            let anyone = (0..count).map(|step| ((start % count + step) % count) as usize);
-            let Some(next) = partners.chain(anyone).find(fits) else { break };
+            let start = if taken.is_empty() { serial } else { splitmix64(serial) };
+            let all_members = (0..count).map(|step| ((start % count + step) % count) as usize);
+            let Some(next) = partners.chain(all_members).find(fits) else { break };
             taken.push(next);
             added.push(self.members[next].id);
         }
         added
     }
 
-    fn lay_out(&mut self, layout: usize) {
-        let hash = |holder: &Holder| mix(holder.id.0 ^ mix(layout as u64));
+    fn add_permutation(&mut self, permutation: usize) {
+        let hash = |holder: &CopysetMember| splitmix64(holder.id.0 ^ splitmix64(permutation as u64));
         let mut order: Vec<usize> = (0..self.members.len()).collect();
         order.sort_by_key(|&at| hash(&self.members[at]));
         let mut start = 0;
         for end in 1..=order.len() {
             let long_enough =
-                self.domains >= MANY_DOMAINS && (end - start).min(order.len() - end) >= 4 * SET_SIZE;
+                self.domains >= MIN_DOMAINS_FOR_SEGMENTS && (end - start).min(order.len() - end) >= 4 * COPYSET_SIZE;
             if end == order.len()
-                || (long_enough && mix(hash(&self.members[order[end]])).is_multiple_of(STRETCH))
+                || (long_enough && splitmix64(hash(&self.members[order[end]])).is_multiple_of(MEAN_SEGMENT_LENGTH))
             {
-                self.cut(layout, &order[start..end]);
+                self.form_copysets(permutation, &order[start..end]);
                 start = end;
             }
         }
@@ -123,49 +123,49 @@ impl Placement {
 
     /// Cuts one stretch into sets. Workers left over widen a set into a ring, in which each has the next
     /// two for partners, so that all carry the same load. Where labels forbid that, they borrow partners.
-    fn cut(&mut self, layout: usize, stretch: &[usize]) {
+    fn form_copysets(&mut self, permutation: usize, segment: &[usize]) {
         let differs = |set: &[usize], at: usize| {
             set.iter().all(|&other| self.members[other].domain != self.members[at].domain)
         };
         // A partner that two layouts shared would have twice as much to read after a death.
-        let has_met = |set: &[usize], at: usize| {
-            let earlier = self.members[at].partners[..layout].as_flattened();
+        let shares_earlier_copyset = |set: &[usize], at: usize| {
+            let earlier = self.members[at].partners[..permutation].as_flattened();
             set.iter().any(|&other| earlier.contains(&(other as u32)))
         };
-        let mut free: VecDeque<usize> = stretch.iter().copied().collect();
-        let mut lenders = stretch.iter().copied().cycle();
+        let mut free: VecDeque<usize> = segment.iter().copied().collect();
+        let mut candidates = segment.iter().copied().cycle();
         // Each with the number of its members that are not borrowed.
         let mut rings: Vec<(Vec<usize>, usize)> = Vec::new();
         while let Some(first) = free.pop_front() {
             let mut set = vec![first];
-            while set.len() < SET_SIZE
-                && let Some(found) = (free.iter().position(|&at| differs(&set, at) && !has_met(&set, at)))
+            while set.len() < COPYSET_SIZE
+                && let Some(found) = (free.iter().position(|&at| differs(&set, at) && !shares_earlier_copyset(&set, at)))
                     .or_else(|| free.iter().position(|&at| differs(&set, at)))
             {
                 set.extend(free.remove(found));
             }
             let owners = set.len();
             let can_widen = |(ring, count): &&mut (Vec<usize>, usize)| {
-                *count == SET_SIZE && set.iter().all(|&at| differs(ring, at))
+                *count == COPYSET_SIZE && set.iter().all(|&at| differs(ring, at))
             };
-            if owners < SET_SIZE
+            if owners < COPYSET_SIZE
                 && let Some((ring, count)) = rings.iter_mut().rev().find(can_widen)
             {
                 ring.extend(set);
                 *count += owners;
                 continue;
             }
-            while set.len() < SET_SIZE
-                && let Some(lender) = lenders.by_ref().take(stretch.len()).find(|&at| differs(&set, at))
+            while set.len() < COPYSET_SIZE
+                && let Some(candidate) = candidates.by_ref().take(segment.len()).find(|&at| differs(&set, at))
             {
-                set.push(lender);
+                set.push(candidate);
             }
             rings.push((set, owners));
         }
         for (ring, owners) in rings {
             for (position, &owner) in ring[..owners].iter().enumerate() {
                 let next = |step: usize| ring[(position + step + 1) % ring.len()] as u32;
-                self.members[owner].partners[layout] = std::array::from_fn(next);
+                self.members[owner].partners[permutation] = std::array::from_fn(next);
             }
         }
     }
@@ -178,29 +178,29 @@ mod tests {
     use super::*;
 
     /// Worker `n` has the label `n % labels`.
-    fn placement(workers: impl Iterator<Item = u64>, labels: u64) -> Placement {
-        let names: Vec<_> = (0..labels).map(|label| label.to_string()).collect();
-        Placement::of(workers.map(|id| (WorkerId(id), names[(id % labels) as usize].as_str())).collect())
+    fn placement(workers: impl Iterator<Item = u64>, domain_names: u64) -> ReplicaPlacement {
+        let names: Vec<_> = (0..domain_names).map(|failure_domain| failure_domain.to_string()).collect();
+        ReplicaPlacement::from_failure_domains(workers.map(|id| (WorkerId(id), names[(id % domain_names) as usize].as_str())).collect())
     }
 
-    fn table(placement: &Placement) -> impl Iterator<Item = Vec<WorkerId>> {
-        (0..(placement.members.len() * LAYOUTS) as u64)
+    fn table(placement: &ReplicaPlacement) -> impl Iterator<Item = Vec<WorkerId>> {
+        (0..(placement.members.len() * PERMUTATIONS) as u64)
             .map(|serial| placement.choose(&[], 3, serial, |_| true))
     }
 
-    fn copysets(placement: &Placement) -> BTreeSet<BTreeSet<WorkerId>> {
+    fn copysets(placement: &ReplicaPlacement) -> BTreeSet<BTreeSet<WorkerId>> {
         table(placement).map(BTreeSet::from_iter).collect()
     }
 
     #[test]
-    fn copies_never_share_a_label_and_load_workers_evenly() {
-        for (workers, labels) in
+    fn replicas_never_share_a_failure_domain_and_load_workers_evenly() {
+        for (workers, domain_names) in
             [(1, 1), (2, 2), (6, 1), (6, 2), (4, 4), (8, 8), (15, 15), (99, 3), (800, 20), (800, 800)]
         {
             let mut loads = vec![0; workers as usize];
-            for holders in table(&placement(0..workers, labels)) {
-                let domains: BTreeSet<_> = holders.iter().map(|id| id.0 % labels).collect();
-                assert_eq!((holders.len(), domains.len()), (3.min(labels as usize), holders.len()));
+            for holders in table(&placement(0..workers, domain_names)) {
+                let domains: BTreeSet<_> = holders.iter().map(|id| id.0 % domain_names).collect();
+                assert_eq!((holders.len(), domains.len()), (3.min(domain_names as usize), holders.len()));
                 holders.iter().for_each(|id| loads[id.0 as usize] += 1);
             }
             let mean = f64::from(loads.iter().sum::<u32>()) / workers as f64;

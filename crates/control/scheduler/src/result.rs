@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_types::{Destination, Failure, FailureKind, StoredFile, WorkerId};
 
-use crate::Placement;
+use crate::ReplicaPlacement;
 use crate::graph::TaskId;
 use crate::workers::{Worker, WorkerIdx, Workers};
 
@@ -17,7 +17,7 @@ pub struct ResultFiles {
     files: BTreeMap<TaskId, Vec<StoredFile>>,
     replicas_wanted: usize,
     /// Built when it is first needed after a change of labels.
-    placement: Option<Placement>,
+    placement: Option<ReplicaPlacement>,
     /// Whether there are two failure domains among all the workers, and among those that are alive.
     has_two_domains: bool,
     has_two_live_domains: bool,
@@ -51,15 +51,15 @@ impl ResultFiles {
         self.replicas_wanted > 1 && self.has_two_domains
     }
 
-    pub fn labels_changed(&mut self) {
+    pub fn failure_domains_changed(&mut self) {
         self.placement = None;
     }
 
     /// Call this whenever a worker comes or goes. It removes the files that no longer have enough
     /// replicas, and returns their tasks.
     pub fn workers_changed(&mut self, workers: &Workers) -> Vec<TaskId> {
-        self.has_two_domains = workers.span_domains(|_| true);
-        self.has_two_live_domains = workers.span_domains(is_alive);
+        self.has_two_domains = workers.span_failure_domains(|_| true);
+        self.has_two_live_domains = workers.span_failure_domains(is_alive);
         let needs_two = self.needs_two_replicas();
         let lost = self.files.extract_if(.., |_, files| !retain_live_replicas(workers, files, needs_two));
         lost.map(|(task, _)| task).collect()
@@ -79,7 +79,7 @@ impl ResultFiles {
     /// live worker takes the second replica. Each `serial` gives another copyset.
     pub fn choose_replicas(&mut self, workers: &Workers, writer: WorkerIdx, serial: u64) -> Vec<WorkerId> {
         let placement = self.placement.get_or_insert_with(|| {
-            Placement::of(workers.iter().filter_map(|it| Some((it.id, it.label.as_deref()?))).collect())
+            ReplicaPlacement::from_failure_domains(workers.iter().filter_map(|it| Some((it.id, it.failure_domain.as_deref()?))).collect())
         });
         let mut holders = vec![workers[writer].id];
         let mut add = |replicas: usize, admits: fn(&Worker) -> bool| {
@@ -118,7 +118,7 @@ fn retain_live_replicas(workers: &Workers, files: &mut [StoredFile], needs_two: 
     let alive = |id: WorkerId| workers.find(id).map(|worker| &workers[worker]).filter(|it| is_alive(it));
     files.iter_mut().all(|file| {
         file.holders.retain(|&id| alive(id).is_some());
-        let labels: BTreeSet<_> = file.holders.iter().filter_map(|&id| Some(&alive(id)?.label)).collect();
-        labels.len() > usize::from(needs_two)
+        let domain_names: BTreeSet<_> = file.holders.iter().filter_map(|&id| Some(&alive(id)?.failure_domain)).collect();
+        domain_names.len() > usize::from(needs_two)
     })
 }

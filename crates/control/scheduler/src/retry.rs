@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_types::{Failure, FailureKind};
 
-use crate::compact::mix;
+use crate::containers::splitmix64;
 use crate::crashes::CrashTracker;
 use crate::execution::Execution;
 use crate::graph::{TaskId, TaskState};
@@ -18,7 +18,7 @@ use crate::workers::{PinnedTask, Worker, WorkerIdx, Workers};
 pub const MAX_TASK_FAILURES: usize = 24;
 /// A job fails if over this time most workers fail, each this many times on average and for each success.
 const FAILURE_WINDOW: Duration = Duration::from_secs(20);
-const HOPELESS_FAILURE_RATIO: usize = 3;
+const MAX_FAILURE_RATIO: usize = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// This many retries stay in the task's locality group. After that every other one may leave it, since
@@ -123,10 +123,10 @@ impl RetryTracker {
             return Ok(());
         };
         let is_persistent =
-            window.failures >= HOPELESS_FAILURE_RATIO * window.successes.max(window.workers.len());
+            window.failures >= MAX_FAILURE_RATIO * window.successes.max(window.workers.len());
         window.workers.extend(excluded);
         let failing = window.workers.len();
-        let members = workers.iter().filter(|worker| worker.label.is_some()).count();
+        let members = workers.iter().filter(|worker| worker.failure_domain.is_some()).count();
         if is_persistent && 2 * failing > members {
             let message =
                 format!("tasks keep failing on {failing} of {members} workers: {}", window.last_error);
@@ -188,15 +188,15 @@ impl RetryTracker {
         let key = execution.graph.key_of(task);
         let absence_timeout = execution.absence_timeout();
         let prefers_local = failures.len() < LOCAL_RETRIES || failures.len().is_multiple_of(2);
-        let salt = mix(u64::from(task.index) << 8 | failures.len() as u64);
+        let salt = splitmix64(u64::from(task.index) << 8 | failures.len() as u64);
         execution.workers.usable().min_by_key(|&index| {
             let worker = &execution.workers[index];
-            let is_hopeless = crashes.has_crashed(key, worker.id) || unfit.contains_key(&index);
+            let is_known_to_fail = crashes.has_crashed(key, worker.id) || unfit.contains_key(&index);
             let is_absent = worker.is_absent(now, absence_timeout);
             let is_remote = prefers_local && !worker.is_in(task.stage, group);
             let failures_there = failures.iter().filter(|failure| failure.worker == index).count();
             let load = worker.pinned.len() + worker.consecutive_failures();
-            (is_hopeless, is_absent, is_remote, failures_there, load, mix(salt ^ u64::from(index)))
+            (is_known_to_fail, is_absent, is_remote, failures_there, load, splitmix64(salt ^ u64::from(index)))
         })
     }
 

@@ -10,9 +10,9 @@ use tidewater_types::{Slowness, WorkerId};
 
 use crate::execution::Execution;
 use crate::graph::{TaskId, TaskState};
-use crate::job::Job;
+use crate::job::JobInfo;
 use crate::workers::{WorkerIdx, WorkerState};
-use crate::{Schedule, speculation};
+use crate::{JobScheduler, speculation};
 
 /// With fewer other workers than this, slow ones are used like any other.
 const MIN_HEALTHY_WORKERS: usize = 2;
@@ -25,7 +25,7 @@ const MAX_RECOMPUTING_WORKERS: usize = 8;
 #[derive(Debug, Default)]
 pub struct SlowWorkers(BTreeMap<WorkerIdx, Duration>);
 
-impl Schedule {
+impl JobScheduler {
     /// Gives all the workers that are slow now. Call it before the schedule starts, and with every tick.
     pub fn set_slow_workers(&mut self, slow: &[(WorkerId, Slowness)], now: Duration) {
         if self.outcome.is_some() || (slow.is_empty() && self.slow.0.is_empty()) {
@@ -62,7 +62,7 @@ impl Schedule {
             return;
         }
         self.slow.0.insert(worker, now + COMPARISON_INTERVAL);
-        let costs = Costs::of(&self.job, execution, worker);
+        let costs = RecomputeCosts::of(&self.job, execution, worker);
         if costs.unread_bytes > costs.recomputing.as_secs_f64() * bytes_per_second as f64 {
             // The runs are not dropped, so that their readers keep their progress until they are redirected.
             execution.invalidate_worker(worker, now);
@@ -72,13 +72,13 @@ impl Schedule {
 
 /// Estimates for the two ways to get what is still needed of one worker's runs.
 #[derive(Default)]
-struct Costs {
+struct RecomputeCosts {
     unread_bytes: f64,
     recomputing: Duration,
 }
 
-impl Costs {
-    fn of(job: &Job, execution: &Execution, worker: WorkerIdx) -> Self {
+impl RecomputeCosts {
+    fn of(job: &JobInfo, execution: &Execution, worker: WorkerIdx) -> Self {
         let graph = &execution.graph;
         let recomputers = execution.workers.usable().count().clamp(1, MAX_RECOMPUTING_WORKERS) as u32;
         let mut costs = Self::default();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::execution::Execution;
 use crate::graph::{TaskGraph, TaskId};
-use crate::job::{Job, time_for};
+use crate::job::{JobInfo, time_for};
 use crate::retry::RetryTracker;
 use crate::workers::{PinnedTask, WorkerIdx};
 
@@ -36,7 +36,7 @@ pub struct SlowAttempts {
 }
 
 pub fn find_slow_attempts(
-    job: &Job,
+    job: &JobInfo,
     execution: &Execution,
     retries: &RetryTracker,
     now: Duration,
@@ -69,13 +69,13 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
     let is_free = |&worker: &WorkerIdx| workers[worker].idle && workers[worker].pinned.is_empty();
     let mut free: Vec<WorkerIdx> = workers.usable().filter(is_free).collect();
     for &(task, slow) in stragglers {
-        let runners: Vec<WorkerIdx> = execution.runners(task).collect();
-        let youngest = runners.iter().max_by_key(|&&worker| execution.attempt(task, worker).sequence);
-        if free.is_empty() || runners.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {
+        let running: Vec<WorkerIdx> = execution.workers_running(task).collect();
+        let youngest = running.iter().max_by_key(|&&worker| execution.attempt(task, worker).sequence);
+        if free.is_empty() || running.len() >= MAX_CONCURRENT_ATTEMPTS || youngest != Some(&slow) {
             continue;
         }
         let group = execution.graph.group_of(task);
-        let candidates = (0..free.len()).filter(|&at| !runners.contains(&free[at]));
+        let candidates = (0..free.len()).filter(|&at| !running.contains(&free[at]));
         let is_remote =
             |&at: &usize| !task.is_fragment() && !execution.workers[free[at]].is_in(task.stage, group);
         let Some(at) = candidates.min_by_key(is_remote) else { continue };
@@ -93,24 +93,24 @@ pub fn speculate(execution: &mut Execution, stragglers: &[(TaskId, WorkerIdx)], 
 
 /// The workers whose attempts at a task have run far longer than the one that has just sealed it `took`,
 /// and when those attempts began.
-pub fn stuck_runners(
+pub fn stalled_attempts(
     execution: &Execution,
     task: TaskId,
-    took: Duration,
+    elapsed: Duration,
     now: Duration,
 ) -> Vec<(WorkerIdx, Duration)> {
-    let is_stuck = |&worker: &WorkerIdx| {
+    let is_stalled = |&worker: &WorkerIdx| {
         let attempt = execution.attempt(task, worker);
-        !attempt.is_queued && now > attempt.started + took * STRAGGLER_FACTOR + MIN_ABSENCE_TIMEOUT
+        !attempt.is_queued && now > attempt.started + elapsed * STRAGGLER_FACTOR + MIN_ABSENCE_TIMEOUT
     };
     execution
-        .runners(task)
-        .filter(is_stuck)
+        .workers_running(task)
+        .filter(is_stalled)
         .map(|worker| (worker, execution.attempt(task, worker).started))
         .collect()
 }
 
-pub fn expected_time(job: &Job, graph: &TaskGraph, task: TaskId) -> Duration {
+pub fn expected_time(job: &JobInfo, graph: &TaskGraph, task: TaskId) -> Duration {
     let stage = &graph[task.stage];
     if task.is_fragment() {
         let bytes = graph.input_bytes(task).saturating_mul(FRAGMENT_SLOWDOWN);
@@ -125,13 +125,13 @@ pub fn expected_time(job: &Job, graph: &TaskGraph, task: TaskId) -> Duration {
 }
 
 /// Each time that a task times out, its next attempt gets twice as long.
-fn timeout(job: &Job, graph: &TaskGraph, retries: &RetryTracker, task: TaskId) -> Duration {
+fn timeout(job: &JobInfo, graph: &TaskGraph, retries: &RetryTracker, task: TaskId) -> Duration {
     let mean = graph[task.stage].metrics.mean_task_time().unwrap_or_default();
     let reading = time_for(max_input_bytes(job, graph, task), MIN_BYTES_PER_SECOND);
     (MIN_ATTEMPT_TIMEOUT + mean * TIMEOUT_FACTOR + reading) * (1 << retries.timeouts(task).min(8))
 }
 
-fn max_input_bytes(job: &Job, graph: &TaskGraph, task: TaskId) -> u64 {
+fn max_input_bytes(job: &JobInfo, graph: &TaskGraph, task: TaskId) -> u64 {
     let batch = graph[task.stage].batch_of(task.index);
     batch.map_or_else(|| job.split_bytes(task.index), |batch| batch.bytes)
 }

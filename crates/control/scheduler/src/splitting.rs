@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tidewater_types::{ByteCount, Partitioning, WorkerId};
 
-use crate::compact::mix;
+use crate::containers::splitmix64;
 use crate::execution::Execution;
 use crate::graph::{InputId, SecondStep, SplitPlan, TaskGraph, TaskId, TaskState};
 use crate::workers::WorkerIdx;
@@ -58,7 +58,7 @@ pub fn max_input_bytes(execution: &Execution, task: TaskId) -> Option<ByteCount>
         let limit = graph.input_bytes(task) as f64 * MAX_MERGE_OVER_MEAN;
         return Some(ByteCount(limit as u64).max(MIN_OVERSIZE_MERGE));
     }
-    let (mean, share) = (mean_range_bytes(graph, task.stage), share(execution));
+    let (mean, share) = (mean_range_bytes(graph, task.stage), bytes_per_slot(execution));
     // With far fewer ranges than slots, even a range of the mean size may be too much for one worker.
     let slots = execution.usable_slots();
     let usual = match 2 * stage.ranges < slots && share >= MIN_SHARE_TO_DIVIDE_EVENLY.0 as f64 {
@@ -78,7 +78,7 @@ pub fn split_oversize(
     let graph = &execution.graph;
     let inputs = ordered_inputs(graph, task);
     let sizes = input_sizes(execution, task, &inputs, bytes_by_holder);
-    let fragment_bytes = (share(execution) / FRAGMENTS_PER_SHARE).max(MIN_FRAGMENT_BYTES.0 as f64);
+    let fragment_bytes = (bytes_per_slot(execution) / FRAGMENTS_PER_SHARE).max(MIN_FRAGMENT_BYTES.0 as f64);
     let slots = execution.usable_slots();
     let max_fragments = slots.saturating_mul(MAX_FRAGMENTS_PER_SLOT).min(MAX_FRAGMENTS);
     let bytes: f64 = sizes.iter().sum();
@@ -87,7 +87,7 @@ pub fn split_oversize(
     let sources = u64::from(slots).min(first_step.len() as u64);
     // A range that is no larger than the others has no hot value. An only range may have.
     let spreads_values = graph[task.stage].ranges == 1
-        || bytes > mean_range_bytes(graph, task.stage) + share(execution) * MAX_EXCESS_OF_SHARE;
+        || bytes > mean_range_bytes(graph, task.stage) + bytes_per_slot(execution) * MAX_EXCESS_OF_SHARE;
     let second_step = (!graph[task.stage].is_merge()).then(|| SecondStep {
         partitioning: partitioning(graph, task, count, spreads_values),
         fragment_bytes: (fragment_bytes as u64).max(sources * MIN_TRANSFER_BYTES.0),
@@ -124,17 +124,17 @@ fn fragments_for_idle_slots(execution: &mut Execution, task: TaskId) -> Option<u
         worthwhile(execution.usable_slots().saturating_sub((busy + graph.ready_fragments().len()) as u32))?;
     let ready: u32 = graph.stages().iter().flat_map(|stage| &stage.groups).map(|group| group.ready).sum();
     // The stage's other tasks will want slots too, even if they cannot start yet.
-    let has_begun = |&other: &TaskId| other.stage == task.stage && !other.is_fragment();
+    let is_whole_task_of_stage = |&other: &TaskId| other.stage == task.stage && !other.is_fragment();
     let split = graph.split_tasks().filter(|&other| graph.state(other) == TaskState::Split);
-    let begun = execution.working_attempts().chain(split).filter(has_begun).count() as u32;
-    let to_begin = stage.batches.iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(begun);
-    let by_slots = worthwhile(idle / ready.max(to_begin))?;
+    let started = execution.working_attempts().chain(split).filter(is_whole_task_of_stage).count() as u32;
+    let unstarted = stage.batches.iter().map(|batch| batch.wanted).sum::<u32>().saturating_sub(started);
+    let by_slots = worthwhile(idle / ready.max(unstarted))?;
     // Sending a row can cost as much as reducing it, so a few holders would be as slow as the whole task.
     let by_holders = worthwhile(execution.inputs_of(task).source_count() as u32)?;
     Some(by_time.min(by_slots).min(by_holders).min(MAX_FRAGMENTS_FOR_IDLE_SLOTS))
 }
 
-fn share(execution: &Execution) -> f64 {
+fn bytes_per_slot(execution: &Execution) -> f64 {
     let graph = &execution.graph;
     let producers = graph.stages_with_runs().map(|stage| &graph[stage]).filter(|stage| !stage.is_merge());
     producers.map(|stage| stage.projected_run_bytes()).fold(0.0, f64::max)
@@ -156,7 +156,7 @@ fn partitioning(graph: &TaskGraph, task: TaskId, fragments: u32, spreads_values:
 fn ordered_inputs(graph: &TaskGraph, task: TaskId) -> Arc<[InputId]> {
     graph.shared_inputs(task).unwrap_or_else(|| {
         let mut inputs: Vec<TaskId> = graph.input_runs(task).collect();
-        inputs.sort_by_key(|&input| (graph.record(input).holder, mix(input.index.into())));
+        inputs.sort_by_key(|&input| (graph.record(input).holder, splitmix64(input.index.into())));
         inputs.iter().map(|input| (input.index, input.fragment)).collect()
     })
 }
@@ -196,6 +196,6 @@ fn divide(sizes: &[f64], count: u32) -> Vec<(Range<u32>, u64)> {
         before += size;
     }
     let mut spans: Vec<_> = spans.into_values().collect();
-    spans.sort_by_key(|(span, _)| mix(span.start.into()));
+    spans.sort_by_key(|(span, _)| splitmix64(span.start.into()));
     spans
 }

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use tidewater_types::{ExcludedWorkerReport, Member, WorkerId};
 
-use crate::Schedule;
+use crate::JobScheduler;
 use crate::exclusion::{Evidence, Exclusion, has_room_for_exclusion};
 use crate::workers::{Worker, WorkerIdx, WorkerState};
 
-impl Schedule {
+impl JobScheduler {
     /// A worker has joined, has come back after being lost, or no longer drains.
     pub fn worker_up(&mut self, member: &Member, now: Duration) {
         if self.outcome.is_none() {
@@ -28,13 +28,13 @@ impl Schedule {
         self.restrict(worker, WorkerState::Draining, now);
     }
 
-    /// A worker may be dead. Follow this with [`Schedule::worker_lost`] or [`Schedule::worker_cleared`].
+    /// A worker may be dead. Follow this with [`JobScheduler::worker_lost`] or [`JobScheduler::worker_cleared`].
     /// Repeats are safe.
     pub fn worker_suspected(&mut self, id: WorkerId, now: Duration) {
         let Some(worker) = self.find_if_running(id).filter(|_| self.execution.has_started) else { return };
         let workers = &mut self.execution.workers;
-        let is_news = !workers[worker].has_been_suspected && workers[worker].state.serves_runs();
-        if is_news && workers.any_usable_besides(worker) {
+        let is_new = !workers[worker].has_been_suspected && workers[worker].state.serves_runs();
+        if is_new && workers.any_usable_besides(worker) {
             workers[worker].has_been_suspected = true;
             workers.suspects.push(id);
             self.restrict(worker, WorkerState::Unreachable, now);
@@ -57,7 +57,7 @@ impl Schedule {
             return;
         }
         let workers = &mut self.execution.workers;
-        workers[worker].set_aside_runs.clear();
+        workers[worker].unreachable_runs.clear();
         workers.suspects.retain(|&suspect| suspect != id);
         if self.execution.has_started && !workers.lost.contains(&id) {
             workers.lost.push(id);
@@ -76,9 +76,9 @@ impl Schedule {
     pub(crate) fn add_member(&mut self, member: &Member, now: Duration) {
         let Some(index) = self.execution.workers.find_or_add(member.id, now) else { return };
         let worker = &mut self.execution.workers[index];
-        if worker.label.as_ref() != Some(&member.label) {
-            worker.label = Some(member.label.clone());
-            self.result.labels_changed();
+        if worker.failure_domain.as_ref() != Some(&member.label) {
+            worker.failure_domain = Some(member.label.clone());
+            self.result.failure_domains_changed();
         }
         worker.memory = member.memory;
         worker.normal_state = WorkerState::Up;
@@ -105,7 +105,7 @@ impl Schedule {
         let has_room = evidence != Evidence::RepeatedFailures || has_room_for_exclusion(workers);
         if has_room && workers.any_usable_besides(worker) && self.restrict(worker, state, now) {
             let age = now.saturating_sub(self.job.created);
-            self.exclusions.begin(&self.execution.workers, exclusion, age, now);
+            self.exclusions.start(&self.execution.workers, exclusion, age, now);
             self.retries.forget_link_failures(worker);
         }
     }
@@ -131,7 +131,7 @@ impl Schedule {
         self.update_worker(worker, now, |worker| worker.state = state);
         if !state.serves_runs() {
             let runs = self.execution.invalidate_worker(worker, now);
-            self.execution.workers[worker].set_aside_runs.extend(runs);
+            self.execution.workers[worker].unreachable_runs.extend(runs);
             self.adoption.forget_holder(worker);
         } else if !state.keeps_attempts() {
             let cancelled = self.execution.cancel_attempts_involving(worker, now);
@@ -147,7 +147,7 @@ impl Schedule {
             worker.state = if is_excluded { WorkerState::Excluded } else { worker.normal_state };
         });
         let execution = &mut self.execution;
-        for (task, run) in std::mem::take(&mut execution.workers[worker].set_aside_runs) {
+        for (task, run) in std::mem::take(&mut execution.workers[worker].unreachable_runs) {
             match execution.graph.age_of(run).filter(|_| execution.graph.awaits_output(task)) {
                 Some(age) => {
                     execution.cancel_all(task, now);

@@ -62,7 +62,7 @@ pub struct PinnedTask {
 pub struct Worker {
     pub id: WorkerId,
     /// Its failure domain. Unknown for a worker that has only been named as a holder of input.
-    pub label: Option<String>,
+    pub failure_domain: Option<String>,
     pub slots: u32,
     pub memory: ByteCount,
     pub state: WorkerState,
@@ -71,7 +71,7 @@ pub struct Worker {
     /// A job suspects each worker at most once.
     pub has_been_suspected: bool,
     /// The runs that it held when it became unreachable, which are taken back if it returns.
-    pub set_aside_runs: Vec<(TaskId, AttemptId)>,
+    pub unreachable_runs: Vec<(TaskId, AttemptId)>,
     consecutive_failures: usize,
     backoff_until: Duration,
     /// In the order of their stages.
@@ -158,13 +158,13 @@ impl Workers {
         self.indexes.insert(id, index);
         self.list.push(Worker {
             id,
-            label: None,
+            failure_domain: None,
             slots: 1,
             memory: ByteCount(0),
             state: WorkerState::Dead,
             normal_state: WorkerState::Up,
             has_been_suspected: false,
-            set_aside_runs: Vec::new(),
+            unreachable_runs: Vec::new(),
             consecutive_failures: 0,
             backoff_until: Duration::ZERO,
             memberships: Vec::new(),
@@ -199,15 +199,15 @@ impl Workers {
     }
 
     pub fn has_less_memory_than_most(&self, worker: WorkerIdx) -> bool {
-        let members = || self.iter().filter(|other| other.label.is_some());
+        let members = || self.iter().filter(|other| other.failure_domain.is_some());
         2 * members().filter(|other| other.memory > self[worker].memory).count() >= members().count()
     }
 
     /// Whether the workers that `counts` admits are in more than one failure domain.
-    pub fn span_domains(&self, counts: impl Fn(&Worker) -> bool) -> bool {
-        let mut labels =
-            self.iter().filter(|worker| counts(worker)).filter_map(|worker| worker.label.as_ref());
-        labels.next().is_some_and(|first| labels.any(|label| label != first))
+    pub fn span_failure_domains(&self, counts: impl Fn(&Worker) -> bool) -> bool {
+        let mut domain_names =
+            self.iter().filter(|worker| counts(worker)).filter_map(|worker| worker.failure_domain.as_ref());
+        domain_names.next().is_some_and(|first| domain_names.any(|failure_domain| failure_domain != first))
     }
 }
 

@@ -9,19 +9,19 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use common::{exchange, member, plan, seal, table};
-use tidewater_scheduler::{Schedule, SchedulerAction};
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{ByteCount, JobId, TaskStats};
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
 
-struct Counting;
+struct CountingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 // SAFETY: every call goes to the system's allocator unchanged.
-unsafe impl GlobalAlloc for Counting {
+unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         PEAK.fetch_max(IN_USE.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
         // SAFETY: the caller's promises are passed on.
@@ -45,25 +45,25 @@ fn the_largest_job_fits_in_a_leader() {
     let (before, started) = (IN_USE.load(Relaxed), Instant::now());
     PEAK.store(0, Relaxed);
 
-    let mut schedule = Schedule::new(JobId(1), 1, plan, &members, Duration::ZERO);
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan, &members, Duration::ZERO);
     let (mut now, mut tasks) = (Duration::ZERO, 0);
-    while schedule.outcome().is_none() {
+    while scheduler.outcome().is_none() {
         for _ in 0..turns.len() {
             let worker = turns.pop_front().unwrap();
-            if let Some(task) = schedule.next_task(worker, false, now) {
-                schedule.sealed(worker, seal(worker, task, TaskStats::default()), now);
+            if let Some(task) = scheduler.next_task(worker, false, now) {
+                scheduler.attempt_succeeded(worker, seal(worker, task, TaskStats::default()), now);
                 turns.push_back(worker);
                 tasks += 1;
             }
         }
         now += Duration::from_millis(100);
-        schedule.tick(now);
-        while let Some(SchedulerAction::Wake(worker)) = schedule.poll_action() {
+        scheduler.tick(now);
+        while let Some(SchedulerAction::Wake(worker)) = scheduler.poll_action() {
             turns.push_back(worker);
         }
     }
 
-    assert!(schedule.outcome().unwrap().is_ok());
+    assert!(scheduler.outcome().unwrap().is_ok());
     let peak = ByteCount((PEAK.load(Relaxed) - before) as u64);
     println!("{tasks} tasks took {:.1?} and at most {peak}", started.elapsed());
     assert!(peak <= ByteCount::mib(10), "{peak}");

@@ -12,7 +12,7 @@ use tidewater_record::Buckets;
 use tidewater_sys::ALIGN;
 use tidewater_types::{Failure, JobId, StageId, TaskError};
 
-use crate::block::Seal;
+use crate::block::ChecksumSeed;
 use crate::memory::RunMemory;
 use crate::run::{FileSpill, Run};
 use crate::slice::RunFile;
@@ -61,11 +61,11 @@ pub struct RunBuilder {
     run: Run,
     memory: RunMemory,
     stage: Option<(JobId, StageId)>,
-    arriving: Option<ArrivingSpill>,
+    incoming: Option<IncomingSpill>,
 }
 
 /// A spill that is being appended to the logs of the run's group.
-struct ArrivingSpill {
+struct IncomingSpill {
     max_bytes: u64,
     received: u64,
     /// The bucket that the next byte belongs to, and where in the spill it starts.
@@ -74,10 +74,10 @@ struct ArrivingSpill {
 }
 
 impl RunBuilder {
-    pub fn new(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
+    pub fn new(path: PathBuf, checksum_seed: ChecksumSeed, buckets: Buckets, memory: RunMemory) -> Self {
         let file = Arc::new(RunFile::new(path));
         let run = Run {
-            seal,
+            checksum_seed,
             buckets,
             rows: 0,
             packed_bytes: 0,
@@ -86,11 +86,11 @@ impl RunBuilder {
             file_spills: Vec::new(),
             group: None,
         };
-        Self { run, memory, stage: None, arriving: None }
+        Self { run, memory, stage: None, incoming: None }
     }
 
     /// Lets its blocks lie beside those of the stage's other runs, which will be read with it.
-    pub fn of_stage(self, job: JobId, stage: StageId) -> Self {
+    pub fn with_stage(self, job: JobId, stage: StageId) -> Self {
         Self { stage: Some((job, stage)), ..self }
     }
 
@@ -115,7 +115,7 @@ fn inconsistent() -> TaskError {
 
 impl SpillSink for RunBuilder {
     fn reserve_memory(&mut self, bytes: usize) -> Result<bool, TaskError> {
-        if self.arriving.is_some() {
+        if self.incoming.is_some() {
             return Err(inconsistent());
         }
         let Run { buckets, file, group, .. } = &mut self.run;
@@ -124,7 +124,7 @@ impl SpillSink for RunBuilder {
             return Ok(false);
         };
         group.get_or_insert_with(|| (admitted.clone(), admitted.add_run()));
-        self.arriving = Some(ArrivingSpill {
+        self.incoming = Some(IncomingSpill {
             max_bytes: bytes.next_multiple_of(ALIGN) as u64,
             received: 0,
             bucket: buckets.span.start,
@@ -134,7 +134,7 @@ impl SpillSink for RunBuilder {
     }
 
     fn append(&mut self, mut blocks: &[u8], bucket_ends: &[u32]) -> Result<(), TaskError> {
-        let (Some(spill), Some((group, number))) = (&mut self.arriving, &self.run.group) else {
+        let (Some(spill), Some((group, number))) = (&mut self.incoming, &self.run.group) else {
             return Err(inconsistent());
         };
         let buckets_left = (group.buckets.end - spill.bucket) as usize;
@@ -171,9 +171,9 @@ impl SpillSink for RunBuilder {
             return Err(inconsistent());
         }
         let size = bucket_ends.last().map_or(0, |&end| u64::from(end));
-        match (file_offset, self.arriving.take()) {
+        match (file_offset, self.incoming.take()) {
             (Some(offset), None) => self.add_file_spill(offset, size, bucket_ends)?,
-            (None, Some(arrived)) if (arrived.bucket, arrived.received) == (buckets.end, size) => {
+            (None, Some(incoming)) if (incoming.bucket, incoming.received) == (buckets.end, size) => {
                 self.memory.record_spill(size as usize)
             }
             _ => return Err(inconsistent()),

@@ -19,12 +19,12 @@ mod builder;
 mod memory;
 mod run;
 mod slice;
-mod write;
+mod writer;
 
-pub use block::{BlockReader, Seal};
+pub use block::{BlockReader, ChecksumSeed};
 pub use builder::{RunBuilder, SpillSink, SpillSummary};
 pub use memory::RunMemory;
-pub use run::{Run, Sizes, spans};
+pub use run::{Run, RunSizes, coalesce_buckets};
 pub use slice::RunSlice;
 pub use tidewater_record::Buckets;
-pub use write::RunWriter;
+pub use writer::RunWriter;

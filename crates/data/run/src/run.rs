@@ -10,14 +10,14 @@ use tidewater_record::{RowBlock, Buckets, Codebook};
 use tidewater_sys::{DirectFile, Pages};
 use tidewater_types::TaskError;
 
-use crate::block::{BlockReader, CHECKSUM_BYTES, Seal};
+use crate::block::{BlockReader, CHECKSUM_BYTES, ChecksumSeed};
 use crate::memory::{IndexReservation, RunGroup};
-use crate::slice::{Location, RunFile, RunSlice};
+use crate::slice::{SliceLocation, RunFile, RunSlice};
 
 /// Immutable. Its file is removed when the last reader lets go.
 #[derive(Debug)]
 pub struct Run {
-    pub seal: Seal,
+    pub checksum_seed: ChecksumSeed,
     pub buckets: Buckets,
     pub rows: u64,
     /// About what its rows will take in a reader's buffer.
@@ -39,10 +39,10 @@ pub(crate) struct FileSpill {
 }
 
 /// An error, with the position of the run that could not be read.
-type Unreadable = (usize, io::Error);
+type RunReadError = (usize, io::Error);
 
 /// The sizes of some buckets of some runs.
-pub struct Sizes {
+pub struct RunSizes {
     pub by_bucket: Vec<u64>,
     pub by_run: Vec<u64>,
 }
@@ -52,8 +52,8 @@ impl Run {
         self.bytes
     }
 
-    pub fn sizes(runs: &[&Self], buckets: &Range<u32>) -> Result<Sizes, Unreadable> {
-        let mut sizes = Sizes { by_bucket: vec![0; buckets.len()], by_run: vec![0; runs.len()] };
+    pub fn sizes(runs: &[&Self], buckets: &Range<u32>) -> Result<RunSizes, RunReadError> {
+        let mut sizes = RunSizes { by_bucket: vec![0; buckets.len()], by_run: vec![0; runs.len()] };
         let mut add = |position: usize, bucket: u32, bytes: Range<u64>| {
             sizes.by_bucket[(bucket - buckets.start) as usize] += bytes.end - bytes.start;
             sizes.by_run[position] += bytes.end - bytes.start;
@@ -70,19 +70,19 @@ impl Run {
 
     /// The blocks of `buckets`, each slice with the position of its run. They are in the order that is quickest
     /// to read, which is the same at every call. No other run's bytes come between the parts of a block.
-    pub fn slices(runs: &[&Self], buckets: &Range<u32>) -> Result<Vec<(usize, RunSlice)>, Unreadable> {
+    pub fn slices(runs: &[&Self], buckets: &Range<u32>) -> Result<Vec<(usize, RunSlice)>, RunReadError> {
         let mut slices = Vec::new();
         Self::visit_files(runs, buckets, |position, bounds| {
             let bytes = bounds[0]..bounds[bounds.len() - 1];
             if !bytes.is_empty() {
                 slices.push((
                     position,
-                    RunSlice { location: Location::File(runs[position].file.clone()), bytes },
+                    RunSlice { location: SliceLocation::File(runs[position].file.clone()), bytes },
                 ));
             }
         })?;
         Self::visit_logs(runs, buckets, |position, group, bucket, bytes| {
-            slices.push((position, RunSlice { location: Location::Log(group.clone(), bucket), bytes }));
+            slices.push((position, RunSlice { location: SliceLocation::Log(group.clone(), bucket), bytes }));
         });
         Ok(slices)
     }
@@ -92,7 +92,7 @@ impl Run {
         runs: &[&Self],
         buckets: &Range<u32>,
         mut visit: impl FnMut(usize, &[u64]),
-    ) -> Result<(), Unreadable> {
+    ) -> Result<(), RunReadError> {
         for (position, run) in runs.iter().enumerate() {
             let span = &run.buckets.span;
             assert!(span.start <= buckets.start && buckets.start <= buckets.end && buckets.end <= span.end);
@@ -137,7 +137,7 @@ impl Run {
         let mut buffer = Pages::new(DirectFile::room_for(&stored));
         let at = self.file.reader().read(stored, &mut buffer)?;
         let (ends, checksum) = buffer[at].split_at(length - CHECKSUM_BYTES);
-        if self.seal.checksum(ends) != checksum {
+        if self.checksum_seed.checksum(ends) != checksum {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an index fails its checksum"));
         }
         let ends: Vec<_> = ends.as_chunks().0.iter().map(|end| u32::from_le_bytes(*end)).collect();
@@ -176,7 +176,7 @@ impl Run {
     ) -> Result<(), TaskError> {
         let mut reader = BlockReader::new(self.bytes as usize, codebook.clone());
         self.read_bytes(buckets, |mut piece| {
-            while let Some(block) = reader.next(&mut piece, self.seal, buckets)? {
+            while let Some(block) = reader.next(&mut piece, self.checksum_seed, buckets)? {
                 visit(block)?;
             }
             Ok(())
@@ -187,16 +187,16 @@ impl Run {
     /// All its buckets, as spans of at most `bytes` each, but for single buckets that are larger.
     pub fn spans(&self, bytes: u64) -> Result<Vec<Range<u32>>, TaskError> {
         let sizes = Self::sizes(&[self], &self.buckets.span).map_err(unreadable)?;
-        Ok(spans(self.buckets.span.start, &sizes.by_bucket, bytes))
+        Ok(coalesce_buckets(self.buckets.span.start, &sizes.by_bucket, bytes))
     }
 }
 
-fn unreadable((_, error): Unreadable) -> TaskError {
+fn unreadable((_, error): RunReadError) -> TaskError {
     TaskError::Local(format!("spilled data could not be read back: {error}"))
 }
 
 /// Joins consecutive buckets, numbered from `first`, while their sizes add up to at most `bytes`.
-pub fn spans(first: u32, sizes: &[u64], bytes: u64) -> Vec<Range<u32>> {
+pub fn coalesce_buckets(first: u32, sizes: &[u64], bytes: u64) -> Vec<Range<u32>> {
     let (mut spans, mut filled): (Vec<Range<u32>>, u64) = (Vec::new(), 0);
     for (bucket, &size) in (first..).zip(sizes) {
         match spans.last_mut() {

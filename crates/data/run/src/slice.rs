@@ -42,7 +42,7 @@ impl Drop for RunFile {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Location {
+pub(crate) enum SliceLocation {
     File(Arc<RunFile>),
     /// The log of one bucket.
     Log(Arc<RunGroup>, u32),
@@ -51,7 +51,7 @@ pub(crate) enum Location {
 /// Consecutive bytes of one run. It keeps them readable, but does not keep them in memory.
 #[derive(Clone, Debug)]
 pub struct RunSlice {
-    pub(crate) location: Location,
+    pub(crate) location: SliceLocation,
     pub(crate) bytes: Range<u64>,
 }
 
@@ -66,21 +66,21 @@ impl RunSlice {
     }
 
     fn is_followed_by(&self, next: &Self) -> bool {
-        let is_same_place = match (&self.location, &next.location) {
-            (Location::File(file), Location::File(other)) => Arc::ptr_eq(file, other),
-            (Location::Log(group, bucket), Location::Log(other, its_bucket)) => {
+        let is_same_location = match (&self.location, &next.location) {
+            (SliceLocation::File(file), SliceLocation::File(other)) => Arc::ptr_eq(file, other),
+            (SliceLocation::Log(group, bucket), SliceLocation::Log(other, its_bucket)) => {
                 Arc::ptr_eq(group, other) && bucket == its_bucket
             }
             _ => false,
         };
-        is_same_place && self.bytes.end == next.bytes.start
+        is_same_location && self.bytes.end == next.bytes.start
     }
 
     /// Takes from its front what is in memory and fits `buffer`, or else says where its front is on disk.
     fn take_resident(&mut self, buffer: &mut [u8]) -> Result<usize, (Arc<RunFile>, Range<u64>)> {
         let (group, bucket) = match &self.location {
-            Location::File(file) => return Err((file.clone(), self.bytes.clone())),
-            Location::Log(group, bucket) => (group, *bucket),
+            SliceLocation::File(file) => return Err((file.clone(), self.bytes.clone())),
+            SliceLocation::Log(group, bucket) => (group, *bucket),
         };
         let mut log = group.log(bucket);
         if let Some(place) = log.on_disk(&self.bytes) {

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::path::Path;
 
-use tidewater_run::{Buckets, Run, RunBuilder, RunMemory, RunSlice, Seal, SpillSink, SpillSummary};
+use tidewater_run::{Buckets, Run, RunBuilder, RunMemory, RunSlice, ChecksumSeed, SpillSink, SpillSummary};
 use tidewater_sys::Pages;
 use tidewater_types::{AttemptId, JobId, StageId, TaskError};
 
@@ -24,15 +24,15 @@ struct Writer {
     builder: RunBuilder,
     bytes: Vec<u8>,
     bucket_ends: Vec<u32>,
-    passed: usize,
+    appended: usize,
 }
 
 impl Writer {
     fn new(folder: &Path, memory: &RunMemory, stage: u8, run: u32) -> Self {
-        let seal = Seal::of(JOB, AttemptId { term: 1, serial: run });
+        let checksum_seed = ChecksumSeed::new(JOB, AttemptId { term: 1, serial: run });
         let path = folder.join(format!("{stage}-{run}.run"));
-        let builder = RunBuilder::new(path, seal, Buckets::all(BUCKETS), memory.clone());
-        let mut builder = builder.of_stage(JOB, StageId(stage));
+        let builder = RunBuilder::new(path, checksum_seed, Buckets::all(BUCKETS), memory.clone());
+        let mut builder = builder.with_stage(JOB, StageId(stage));
         let mut bytes = Vec::new();
         let mut bucket_ends = Vec::new();
         for bucket in 0..BUCKETS {
@@ -40,21 +40,21 @@ impl Writer {
             bucket_ends.push(bytes.len() as u32);
         }
         assert!(builder.reserve_memory(bytes.len()).unwrap());
-        Self { builder, bytes, bucket_ends, passed: 0 }
+        Self { builder, bytes, bucket_ends, appended: 0 }
     }
 
     /// Says whether any bytes are left.
-    fn pass(&mut self, count: usize) -> Result<bool, TaskError> {
-        let end = self.bytes.len().min(self.passed + count);
+    fn append(&mut self, count: usize) -> Result<bool, TaskError> {
+        let end = self.bytes.len().min(self.appended + count);
         let ended_by = |position: usize| self.bucket_ends.partition_point(|&end| end as usize <= position);
-        let reported = if self.passed == 0 { 0 } else { ended_by(self.passed) };
-        self.builder.append(&self.bytes[self.passed..end], &self.bucket_ends[reported..ended_by(end)])?;
-        self.passed = end;
+        let reported = if self.appended == 0 { 0 } else { ended_by(self.appended) };
+        self.builder.append(&self.bytes[self.appended..end], &self.bucket_ends[reported..ended_by(end)])?;
+        self.appended = end;
         Ok(end < self.bytes.len())
     }
 
     fn finish(mut self) -> Result<Run, TaskError> {
-        while self.pass(50_000)? {}
+        while self.append(50_000)? {}
         let spill =
             SpillSummary { file_offset: None, bucket_ends: self.bucket_ends, rows: 1, packed_bytes: 1 };
         self.builder.finish_spill(spill).map(|()| self.builder.finish())
@@ -135,7 +135,7 @@ fn a_block_that_arrives_in_pieces_between_other_runs_pieces_is_read_whole() {
     let memory = RunMemory::new(MEMORY_BYTES);
     let mut writers: Vec<_> = (0..120).map(|run| Writer::new(folder.path(), &memory, 0, run)).collect();
     for _ in 0..150 {
-        writers.iter_mut().for_each(|writer| assert!(writer.pass(1000).unwrap()));
+        writers.iter_mut().for_each(|writer| assert!(writer.append(1000).unwrap()));
     }
     // Some attempts fail halfway.
     let sealed = (0..).zip(writers).filter(|(run, _)| run % 7 != 0);
@@ -157,20 +157,20 @@ fn a_later_stage_displaces_what_has_been_served_and_it_stays_readable() {
 }
 
 #[test]
-fn a_slow_reader_does_not_keep_memory_from_being_lent() {
+fn a_slow_reader_does_not_keep_memory_from_being_reclaimed() {
     let folder = tempfile::tempdir().unwrap();
     let memory = RunMemory::new(MEMORY_BYTES);
     let runs = write(folder.path(), &memory, 0, 0..60);
     let located: Vec<_> = slices_of(&runs, 0..BUCKETS).into_iter().map(|(_, slice)| slice).collect();
     let expected = read(located.clone()).unwrap();
-    let loan = memory.lend(MEMORY_BYTES / 4 * 3).unwrap();
+    let reclaimed = memory.reclaim(MEMORY_BYTES / 4 * 3).unwrap();
     assert!(resident_bytes(&runs, 0..BUCKETS) <= MEMORY_BYTES / 4);
-    drop((runs, loan));
+    drop((runs, reclaimed));
     assert!(read(located).unwrap() == expected);
 }
 
 #[test]
-fn writers_readers_and_borrowers_can_work_at_once() {
+fn writing_reading_and_reclaiming_can_happen_at_once() {
     let folder = tempfile::tempdir().unwrap();
     let memory = RunMemory::with_background_eviction(MEMORY_BYTES).unwrap();
     std::thread::scope(|scope| {
@@ -180,7 +180,7 @@ fn writers_readers_and_borrowers_can_work_at_once() {
                 let mut runs = Vec::new();
                 for round in 0..16 {
                     let first = thread * 1000 + round * 6;
-                    let _loan = memory.lend((round as usize % 4) << 19).unwrap();
+                    let _reclaimed = memory.reclaim((round as usize % 4) << 19).unwrap();
                     runs.extend(write(folder, memory, thread as u8 % 2, first..first + 6));
                     check(&runs, round * 4..round * 4 + 4);
                 }
@@ -204,7 +204,7 @@ fn an_eviction_that_fails_costs_only_the_run_that_is_being_written() {
         }
     };
     assert!(matches!(&error, TaskError::Local(cause) if cause.contains("missing")), "{error}");
-    assert!(memory.lend(MEMORY_BYTES / 2).is_none());
+    assert!(memory.reclaim(MEMORY_BYTES / 2).is_none());
     check(&runs, 0..BUCKETS);
 
     std::fs::create_dir(&folder).unwrap();

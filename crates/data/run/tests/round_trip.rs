@@ -5,7 +5,7 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use tidewater_record::{ColumnarBatch, Codebook, RowDecoder, ColumnVector, HashPartitioner, RecordKindId, hash_vectors};
-use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, Seal};
+use tidewater_run::{BlockReader, Buckets, Run, RunMemory, RunWriter, ChecksumSeed};
 use tidewater_types::{AttemptId, JobId, TaskError};
 
 const ATTEMPT: AttemptId = AttemptId { term: 1, serial: 2 };
@@ -55,7 +55,7 @@ fn write(
     );
     let mut writer = RunWriter::local(
         folder.join("run"),
-        Seal::of(JobId(1), ATTEMPT),
+        ChecksumSeed::new(JobId(1), ATTEMPT),
         buckets.clone(),
         RunMemory::new(memory),
     );
@@ -72,8 +72,8 @@ fn write(
     (writer.finish(), expected)
 }
 
-fn read(run: &Run, bucket: u32, most_rows: usize) -> Result<Vec<Record>, TaskError> {
-    let (mut found, mut decoder) = (Vec::new(), RowDecoder::new(most_rows, 4 << 10));
+fn read(run: &Run, bucket: u32, max_rows: usize) -> Result<Vec<Record>, TaskError> {
+    let (mut found, mut decoder) = (Vec::new(), RowDecoder::new(max_rows, 4 << 10));
     let mut keep = |kind, batch: ColumnarBatch| {
         found.extend(records(kind, &batch));
         Ok(())
@@ -98,14 +98,14 @@ proptest! {
         buckets in prop_oneof![1..4u32, 1..20u32],
         compresses: bool,
         memory in prop::sample::select(vec![0, 100_000, 100_000_000]),
-        most_rows in 1..500usize,
+        max_rows in 1..500usize,
     ) {
         let folder = tempfile::tempdir().unwrap();
         let (run, mut expected) = write(folder.path(), &batches, &Buckets::all(buckets), memory, compresses);
         for bucket in 0..buckets {
             let mut expected = expected.remove(&bucket).unwrap_or_default();
             expected.sort();
-            prop_assert_eq!(read(&run, bucket, most_rows).unwrap(), expected);
+            prop_assert_eq!(read(&run, bucket, max_rows).unwrap(), expected);
         }
         drop(run);
         prop_assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
@@ -117,10 +117,10 @@ fn any_flipped_bit_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let (run, _) = write(folder.path(), &sample(), &Buckets::all(2), 0, true);
     let path = folder.path().join("run");
-    let sound = std::fs::read(&path).unwrap();
+    let intact = std::fs::read(&path).unwrap();
     // The index of two buckets, and its checksum, follow the blocks.
     for at in 0..run.bytes() as usize + 16 {
-        let mut damaged = sound.clone();
+        let mut damaged = intact.clone();
         damaged[at] ^= 1 << (at % 8);
         std::fs::write(&path, damaged).unwrap();
         assert!(read(&run, 0, 100).and(read(&run, 1, 100)).is_err(), "byte {at}");
@@ -132,16 +132,16 @@ fn blocks_may_arrive_in_pieces_of_any_size_but_only_from_their_own_run_and_range
     let folder = tempfile::tempdir().unwrap();
     let (run, _) = write(folder.path(), &sample(), &Buckets::all(4), 0, false);
     let buffer = std::fs::read(folder.path().join("run")).unwrap();
-    let count = |size: usize, seal, buckets| {
+    let count = |size: usize, checksum_seed, buckets| {
         let (mut reader, mut blocks) = (BlockReader::new(1 << 20, Codebook::default()), 0);
         for mut piece in buffer[..run.bytes() as usize].chunks(size) {
-            while reader.next(&mut piece, seal, &buckets)?.is_some() {
+            while reader.next(&mut piece, checksum_seed, &buckets)?.is_some() {
                 blocks += 1;
             }
         }
         reader.end().map(|()| blocks)
     };
-    assert!((1..400).all(|size| count(size, run.seal, 0..4) == Ok(4)));
-    assert!(count(100, Seal::of(JobId(2), ATTEMPT), 0..4).is_err());
-    assert!(count(100, run.seal, 0..3).is_err());
+    assert!((1..400).all(|size| count(size, run.checksum_seed, 0..4) == Ok(4)));
+    assert!(count(100, ChecksumSeed::new(JobId(2), ATTEMPT), 0..4).is_err());
+    assert!(count(100, run.checksum_seed, 0..3).is_err());
 }

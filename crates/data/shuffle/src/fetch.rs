@@ -24,12 +24,12 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::buffers::{Buffer, BufferPool};
-use crate::protocol::{Extent, Header, Piece};
-use crate::retry::Retry;
-use crate::sources::{Input, Target};
+use crate::protocol::{TransferExtent, TransferHeader, RunSegment};
+use crate::retry::RequestRetry;
+use crate::sources::{SourceState, FetchTarget};
 use crate::stats::SizeProjection;
 use crate::transfer::wrong_size;
-use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, MapOutputStats, Shuffle};
+use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, MapOutputStats, ShuffleService};
 
 const MAX_TRANSFER_BYTES: usize = 4 << 20;
 /// One transfer is in use while at least two more are in flight.
@@ -41,10 +41,10 @@ const ESTIMATE_MARGIN: f64 = 1.5;
 const MIN_OFFER_BYTES: u64 = 16 << 10;
 
 /// Consecutive bytes of what one worker holds of a span.
-pub struct Transfer {
+pub struct ShuffleTransfer {
     pub holder: WorkerId,
     /// The runs that the bytes come from, in order.
-    pub pieces: Vec<Piece>,
+    pub segments: Vec<RunSegment>,
     pub data: Buffer,
     /// If not, the last piece is continued by the next transfer.
     pub is_last_of_source: bool,
@@ -52,7 +52,7 @@ pub struct Transfer {
 
 /// What has yet to be requested of one source and span. It is cut into transfers only as they are requested,
 /// so no size that a source reports can make it take more memory.
-struct Unrequested {
+struct PendingRequest {
     source: usize,
     /// None if the source has not said how much it holds.
     bytes: Option<Range<u64>>,
@@ -62,25 +62,25 @@ struct Unrequested {
 
 /// Identifies a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct PartId {
+struct TransferId {
     span: usize,
     source: usize,
     offset: u64,
 }
 
 struct Response {
-    id: PartId,
-    extent: Extent,
-    header: Result<Header, TaskError>,
+    id: TransferId,
+    extent: TransferExtent,
+    header: Result<TransferHeader, TaskError>,
     data: Buffer,
 }
 
-pub struct Fetcher {
-    shuffle: Shuffle,
+pub struct ShuffleFetcher {
+    shuffle: ShuffleService,
     attempt: AttemptHandle,
     redirects_seen: usize,
-    target: Target,
-    inputs: Vec<Input>,
+    target: FetchTarget,
+    inputs: Vec<SourceState>,
     /// What the inputs must cover, and whether that has been checked since they last changed.
     covers: Coverage,
     is_coverage_checked: bool,
@@ -92,20 +92,20 @@ pub struct Fetcher {
     max_transfer_bytes: u64,
     pool: BufferPool,
     /// The parts of span `listed_spans - 1` that have not been requested.
-    unrequested: VecDeque<Unrequested>,
+    unrequested: VecDeque<PendingRequest>,
     listed_spans: usize,
     permits: Arc<Semaphore>,
     in_flight: JoinSet<Response>,
     /// Every part that has been requested and not delivered, with its data once that has arrived.
-    requested: BTreeMap<PartId, Option<Transfer>>,
+    requested: BTreeMap<TransferId, Option<ShuffleTransfer>>,
     current_span: usize,
     /// The part that must be delivered next, because it continues the last one.
-    continuation: Option<PartId>,
+    continuation: Option<TransferId>,
     /// The transfer that the task is reading.
-    delivered: Option<Transfer>,
+    delivered: Option<ShuffleTransfer>,
 }
 
-impl Shuffle {
+impl ShuffleService {
     /// Starts fetching `spans` into `memory`. The task must then read them in that order.
     pub fn fetch_spans(
         &self,
@@ -114,9 +114,9 @@ impl Shuffle {
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
         attempt: &AttemptHandle,
-    ) -> Fetcher {
+    ) -> ShuffleFetcher {
         let inputs = stats.sizes.inputs(&spans).collect();
-        let mut fetcher = Fetcher::new(self, task, inputs, spans, memory, attempt);
+        let mut fetcher = ShuffleFetcher::new(self, task, inputs, spans, memory, attempt);
         fetcher.redirects_seen = stats.redirects_seen;
         fetcher.is_coverage_checked = true;
         fetcher.request_more();
@@ -130,10 +130,10 @@ impl Shuffle {
         buckets: Range<u32>,
         memory: SharedSlice,
         attempt: &AttemptHandle,
-    ) -> Fetcher {
+    ) -> ShuffleFetcher {
         let runs: usize = task.sources.iter().map(|source| source.runs.len()).sum();
-        let inputs = task.sources.iter().cloned().map(Input::new).collect();
-        let mut fetcher = Fetcher::new(self, task, inputs, vec![buckets], memory, attempt);
+        let inputs = task.sources.iter().cloned().map(SourceState::new).collect();
+        let mut fetcher = ShuffleFetcher::new(self, task, inputs, vec![buckets], memory, attempt);
         fetcher.estimated_bytes_per_run = Some(task.input_bytes.0 as f64 / runs.max(1) as f64);
         fetcher.projection = task.max_input_bytes.map(|limit| SizeProjection::new(limit, runs));
         fetcher.request_more();
@@ -141,11 +141,11 @@ impl Shuffle {
     }
 }
 
-impl Fetcher {
+impl ShuffleFetcher {
     fn new(
-        shuffle: &Shuffle,
+        shuffle: &ShuffleService,
         task: &Task,
-        inputs: Vec<Input>,
+        inputs: Vec<SourceState>,
         spans: Vec<Range<u32>>,
         memory: SharedSlice,
         attempt: &AttemptHandle,
@@ -154,7 +154,7 @@ impl Fetcher {
             shuffle: shuffle.clone(),
             attempt: attempt.clone(),
             redirects_seen: 0,
-            target: Target::of(task),
+            target: FetchTarget::new(task),
             inputs,
             covers: task.covers.clone(),
             is_coverage_checked: false,
@@ -176,7 +176,7 @@ impl Fetcher {
 
     /// Releases the last transfer's buffer, and waits for another transfer of the current span. When the
     /// span has no more it returns `None` once, and then goes on to the next span.
-    pub fn next(&mut self, stats: &mut TaskStats) -> Result<Option<&Transfer>, TaskError> {
+    pub fn next(&mut self, stats: &mut TaskStats) -> Result<Option<&ShuffleTransfer>, TaskError> {
         self.delivered = None;
         loop {
             let redirects = self.follow_redirects()?;
@@ -186,8 +186,8 @@ impl Fetcher {
             self.check_size(stats)?;
             self.request_more();
             if let Some((id, transfer)) = self.take_deliverable() {
-                let offset = id.offset + transfer.pieces.iter().map(|piece| piece.bytes).sum::<u64>();
-                self.continuation = (!transfer.is_last_of_source).then_some(PartId { offset, ..id });
+                let offset = id.offset + transfer.segments.iter().map(|segment| segment.bytes).sum::<u64>();
+                self.continuation = (!transfer.is_last_of_source).then_some(TransferId { offset, ..id });
                 self.inputs[id.source].is_read = transfer.is_last_of_source;
                 return Ok(Some(self.delivered.insert(transfer)));
             }
@@ -207,8 +207,8 @@ impl Fetcher {
     /// What the runs themselves say that they cover. It is an error if the task has not read all of them.
     pub fn covers(&self) -> Result<&Coverage, TaskError> {
         let is_complete = self.current_span >= self.spans.len() && self.is_coverage_checked;
-        let unread = || Failure::internal("a task did not read all of its input").into();
-        is_complete.then_some(&self.covers).ok_or_else(unread)
+        let pending = || Failure::internal("a task did not read all of its input").into();
+        is_complete.then_some(&self.covers).ok_or_else(pending)
     }
 
     fn check_coverage(&mut self) -> Result<(), TaskError> {
@@ -226,7 +226,7 @@ impl Fetcher {
         };
         let sources = SourceList::new(self.inputs.iter().map(|input| input.source.clone()).collect(), 0);
         let buckets = &self.spans[0];
-        let sizes = self.shuffle.ask_sources(
+        let sizes = self.shuffle.request_sizes(
             self.target,
             sources,
             buckets.clone(),
@@ -277,10 +277,10 @@ impl Fetcher {
         let start = self.spans.iter().map(|span| span.start).min().unwrap_or(0);
         let end = self.spans.iter().map(|span| span.end).max().unwrap_or(0);
         let sizes =
-            self.shuffle.ask_sources(self.target, sources, start..end, &self.attempt, self.redirects_seen)?;
+            self.shuffle.request_sizes(self.target, sources, start..end, &self.attempt, self.redirects_seen)?;
         for (input, described) in new.iter_mut().zip(sizes.iter().flat_map(|sizes| sizes.inputs(&self.spans)))
         {
-            **input = Input { is_read: input.is_read, ..described };
+            **input = SourceState { is_read: input.is_read, ..described };
         }
         Ok(())
     }
@@ -300,7 +300,7 @@ impl Fetcher {
         if holder != self.shuffle.dialer.me() {
             stats.count_transfer(ByteCount(body_bytes));
         }
-        if matches!(extent, Extent::AllIfAtMost(_)) {
+        if matches!(extent, TransferExtent::AllIfAtMost(_)) {
             self.inputs[id.source].covers = Some(Arc::new(self.target.join(&header.covers)?));
             if let Some(projection) = &mut self.projection {
                 projection.add_source(header.covers.len(), header.selection_bytes);
@@ -308,17 +308,17 @@ impl Fetcher {
             data.truncate(body_bytes as usize);
             if body_bytes == 0 {
                 self.requested.remove(&id);
-                self.list_parts(id.source, header.selection_bytes);
+                self.queue_transfers(id.source, header.selection_bytes);
                 return Ok(());
             }
         }
         let is_last_of_source = id.offset + body_bytes == header.selection_bytes;
-        self.requested.insert(id, Some(Transfer { holder, pieces: header.pieces, data, is_last_of_source }));
+        self.requested.insert(id, Some(ShuffleTransfer { holder, segments: header.segments, data, is_last_of_source }));
         Ok(())
     }
 
-    fn take_deliverable(&mut self) -> Option<(PartId, Transfer)> {
-        let is_deliverable = |id: &PartId| match self.continuation {
+    fn take_deliverable(&mut self) -> Option<(TransferId, ShuffleTransfer)> {
+        let is_deliverable = |id: &TransferId| match self.continuation {
             Some(continuation) => *id == continuation,
             None => id.span == self.current_span && id.offset == 0,
         };
@@ -344,9 +344,9 @@ impl Fetcher {
             let extent = match &mut next.bytes {
                 Some(bytes) => {
                     let end = bytes.end.min(bytes.start.saturating_add(next.buffer_bytes));
-                    Extent::Bytes(std::mem::replace(&mut bytes.start, end)..end)
+                    TransferExtent::Bytes(std::mem::replace(&mut bytes.start, end)..end)
                 }
-                None => Extent::AllIfAtMost(next.buffer_bytes),
+                None => TransferExtent::AllIfAtMost(next.buffer_bytes),
             };
             self.unrequested.pop_front_if(|next| next.bytes.as_ref().is_none_or(Range::is_empty));
             self.request(source, extent, described_bytes, buffer);
@@ -362,34 +362,34 @@ impl Fetcher {
                 continue;
             }
             if let Some(sizes) = &input.span_bytes {
-                self.list_parts(source, sizes[span]);
+                self.queue_transfers(source, sizes[span]);
                 continue;
             }
             let estimate = self.estimated_bytes_per_run.unwrap_or(0.0) * input.source.runs.len() as f64;
             let offer = ((estimate * ESTIMATE_MARGIN) as u64).max(MIN_OFFER_BYTES);
             // A source that will need several transfers is only asked for its size.
-            let is_hopeless = estimate > self.max_transfer_bytes as f64;
-            let offer = if is_hopeless { 0 } else { offer.min(self.max_transfer_bytes) };
-            self.unrequested.push_back(Unrequested { source, bytes: None, buffer_bytes: offer });
+            let needs_several_transfers = estimate > self.max_transfer_bytes as f64;
+            let offer = if needs_several_transfers { 0 } else { offer.min(self.max_transfer_bytes) };
+            self.unrequested.push_back(PendingRequest { source, bytes: None, buffer_bytes: offer });
         }
     }
 
-    fn list_parts(&mut self, source: usize, size: u64) {
+    fn queue_transfers(&mut self, source: usize, size: u64) {
         if size > 0 {
             let buffer_bytes = size.div_ceil(size.div_ceil(self.max_transfer_bytes));
-            self.unrequested.push_back(Unrequested { source, bytes: Some(0..size), buffer_bytes });
+            self.unrequested.push_back(PendingRequest { source, bytes: Some(0..size), buffer_bytes });
         }
     }
 
     /// `described_bytes` is what the source has said that it holds of the span.
-    fn request(&mut self, source: usize, extent: Extent, described_bytes: Option<u64>, mut data: Buffer) {
-        let id = PartId { span: self.listed_spans - 1, source, offset: extent.start() };
+    fn request(&mut self, source: usize, extent: TransferExtent, described_bytes: Option<u64>, mut data: Buffer) {
+        let id = TransferId { span: self.listed_spans - 1, source, offset: extent.start() };
         let source = &self.inputs[source].source;
         let holder = source.holder;
         let selection = self.target.select(source, self.spans[id.span].clone());
         let shuffle = self.shuffle.clone();
         let permits = self.permits.clone();
-        let mut retry = Retry::new(self.attempt.redirects.clone());
+        let mut retry = RequestRetry::new(self.attempt.redirects.clone());
         let request = async move {
             let header = loop {
                 let permit = permits.acquire().await;
@@ -421,7 +421,7 @@ async fn next_response(in_flight: &mut JoinSet<Response>) -> Option<Response> {
     }
 }
 
-impl Drop for Fetcher {
+impl Drop for ShuffleFetcher {
     /// Waits for the requests to stop, because their buffers are about to be used for another task.
     fn drop(&mut self) {
         self.shuffle.runtime.block_on(self.in_flight.shutdown());

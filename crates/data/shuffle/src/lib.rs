@@ -2,7 +2,7 @@
 //! input. It moves opaque blocks, and knows nothing about what is in them.
 //!
 //! Readers pull. A reduce task first asks its sources what their runs cover and how large each bucket is
-//! ([`MapOutputStats`]), and a merge task learns that with the data. A [`Fetcher`] requests *transfers* of about a mebibyte,
+//! ([`MapOutputStats`]), and a merge task learns that with the data. A [`ShuffleFetcher`] requests *transfers* of about a mebibyte,
 //! each gathered from all the runs that one worker holds. A transfer is requested only when there is a
 //! buffer for it, which gives backpressure: a slow reader costs its sources no memory.
 //!
@@ -33,12 +33,12 @@ use tidewater_types::{JobId, TaskError};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
-pub use fetch::{Fetcher, Transfer};
+pub use fetch::{ShuffleFetcher, ShuffleTransfer};
 pub use link_meter::{LinkMeter, LinkWindow};
-pub use protocol::Piece;
-pub use redirect::Redirects;
+pub use protocol::RunSegment;
+pub use redirect::RedirectLog;
 pub use stats::MapOutputStats;
-pub use store::{HeldRun, RunStore};
+pub use store::{StoredRun, RunStore};
 
 /// The most requests that one task has in flight.
 const MAX_REQUESTS_IN_FLIGHT: usize = 16;
@@ -49,12 +49,12 @@ const CANCEL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug, Default)]
 pub struct AttemptHandle {
     pub cancel: Cancel,
-    pub redirects: Redirects,
+    pub redirects: RedirectLog,
 }
 
 /// A worker's access to runs, its own and other workers'.
 #[derive(Clone)]
-pub struct Shuffle {
+pub struct ShuffleService {
     pub runs: Arc<RunStore>,
     dialer: Dialer,
     runtime: Handle,
@@ -63,7 +63,7 @@ pub struct Shuffle {
     cached_sizes: Arc<Mutex<Option<Arc<stats::SourceSizes>>>>,
 }
 
-impl Shuffle {
+impl ShuffleService {
     pub fn new(runs: Arc<RunStore>, dialer: Dialer, runtime: Handle) -> Self {
         Self { runs, dialer, runtime, link_meter: Arc::default(), cached_sizes: Arc::default() }
     }
@@ -78,7 +78,7 @@ impl Shuffle {
         self.runs.remove(job, |_| true);
     }
 
-    /// As [`Shuffle::block_on`], but returns `None` once the attempt has more than `seen` redirects.
+    /// As [`ShuffleService::block_on`], but returns `None` once the attempt has more than `seen` redirects.
     fn unless_redirected<T>(
         &self,
         work: impl Future<Output = T>,

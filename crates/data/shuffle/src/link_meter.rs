@@ -20,22 +20,22 @@ const MIN_TIMED_BYTES: u64 = 16 << 10;
 const MAX_RATES_IN_WINDOW: usize = 256;
 
 #[derive(Default)]
-pub struct LinkMeter(Mutex<State>);
+pub struct LinkMeter(Mutex<MeterState>);
 
 #[derive(Default)]
-struct State {
-    in_flight: BTreeMap<u64, Request>,
-    requests_begun: u64,
+struct MeterState {
+    in_flight: BTreeMap<u64, InFlightRequest>,
+    requests_started: u64,
     /// When the latest transfer that did not lag ended, and how long it took.
-    latest_prompt: Option<(Instant, Duration)>,
+    latest_on_time: Option<(Instant, Duration)>,
     rates: Vec<u64>,
     congested: Duration,
     waits: BTreeMap<WorkerId, Duration>,
 }
 
-struct Request {
+struct InFlightRequest {
     peer: WorkerId,
-    began: Instant,
+    started: Instant,
     /// What the whole worker had received by then.
     received_before: u64,
     is_lagging: bool,
@@ -61,13 +61,13 @@ pub(crate) struct InFlight<'a> {
 
 impl LinkMeter {
     /// `received` is the worker's total of bytes received, here and in [`InFlight::complete`].
-    pub(crate) fn begin(&self, peer: WorkerId, received: u64, now: Instant) -> InFlight<'_> {
+    pub(crate) fn start_request(&self, peer: WorkerId, received: u64, now: Instant) -> InFlight<'_> {
         let mut state = self.0.lock();
-        state.requests_begun += 1;
-        let number = state.requests_begun;
+        state.requests_started += 1;
+        let number = state.requests_started;
         state
             .in_flight
-            .insert(number, Request { peer, began: now, received_before: received, is_lagging: false });
+            .insert(number, InFlightRequest { peer, started: now, received_before: received, is_lagging: false });
         InFlight { meter: self, number }
     }
 
@@ -77,10 +77,10 @@ impl LinkMeter {
         let mut peers: BTreeSet<WorkerId> = state.in_flight.values().map(|request| request.peer).collect();
         let mut lagging = BTreeSet::new();
         for request in state.in_flight.values_mut() {
-            let age = now.saturating_duration_since(request.began);
+            let age = now.saturating_duration_since(request.started);
             let is_overtaken = state
-                .latest_prompt
-                .is_some_and(|(ended, took)| request.began <= ended && age > took * OVERTAKING_FACTOR);
+                .latest_on_time
+                .is_some_and(|(ended, elapsed)| request.started <= ended && age > elapsed * OVERTAKING_FACTOR);
             request.is_lagging |= age >= MIN_LAG && (is_overtaken || peers.len() == 1);
             lagging.extend(request.is_lagging.then_some(request.peer));
         }
@@ -112,10 +112,10 @@ impl InFlight<'_> {
         if body_bytes < MIN_TIMED_BYTES || request.is_lagging {
             return;
         }
-        let took = now.saturating_duration_since(request.began);
-        state.latest_prompt = Some((now, took));
+        let elapsed = now.saturating_duration_since(request.started);
+        state.latest_on_time = Some((now, elapsed));
         if state.rates.len() < MAX_RATES_IN_WINDOW {
-            state.rates.push(((received - request.received_before) as f64 / took.as_secs_f64()) as u64);
+            state.rates.push(((received - request.received_before) as f64 / elapsed.as_secs_f64()) as u64);
         }
     }
 }
@@ -140,8 +140,8 @@ mod tests {
     fn sources_that_are_overtaken_are_blamed_and_the_link_is_not() {
         let meter = LinkMeter::default();
         let start = Instant::now();
-        let slow = [1, 2].map(|peer| meter.begin(WorkerId(peer), 0, start));
-        meter.begin(WorkerId(3), 0, start).complete(MB, MB, start + ms(10));
+        let slow = [1, 2].map(|peer| meter.start_request(WorkerId(peer), 0, start));
+        meter.start_request(WorkerId(3), 0, start).complete(MB, MB, start + ms(10));
         meter.sample(ms(400), start + ms(400));
         slow.into_iter().for_each(|request| request.complete(MB, 3 * MB, start + ms(450)));
         let longest_wait = Some((WorkerId(2), ms(400)));
@@ -152,7 +152,7 @@ mod tests {
     fn the_link_is_blamed_when_all_sources_are_equally_late() {
         let meter = LinkMeter::default();
         let start = Instant::now();
-        let requests = [1, 2, 3, 4].map(|peer| meter.begin(WorkerId(peer), 0, start));
+        let requests = [1, 2, 3, 4].map(|peer| meter.start_request(WorkerId(peer), 0, start));
         meter.sample(ms(400), start + ms(400));
         requests.into_iter().for_each(|request| request.complete(MB, 4 * MB, start + ms(500)));
         assert_eq!(

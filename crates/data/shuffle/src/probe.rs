@@ -6,18 +6,18 @@ use futures::future::join_all;
 use tidewater_rpc::{Connection, NetError, Service};
 use tidewater_types::{Measure, Probe, WorkerId};
 
-use crate::Shuffle;
-use crate::protocol::Request;
+use crate::ShuffleService;
+use crate::protocol::ShuffleRequest;
 
 /// Each peer's share is moved in this many rounds, so that little of it can hide in the kernel's buffers.
 const ROUNDS: u32 = 16;
 const FRAME_BYTES: usize = 32 << 10;
 static ZEROS: [u8; FRAME_BYTES] = [0; FRAME_BYTES];
 
-impl Shuffle {
+impl ShuffleService {
     /// Blocks for `duration`, or until it has moved as much as the probe's rate allows in that time. A peer that
     /// fails just adds no load.
-    pub fn load_link(&self, probe: &Probe, duration: Duration) {
+    pub fn saturate_link(&self, probe: &Probe, duration: Duration) {
         let rounds = f64::from(ROUNDS) * probe.peers.len() as f64;
         let bytes = (probe.max_rate as f64 * duration.as_secs_f64() / rounds).ceil() as u32;
         let (upload_bytes, download_bytes) =
@@ -34,7 +34,7 @@ impl Shuffle {
     ) -> Result<(), NetError> {
         let mut connection = self.dialer.connect(peer, Service::Shuffle).await?;
         for _ in 0..ROUNDS {
-            connection.send_message(&Request::Probe { upload_bytes, download_bytes }).await?;
+            connection.send_message(&ShuffleRequest::Probe { upload_bytes, download_bytes }).await?;
             send_zeros(&mut connection, upload_bytes).await?;
             receive_zeros(&mut connection, download_bytes).await?;
         }

@@ -9,27 +9,27 @@ use tidewater_types::{AttemptId, Coverage, JobId, RunSet, StageId, TaskError, Wo
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Request {
-    /// Answered by a `Result<Description, Lost>`.
-    Describe(Selection),
+pub enum ShuffleRequest {
+    /// Answered by a `Result<SelectionStats, ServeError>`.
+    Describe(RunSelection),
     /// Some of the selection's bytes, taken run by run and spill by spill.
     ///
-    /// Answered by a `Result<Header, Lost>`, then the bytes without frames, and then a
-    /// `Result<(), Lost>` that says whether they could all be read.
-    Transfer(Selection, Extent),
+    /// Answered by a `Result<TransferHeader, ServeError>`, then the bytes without frames, and then a
+    /// `Result<(), ServeError>` that says whether they could all be read.
+    Transfer(RunSelection, TransferExtent),
     /// Followed by frames of zeros, and answered by more of them.
     Probe { upload_bytes: u32, download_bytes: u32 },
 }
 
 /// Which of a selection's bytes a transfer is for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Extent {
+pub enum TransferExtent {
     Bytes(Range<u64>),
     /// All of them, or none if there are more than this. The header then includes the runs' coverage.
     AllIfAtMost(u64),
 }
 
-impl Extent {
+impl TransferExtent {
     pub fn start(&self) -> u64 {
         match self {
             Self::Bytes(bytes) => bytes.start,
@@ -48,23 +48,23 @@ impl Extent {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Header {
-    pub pieces: Vec<Piece>,
+pub struct TransferHeader {
+    pub segments: Vec<RunSegment>,
     /// The size of the whole selection.
     pub selection_bytes: u64,
-    /// What each run covers, for [`Extent::AllIfAtMost`].
+    /// What each run covers, for [`TransferExtent::AllIfAtMost`].
     pub covers: Vec<Coverage>,
 }
 
-impl Header {
+impl TransferHeader {
     pub fn body_bytes(&self) -> u64 {
-        self.pieces.iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
+        self.segments.iter().fold(0, |sum, segment| sum.saturating_add(segment.bytes))
     }
 }
 
 /// Some buckets of some runs, which `stage` sealed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Selection {
+pub struct RunSelection {
     pub job: JobId,
     pub stage: StageId,
     pub runs: RunSet,
@@ -72,7 +72,7 @@ pub struct Selection {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Description {
+pub struct SelectionStats {
     /// What each run covers.
     pub covers: Vec<Coverage>,
     /// Of each bucket, over all the runs.
@@ -84,27 +84,27 @@ pub struct Description {
 
 /// Consecutive bytes of a transfer that come from one run.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Piece {
+pub struct RunSegment {
     pub run: AttemptId,
     pub bytes: u64,
 }
 
 /// Why a holder cannot give what it was asked for.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Lost {
+pub enum ServeError {
     Run { run: AttemptId, detail: String },
-    DiskHangs,
+    DiskHung,
 }
 
-impl Lost {
+impl ServeError {
     pub fn new(run: AttemptId, detail: impl ToString) -> Self {
         Self::Run { run, detail: detail.to_string() }
     }
 
-    pub fn on(self, holder: WorkerId) -> TaskError {
+    pub fn into_task_error(self, holder: WorkerId) -> TaskError {
         match self {
             Self::Run { run, detail } => TaskError::RunLost { holder, run, detail },
-            Self::DiskHangs => TaskError::Unresponsive { peer: holder, detail: "its disk hangs".into() },
+            Self::DiskHung => TaskError::Unresponsive { peer: holder, detail: "its disk hangs".into() },
         }
     }
 }

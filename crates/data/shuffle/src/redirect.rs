@@ -7,7 +7,7 @@ use tokio::sync::watch;
 
 /// All the redirects that one attempt has been sent, in order. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct Redirects(watch::Sender<State>);
+pub struct RedirectLog(watch::Sender<State>);
 
 #[derive(Debug, Default)]
 struct State {
@@ -15,7 +15,7 @@ struct State {
     is_suspended: bool,
 }
 
-impl Redirects {
+impl RedirectLog {
     /// An empty list suspends the attempt: some of its input is lost, and another redirect will follow.
     pub fn add(&self, moves: Arc<[RunMove]>) {
         self.0.send_modify(|state| {

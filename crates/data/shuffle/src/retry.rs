@@ -9,20 +9,20 @@ use std::time::Duration;
 use tidewater_types::TaskError;
 use tokio::time::{sleep, timeout};
 
-use crate::Redirects;
+use crate::RedirectLog;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Longer than the leader takes to declare a silent worker dead.
 pub(crate) const LOSS_NOTICE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The history of one request.
-pub(crate) struct Retry {
-    redirects: Redirects,
+pub(crate) struct RequestRetry {
+    redirects: RedirectLog,
     has_failed: bool,
 }
 
-impl Retry {
-    pub fn new(redirects: Redirects) -> Self {
+impl RequestRetry {
+    pub fn new(redirects: RedirectLog) -> Self {
         Self { redirects, has_failed: false }
     }
 

@@ -11,8 +11,8 @@ use tidewater_rpc::{Connection, NetError};
 
 use crate::RunStore;
 use crate::probe::{receive_zeros, send_zeros};
-use crate::protocol::{Extent, Lost, MAX_MESSAGE_BYTES, Request, Selection};
-use crate::store::Unread;
+use crate::protocol::{TransferExtent, ServeError, MAX_MESSAGE_BYTES, ShuffleRequest, RunSelection};
+use crate::store::PendingSlices;
 
 /// How long a buffer is kept for a reader that takes nothing.
 const STALL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -20,10 +20,10 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 impl RunStore {
     /// Answers one connection's requests until it ends.
     pub async fn serve(self: &Arc<Self>, mut connection: Connection) {
-        while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_room).await {
+        while let Ok(Some(request)) = connection.next_request(MAX_MESSAGE_BYTES, &self.request_byte_permits).await {
             let job = match &request {
-                Request::Describe(selection) | Request::Transfer(selection, _) => Some(selection.job),
-                Request::Probe { .. } => None,
+                ShuffleRequest::Describe(selection) | ShuffleRequest::Transfer(selection, _) => Some(selection.job),
+                ShuffleRequest::Probe { .. } => None,
             };
             // Boxed, so that an idle connection does not carry the state of a transfer.
             if let Err(error) = Box::pin(self.answer(&mut connection, request)).await {
@@ -32,20 +32,20 @@ impl RunStore {
         }
     }
 
-    async fn answer(self: &Arc<Self>, connection: &mut Connection, request: Request) -> Result<(), NetError> {
+    async fn answer(self: &Arc<Self>, connection: &mut Connection, request: ShuffleRequest) -> Result<(), NetError> {
         match request {
-            Request::Describe(selection) => {
+            ShuffleRequest::Describe(selection) => {
                 let description = self.clone().describe(selection).await;
                 connection.send_message(&description).await
             }
-            Request::Transfer(selection, extent) => {
+            ShuffleRequest::Transfer(selection, extent) => {
                 // The answer's parts would each end in a short packet, and a packet costs more than its bytes.
                 connection.gather_packets(true);
                 let sent = self.send_transfer(connection, selection, extent).await;
                 connection.gather_packets(false);
                 sent
             }
-            Request::Probe { upload_bytes, download_bytes } => {
+            ShuffleRequest::Probe { upload_bytes, download_bytes } => {
                 receive_zeros(connection, upload_bytes).await?;
                 send_zeros(connection, download_bytes).await
             }
@@ -55,14 +55,14 @@ impl RunStore {
     async fn send_transfer(
         self: &Arc<Self>,
         connection: &mut Connection,
-        selection: Selection,
-        extent: Extent,
+        selection: RunSelection,
+        extent: TransferExtent,
     ) -> Result<(), NetError> {
         let located = self.clone().locate(selection, extent).await;
         connection.send_message(&located.as_ref().map(|(header, _)| header)).await?;
-        let Ok((_, mut unread)) = located else { return Ok(()) };
-        let outcome = self.send_bytes(connection, &mut unread).await?;
-        send_padding(connection, unread.bytes()).await?;
+        let Ok((_, mut pending)) = located else { return Ok(()) };
+        let outcome = self.send_bytes(connection, &mut pending).await?;
+        send_padding(connection, pending.bytes()).await?;
         connection.send_message(&outcome).await
     }
 
@@ -70,16 +70,16 @@ impl RunStore {
     async fn send_bytes(
         self: &Arc<Self>,
         connection: &mut Connection,
-        unread: &mut Unread,
-    ) -> Result<Result<(), Lost>, NetError> {
-        while !unread.is_empty() {
+        pending: &mut PendingSlices,
+    ) -> Result<Result<(), ServeError>, NetError> {
+        while !pending.is_empty() {
             connection.writable().await?;
-            let chunk = match self.read_front(unread).await {
+            let chunk = match self.read_front(pending).await {
                 Ok(chunk) => chunk,
-                Err(lost) => return Ok(Err(lost)),
+                Err(error) => return Ok(Err(error)),
             };
             let sent = connection.send_some_vectored(&chunk.parts(), STALL_TIMEOUT).await?;
-            unread.advance(sent as u64);
+            pending.advance(sent as u64);
         }
         Ok(Ok(()))
     }

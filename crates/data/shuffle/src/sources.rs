@@ -7,23 +7,23 @@ use tidewater_types::{
     Coverage, Failure, JobId, Ranges, RunMove, Source, SourceList, StageId, Task, TaskError,
 };
 
-use crate::protocol::Selection;
+use crate::protocol::RunSelection;
 
 /// Identifies the runs of one stage, and one task's ranges in them.
 #[derive(Clone, Copy)]
-pub(crate) struct Target {
+pub(crate) struct FetchTarget {
     pub job: JobId,
     pub stage: StageId,
     pub ranges: Ranges,
 }
 
-impl Target {
-    pub fn of(task: &Task) -> Self {
+impl FetchTarget {
+    pub fn new(task: &Task) -> Self {
         Self { job: task.job, stage: task.input_stage(), ranges: task.ranges }
     }
 
-    pub fn select(self, source: &Source, buckets: Range<u32>) -> Selection {
-        Selection { job: self.job, stage: self.stage, runs: source.runs.clone(), buckets }
+    pub fn select(self, source: &Source, buckets: Range<u32>) -> RunSelection {
+        RunSelection { job: self.job, stage: self.stage, runs: source.runs.clone(), buckets }
     }
 
     /// Joins what some runs say that they cover. No piece may be in two of them.
@@ -46,7 +46,7 @@ impl Target {
 }
 
 /// What one worker holds for a task, and what is known of it so far.
-pub(crate) struct Input {
+pub(crate) struct SourceState {
     pub source: Source,
     /// The size of each of the task's spans.
     pub span_bytes: Option<Vec<u64>>,
@@ -56,7 +56,7 @@ pub(crate) struct Input {
     pub is_read: bool,
 }
 
-impl Input {
+impl SourceState {
     pub fn new(source: Source) -> Self {
         Self { source, span_bytes: None, covers: None, is_read: false }
     }

@@ -9,10 +9,10 @@ use tidewater_rpc::Service;
 use tidewater_types::{ByteCount, Coverage, JobId, SourceList, Task, TaskError, WorkerId};
 use tokio::task::JoinSet;
 
-use crate::protocol::{Description, Lost, MAX_MESSAGE_BYTES, Request, Selection};
-use crate::retry::Retry;
-use crate::sources::{Input, Target, redirected};
-use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, Shuffle};
+use crate::protocol::{SelectionStats, ServeError, MAX_MESSAGE_BYTES, ShuffleRequest, RunSelection};
+use crate::retry::RequestRetry;
+use crate::sources::{SourceState, FetchTarget, redirected};
+use crate::{AttemptHandle, MAX_REQUESTS_IN_FLIGHT, ShuffleService};
 
 /// The most bucket sizes, over all sources, that are requested ahead of the task that needs them.
 const MAX_SIZES_AHEAD: usize = 32 << 10;
@@ -57,15 +57,15 @@ impl SizeProjection {
 
 /// What some sources said about some buckets. Runs never change, so it stays true.
 pub(crate) struct SourceSizes {
-    target: Target,
+    target: FetchTarget,
     sources: SourceList,
     buckets: Range<u32>,
     covers: Coverage,
     /// For each source: its description, and the coverage that was taken out of that.
-    descriptions: Vec<(Description, Arc<Coverage>)>,
+    descriptions: Vec<(SelectionStats, Arc<Coverage>)>,
 }
 
-impl Shuffle {
+impl ShuffleService {
     /// Refuses sources that overlap, or that cover anything but what the task says.
     ///
     /// A worker's next task usually reads the next buckets of the same runs, and on a real network a
@@ -77,7 +77,7 @@ impl Shuffle {
         ahead: u32,
         attempt: &AttemptHandle,
     ) -> Result<MapOutputStats, TaskError> {
-        let target = Target::of(task);
+        let target = FetchTarget::new(task);
         let max_ahead = (MAX_SIZES_AHEAD / task.sources.len().max(1)) as u32;
         let end = ahead.min(buckets.end.saturating_add(max_ahead)).max(buckets.end);
         loop {
@@ -87,7 +87,7 @@ impl Shuffle {
                 self.cached_sizes.lock().clone().filter(|sizes| sizes.include(target, &sources, &buckets));
             if sizes.is_none() {
                 sizes = self
-                    .ask_sources(target, sources, buckets.start..end, attempt, moves.len())?
+                    .request_sizes(target, sources, buckets.start..end, attempt, moves.len())?
                     .map(Arc::new);
                 if end > buckets.end {
                     self.cached_sizes.lock().clone_from(&sizes);
@@ -102,9 +102,9 @@ impl Shuffle {
     }
 
     /// Returns `None` if the attempt is redirected meanwhile, since a source may then never answer.
-    pub(crate) fn ask_sources(
+    pub(crate) fn request_sizes(
         &self,
-        target: Target,
+        target: FetchTarget,
         sources: SourceList,
         buckets: Range<u32>,
         attempt: &AttemptHandle,
@@ -120,7 +120,7 @@ impl Shuffle {
                 let holder = source.holder;
                 let selection = target.select(source, buckets.clone());
                 let shuffle = shuffle.clone();
-                let mut retry = Retry::new(redirects.clone());
+                let mut retry = RequestRetry::new(redirects.clone());
                 async move {
                     loop {
                         match shuffle.describe(holder, selection.clone()).await {
@@ -132,9 +132,9 @@ impl Shuffle {
             }
         });
         // The set aborts the requests when it is dropped.
-        let mut asking = JoinSet::new();
-        asking.spawn_on(requests.buffered(MAX_REQUESTS_IN_FLIGHT).try_collect::<Vec<_>>(), &self.runtime);
-        let Some(answered) = self.unless_redirected(asking.join_next(), attempt, redirects_seen)? else {
+        let mut in_flight = JoinSet::new();
+        in_flight.spawn_on(requests.buffered(MAX_REQUESTS_IN_FLIGHT).try_collect::<Vec<_>>(), &self.runtime);
+        let Some(answered) = self.unless_redirected(in_flight.join_next(), attempt, redirects_seen)? else {
             return Ok(None);
         };
         let mut descriptions = Vec::new();
@@ -147,18 +147,18 @@ impl Shuffle {
         Ok(Some(SourceSizes { target, sources, buckets, covers, descriptions }))
     }
 
-    async fn describe(&self, holder: WorkerId, selection: Selection) -> Result<Description, TaskError> {
+    async fn describe(&self, holder: WorkerId, selection: RunSelection) -> Result<SelectionStats, TaskError> {
         let answer = if holder == self.dialer.me() {
             self.runs.clone().describe(selection).await
         } else {
-            let _in_flight = self.link_meter.begin(holder, self.dialer.received_bytes(), Instant::now());
+            let _in_flight = self.link_meter.start_request(holder, self.dialer.received_bytes(), Instant::now());
             let mut connection =
-                self.dialer.call(holder, Service::Shuffle, &Request::Describe(selection)).await?;
+                self.dialer.call(holder, Service::Shuffle, &ShuffleRequest::Describe(selection)).await?;
             let answer = connection.receive_message(MAX_MESSAGE_BYTES).await?;
             self.dialer.release(connection);
             answer
         };
-        answer.map_err(|lost: Lost| lost.on(holder))
+        answer.map_err(|error: ServeError| error.into_task_error(holder))
     }
 }
 
@@ -167,7 +167,7 @@ impl SourceSizes {
         self.target.job
     }
 
-    fn include(&self, target: Target, sources: &SourceList, buckets: &Range<u32>) -> bool {
+    fn include(&self, target: FetchTarget, sources: &SourceList, buckets: &Range<u32>) -> bool {
         (self.target.job, self.target.stage, &self.sources) == (target.job, target.stage, sources)
             && self.buckets.start <= buckets.start
             && buckets.end <= self.buckets.end
@@ -196,13 +196,13 @@ impl SourceSizes {
     }
 
     /// Each source, with exactly what it will send of each span.
-    pub fn inputs(&self, spans: &[Range<u32>]) -> impl Iterator<Item = Input> {
+    pub fn inputs(&self, spans: &[Range<u32>]) -> impl Iterator<Item = SourceState> {
         let total =
             |position, span| self.of_source(position, span).iter().copied().fold(0, u64::saturating_add);
-        self.sources.iter().enumerate().map(move |(position, source)| Input {
+        self.sources.iter().enumerate().map(move |(position, source)| SourceState {
             span_bytes: Some(spans.iter().map(|span| total(position, span)).collect()),
             covers: Some(self.descriptions[position].1.clone()),
-            ..Input::new(source.clone())
+            ..SourceState::new(source.clone())
         })
     }
 }

@@ -13,35 +13,35 @@ use tidewater_types::{AttemptId, Coverage, JobId, StageId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::protocol::{Description, Extent, Header, Lost, MAX_MESSAGE_BYTES, Piece, Selection};
+use crate::protocol::{SelectionStats, TransferExtent, TransferHeader, ServeError, MAX_MESSAGE_BYTES, RunSegment, RunSelection};
 
 /// A chunk is a disk read at most, so it is as large as leaves enough buffers to keep the disk busy.
 const MIN_CHUNK_BYTES: usize = 384 << 10;
 const MAX_CHUNK_BYTES: usize = 1 << 20;
-const AMPLE_CHUNKS: usize = 32;
+const TARGET_CHUNK_COUNT: usize = 32;
 
 #[derive(Debug)]
-pub struct HeldRun {
+pub struct StoredRun {
     pub run: Run,
     pub stage: StageId,
     pub covers: Coverage,
 }
 
 pub struct RunStore {
-    runs: Mutex<BTreeMap<(JobId, AttemptId), Arc<HeldRun>>>,
+    runs: Mutex<BTreeMap<(JobId, AttemptId), Arc<StoredRun>>>,
     /// However many readers ask at once, they take turns with these buffers.
-    turns: Arc<Semaphore>,
+    buffer_permits: Arc<Semaphore>,
     chunk_bytes: usize,
-    spare: Mutex<Vec<Pages>>,
+    free_buffers: Mutex<Vec<Pages>>,
     slab: Slab,
     /// For the bytes of requests that are still arriving.
-    pub(crate) request_room: Semaphore,
+    pub(crate) request_byte_permits: Semaphore,
 }
 
 /// What is left to read of a transfer.
-pub(crate) struct Unread(VecDeque<(AttemptId, RunSlice)>);
+pub(crate) struct PendingSlices(VecDeque<(AttemptId, RunSlice)>);
 
-impl Unread {
+impl PendingSlices {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -68,15 +68,15 @@ impl Unread {
         self.0.shrink_to_fit();
     }
 
-    fn pieces(&self) -> Vec<Piece> {
-        let mut pieces = Vec::<Piece>::new();
+    fn segments(&self) -> Vec<RunSegment> {
+        let mut segments = Vec::<RunSegment>::new();
         for (run, slice) in &self.0 {
-            match pieces.last_mut() {
-                Some(piece) if piece.run == *run => piece.bytes += slice.bytes(),
-                _ => pieces.push(Piece { run: *run, bytes: slice.bytes() }),
+            match segments.last_mut() {
+                Some(segment) if segment.run == *run => segment.bytes += slice.bytes(),
+                _ => segments.push(RunSegment { run: *run, bytes: slice.bytes() }),
             }
         }
-        pieces
+        segments
     }
 
     /// Enough from the front to fill a buffer of this size.
@@ -96,7 +96,7 @@ pub(crate) struct Chunk {
     store: Arc<RunStore>,
     buffer: Option<Pages>,
     filled: Vec<Range<usize>>,
-    _turn: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl Chunk {
@@ -105,36 +105,36 @@ impl Chunk {
         self.filled.iter().map(|part| &buffer[part.clone()]).collect()
     }
 
-    fn fill(&mut self, Unread(slices): &Unread) -> Result<(), Lost> {
+    fn fill(&mut self, PendingSlices(slices): &PendingSlices) -> Result<(), ServeError> {
         let buffer = self.buffer.as_mut().expect("held until dropped");
         self.filled = RunSlice::read_front(slices.iter().map(|(_, slice)| slice), buffer)
-            .map_err(|(at, error)| Lost::new(slices[at].0, error))?;
+            .map_err(|(at, error)| ServeError::new(slices[at].0, error))?;
         Ok(())
     }
 }
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        self.store.spare.lock().extend(self.buffer.take());
+        self.store.free_buffers.lock().extend(self.buffer.take());
     }
 }
 
 impl RunStore {
     /// Serves in `memory` bytes.
     pub fn new(memory: usize) -> Arc<Self> {
-        let chunk_bytes = (memory / AMPLE_CHUNKS / ALIGN * ALIGN).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-        let turns = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
+        let chunk_bytes = (memory / TARGET_CHUNK_COUNT / ALIGN * ALIGN).clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        let buffer_permits = Arc::new(Semaphore::new((memory / chunk_bytes).max(2)));
         Arc::new(Self {
             runs: Mutex::default(),
-            turns,
+            buffer_permits,
             chunk_bytes,
-            spare: Mutex::default(),
+            free_buffers: Mutex::default(),
             slab: Slab::new(memory),
-            request_room: Semaphore::new(MAX_MESSAGE_BYTES),
+            request_byte_permits: Semaphore::new(MAX_MESSAGE_BYTES),
         })
     }
 
-    pub fn insert(&self, job: JobId, attempt: AttemptId, run: HeldRun) {
+    pub fn insert(&self, job: JobId, attempt: AttemptId, run: StoredRun) {
         self.runs.lock().insert((job, attempt), Arc::new(run));
     }
 
@@ -146,42 +146,42 @@ impl RunStore {
         drop(dropped);
     }
 
-    fn select(&self, selection: &Selection) -> Result<Vec<(AttemptId, Arc<HeldRun>)>, Lost> {
+    fn select(&self, selection: &RunSelection) -> Result<Vec<(AttemptId, Arc<StoredRun>)>, ServeError> {
         let (runs, wanted) = (self.runs.lock(), &selection.buckets);
         let find = |(position, attempt): (usize, AttemptId)| {
-            let held = runs
+            let stored = runs
                 .get(&(selection.job, attempt))
-                .ok_or_else(|| Lost::new(attempt, "it is not held here"))?;
+                .ok_or_else(|| ServeError::new(attempt, "it is not held here"))?;
             // A short request can repeat long spans of runs, and the answer's memory grows with each.
             if position >= runs.len() {
-                return Err(Lost::new(attempt, "the request names some runs more than once"));
+                return Err(ServeError::new(attempt, "the request names some runs more than once"));
             }
-            let has = &held.run.buckets.span;
-            if held.stage != selection.stage
+            let has = &stored.run.buckets.span;
+            if stored.stage != selection.stage
                 || wanted.is_empty()
                 || wanted.start < has.start
                 || has.end < wanted.end
             {
-                return Err(Lost::new(attempt, "it is of another stage or range"));
+                return Err(ServeError::new(attempt, "it is of another stage or range"));
             }
-            Ok((attempt, held.clone()))
+            Ok((attempt, stored.clone()))
         };
         selection.runs.iter().enumerate().map(find).collect()
     }
 
-    pub(crate) async fn describe(self: Arc<Self>, selection: Selection) -> Result<Description, Lost> {
+    pub(crate) async fn describe(self: Arc<Self>, selection: RunSelection) -> Result<SelectionStats, ServeError> {
         on_disk_thread(move || {
             let runs = self.select(&selection)?;
             let buckets = if runs.is_empty() { 0..0 } else { selection.buckets };
             let sizes = look_up(&runs, |runs| Run::sizes(runs, &buckets))?;
             let estimate = |total: fn(&Run) -> u64| {
-                let share = |((_, held), &bytes): (&(_, Arc<HeldRun>), &u64)| {
-                    bytes as f64 / held.run.bytes().max(1) as f64 * total(&held.run) as f64
+                let share = |((_, stored), &bytes): (&(_, Arc<StoredRun>), &u64)| {
+                    bytes as f64 / stored.run.bytes().max(1) as f64 * total(&stored.run) as f64
                 };
                 runs.iter().zip(&sizes.by_run).map(share).sum::<f64>().ceil() as u64
             };
-            Ok(Description {
-                covers: runs.iter().map(|(_, held)| held.covers.clone()).collect(),
+            Ok(SelectionStats {
+                covers: runs.iter().map(|(_, stored)| stored.covers.clone()).collect(),
                 rows: estimate(|run| run.rows),
                 packed_bytes: estimate(|run| run.packed_bytes),
                 sizes: sizes.by_bucket,
@@ -193,21 +193,21 @@ impl RunStore {
     /// Finds some of a selection's bytes.
     pub(crate) async fn locate(
         self: Arc<Self>,
-        selection: Selection,
-        extent: Extent,
-    ) -> Result<(Header, Unread), Lost> {
+        selection: RunSelection,
+        extent: TransferExtent,
+    ) -> Result<(TransferHeader, PendingSlices), ServeError> {
         on_disk_thread(move || {
             let runs = self.select(&selection)?;
             let slices = look_up(&runs, |runs| Run::slices(runs, &selection.buckets))?;
-            let mut unread = Unread(slices.into_iter().map(|(at, slice)| (runs[at].0, slice)).collect());
-            let selection_bytes = unread.bytes();
-            unread.advance(extent.start());
-            unread.truncate(extent.body_bytes(selection_bytes));
+            let mut pending = PendingSlices(slices.into_iter().map(|(at, slice)| (runs[at].0, slice)).collect());
+            let selection_bytes = pending.bytes();
+            pending.advance(extent.start());
+            pending.truncate(extent.body_bytes(selection_bytes));
             let covers = match extent {
-                Extent::Bytes(_) => Vec::new(),
-                Extent::AllIfAtMost(_) => runs.iter().map(|(_, held)| held.covers.clone()).collect(),
+                TransferExtent::Bytes(_) => Vec::new(),
+                TransferExtent::AllIfAtMost(_) => runs.iter().map(|(_, stored)| stored.covers.clone()).collect(),
             };
-            Ok((Header { pieces: unread.pieces(), selection_bytes, covers }, unread))
+            Ok((TransferHeader { segments: pending.segments(), selection_bytes, covers }, pending))
         })
         .await
     }
@@ -215,53 +215,53 @@ impl RunStore {
     /// Reads a transfer for a task on this worker. What is in memory is copied just once.
     pub(crate) async fn read_into(
         self: &Arc<Self>,
-        mut unread: Unread,
+        mut pending: PendingSlices,
         mut buffer: &mut [u8],
-    ) -> Result<(), Lost> {
-        while let Some((_, slice)) = unread.0.front() {
+    ) -> Result<(), ServeError> {
+        while let Some((_, slice)) = pending.0.front() {
             let mut copied = 0;
             if let Some(count) = slice.copy_if_resident(buffer) {
                 copied = count;
             } else {
-                for part in self.read_front(&unread).await?.parts() {
+                for part in self.read_front(&pending).await?.parts() {
                     buffer[copied..][..part.len()].copy_from_slice(part);
                     copied += part.len();
                 }
             }
             assert!(copied > 0, "the buffer has room for all that was requested");
             buffer = &mut buffer[copied..];
-            unread.advance(copied as u64);
+            pending.advance(copied as u64);
         }
         Ok(())
     }
 
     /// Reads the next bytes of a transfer, once a buffer is free.
-    pub(crate) async fn read_front(self: &Arc<Self>, unread: &Unread) -> Result<Chunk, Lost> {
-        let turn = unless_disk_hangs(self.turns.clone().acquire_owned()).await?.expect("never closed");
+    pub(crate) async fn read_front(self: &Arc<Self>, pending: &PendingSlices) -> Result<Chunk, ServeError> {
+        let permit = unless_disk_hangs(self.buffer_permits.clone().acquire_owned()).await?.expect("never closed");
         let buffer = self
-            .spare
+            .free_buffers
             .lock()
             .pop()
             .or_else(|| self.slab.cut(self.chunk_bytes))
             .unwrap_or_else(|| Pages::new(self.chunk_bytes));
-        let mut chunk = Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _turn: turn };
-        let front = unread.front(self.chunk_bytes);
+        let mut chunk = Chunk { store: self.clone(), buffer: Some(buffer), filled: Vec::new(), _permit: permit };
+        let front = pending.front(self.chunk_bytes);
         on_disk_thread(move || chunk.fill(&front).map(|()| chunk)).await
     }
 }
 
 /// Asks something of the runs' indexes, and names the run if one cannot be read.
 fn look_up<T>(
-    runs: &[(AttemptId, Arc<HeldRun>)],
-    ask: impl FnOnce(&[&Run]) -> Result<T, (usize, io::Error)>,
-) -> Result<T, Lost> {
-    ask(&Vec::from_iter(runs.iter().map(|(_, held)| &held.run)))
-        .map_err(|(at, error)| Lost::new(runs[at].0, error))
+    runs: &[(AttemptId, Arc<StoredRun>)],
+    lookup: impl FnOnce(&[&Run]) -> Result<T, (usize, io::Error)>,
+) -> Result<T, ServeError> {
+    lookup(&Vec::from_iter(runs.iter().map(|(_, stored)| &stored.run)))
+        .map_err(|(at, error)| ServeError::new(runs[at].0, error))
 }
 
 async fn on_disk_thread<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Lost> + Send + 'static,
-) -> Result<T, Lost> {
+    work: impl FnOnce() -> Result<T, ServeError> + Send + 'static,
+) -> Result<T, ServeError> {
     match unless_disk_hangs(tokio::task::spawn_blocking(work)).await? {
         Ok(outcome) => outcome,
         // A panic ends the process, so this is the runtime shutting down, and taking us with it.
@@ -271,7 +271,7 @@ async fn on_disk_thread<T: Send + 'static>(
 
 /// Waiting for a buffer or in the disk's queue is not a fault, however long it takes. The disk hangs only if it
 /// is busy and completes nothing at all.
-async fn unless_disk_hangs<T>(work: impl Future<Output = T>) -> Result<T, Lost> {
+async fn unless_disk_hangs<T>(work: impl Future<Output = T>) -> Result<T, ServeError> {
     let mut work = std::pin::pin!(work);
     loop {
         let before = DiskUse::of_this_process();
@@ -280,7 +280,7 @@ async fn unless_disk_hangs<T>(work: impl Future<Output = T>) -> Result<T, Lost> 
         }
         let after = DiskUse::of_this_process();
         if after.bytes == before.bytes && after.busy >= before.busy + PATIENCE / 2 {
-            return Err(Lost::DiskHangs);
+            return Err(ServeError::DiskHung);
         }
     }
 }

@@ -5,7 +5,7 @@ mod faults;
 use std::collections::BTreeMap;
 
 use tidewater_rpc::{ClusterId, Identity, Listener, Service};
-use tidewater_run::{Buckets, RunBuilder, RunMemory, Seal, SpillSink, SpillSummary};
+use tidewater_run::{Buckets, RunBuilder, RunMemory, ChecksumSeed, SpillSink, SpillSummary};
 use tidewater_sys::{SharedMemory, SharedSlice};
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, FailureKind, Partitioning, Ranges, RunMove, Source, SourceList, StageId,
@@ -14,7 +14,7 @@ use tidewater_types::{
 use tokio::runtime::Runtime;
 
 use super::*;
-use crate::protocol::{Extent, Request, Selection};
+use crate::protocol::{TransferExtent, ShuffleRequest, RunSelection};
 
 const JOB: JobId = JobId(1);
 const BUCKETS: u32 = 4;
@@ -27,7 +27,7 @@ type Contents = BTreeMap<(AttemptId, u32), Vec<u8>>;
 struct Cluster {
     runtime: Runtime,
     /// Worker `n` is at position `n - 1`.
-    workers: Vec<Shuffle>,
+    workers: Vec<ShuffleService>,
     sources: Vec<Source>,
     contents: Contents,
 }
@@ -47,7 +47,7 @@ impl Cluster {
                 let runs = served.clone();
                 tokio::spawn(async move { runs.serve(arrival.open().unwrap()).await });
             }));
-            Shuffle::new(runs, dialer, runtime.handle().clone())
+            ShuffleService::new(runs, dialer, runtime.handle().clone())
         };
         let workers: Vec<_> = (1..=workers).map(WorkerId).map(start).collect();
         for shuffle in &workers {
@@ -66,7 +66,7 @@ impl Cluster {
         let attempt = AttemptId { term: 1, serial: self.contents.len() as u32 };
         let mut run = RunBuilder::new(
             "".into(),
-            Seal::of(JOB, attempt),
+            ChecksumSeed::new(JOB, attempt),
             Buckets::all(BUCKETS),
             RunMemory::new(1 << 30),
         );
@@ -79,8 +79,8 @@ impl Cluster {
         }
         let bucket_ends = (1..=BUCKETS).map(|count| count * bucket_bytes as u32).collect();
         run.finish_spill(SpillSummary { file_offset: None, bucket_ends, rows: 1, packed_bytes: 1 }).unwrap();
-        let held = HeldRun { run: run.finish(), stage: StageId(0), covers };
-        self.workers[holder as usize - 1].runs.insert(JOB, attempt, held);
+        let stored = StoredRun { run: run.finish(), stage: StageId(0), covers };
+        self.workers[holder as usize - 1].runs.insert(JOB, attempt, stored);
         match self.sources.iter_mut().find(|source| source.holder == WorkerId(holder)) {
             Some(source) => source.runs = source.runs.iter().chain([attempt]).collect(),
             None => {
@@ -135,15 +135,15 @@ fn buffers(bytes: usize) -> SharedSlice {
     unsafe { SharedMemory::create(bytes).unwrap().slice(0..bytes) }
 }
 
-fn read_span(fetcher: &mut Fetcher, bucket: u32, fetched: &mut Contents) -> Result<(), TaskError> {
+fn read_span(fetcher: &mut ShuffleFetcher, bucket: u32, fetched: &mut Contents) -> Result<(), TaskError> {
     let mut unfinished_source = None;
     while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
         assert!(unfinished_source.is_none_or(|holder| holder == transfer.holder));
         unfinished_source = (!transfer.is_last_of_source).then_some(transfer.holder);
         let mut bytes = &transfer.data[..];
-        for piece in &transfer.pieces {
-            let bytes = bytes.split_off(..piece.bytes as usize).unwrap();
-            fetched.entry((piece.run, bucket)).or_default().extend(bytes);
+        for segment in &transfer.segments {
+            let bytes = bytes.split_off(..segment.bytes as usize).unwrap();
+            fetched.entry((segment.run, bucket)).or_default().extend(bytes);
         }
     }
     Ok(())
@@ -195,8 +195,8 @@ fn readers_that_stall_do_not_starve_a_healthy_one() {
     let mut cluster = Cluster::start(2);
     let run = cluster.add_run(2, 0, 8 << 20);
     let selection =
-        Selection { job: JOB, stage: StageId(0), runs: [run].into_iter().collect(), buckets: 0..BUCKETS };
-    let request = Request::Transfer(selection, Extent::Bytes(0..32 << 20));
+        RunSelection { job: JOB, stage: StageId(0), runs: [run].into_iter().collect(), buckets: 0..BUCKETS };
+    let request = ShuffleRequest::Transfer(selection, TransferExtent::Bytes(0..32 << 20));
     let stall =
         |_| cluster.runtime.block_on(cluster.workers[0].dialer.call(WorkerId(2), Service::Shuffle, &request));
     let _stalled: Vec<_> = (0..12).map(stall).map(Result::unwrap).collect();
@@ -209,7 +209,7 @@ fn a_request_that_repeats_runs_is_refused() {
     let mut cluster = Cluster::start(1);
     let run = cluster.add_run(1, 0, 10);
     let runs = std::iter::repeat_n(run, 1000).collect();
-    let selection = Selection { job: JOB, stage: StageId(0), runs, buckets: 0..BUCKETS };
+    let selection = RunSelection { job: JOB, stage: StageId(0), runs, buckets: 0..BUCKETS };
     assert!(cluster.runtime.block_on(cluster.workers[0].runs.clone().describe(selection)).is_err());
 }
 
@@ -250,7 +250,7 @@ fn a_reader_waits_for_a_dead_source_to_be_replaced_and_checks_the_replacement() 
         cluster.workers[0].dialer.set_dead(WorkerId(2), true);
         let attempt = AttemptHandle::default();
         let mut fetcher = cluster.workers[0].fetch_all(&task, 0..1, buffers(6000), &attempt);
-        assert_eq!(fetcher.next(&mut TaskStats::default()).unwrap().unwrap().pieces[0].run, kept);
+        assert_eq!(fetcher.next(&mut TaskStats::default()).unwrap().unwrap().segments[0].run, kept);
         let mut fetched = Contents::new();
         let outcome = std::thread::scope(|scope| {
             let reading = scope.spawn(|| read_span(&mut fetcher, 0, &mut fetched));

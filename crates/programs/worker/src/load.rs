@@ -100,7 +100,7 @@ impl Monitor {
                         tracing::debug!(%error, "a probe of the disk failed");
                     }
                 }
-                Measure::Inbound | Measure::Outbound => executors.shuffle().load_link(probe, WINDOW),
+                Measure::Inbound | Measure::Outbound => executors.shuffle().saturate_link(probe, WINDOW),
             }
         };
         thread::scope(|scope| {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidewater_aggregate::Grouping;
 use tidewater_plan::PhysicalPlan;
 use tidewater_record::Codebook;
-use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, Seal, SpillSink};
+use tidewater_run::{Buckets, RunBuilder, RunMemory, RunWriter, ChecksumSeed, SpillSink};
 use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, Ranges, Splits, Task, TaskError};
 
 use crate::services::{InputStats, WorkerServices};
@@ -155,8 +155,8 @@ impl<'a> TaskContext<'a> {
         RunWriter::local(path, self.seal(), buckets, self.temporary_memory.clone())
     }
 
-    fn seal(&self) -> Seal {
-        Seal::of(self.task.job, self.task.attempt)
+    fn seal(&self) -> ChecksumSeed {
+        ChecksumSeed::new(self.task.job, self.task.attempt)
     }
 
     pub fn spilled(&self) -> ByteCount {

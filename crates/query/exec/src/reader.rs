@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_record::{BATCH_BYTES, BATCH_ROWS, RowBlock, CorruptBlock, RowDecoder, BatchSink};
-use tidewater_run::{BlockReader, Seal};
+use tidewater_run::{BlockReader, ChecksumSeed};
 use tidewater_types::TaskError;
 
 use crate::context::TaskContext;
@@ -54,7 +54,7 @@ impl<'a> ShuffleReader<'a> {
             let holder = transfer.holder;
             for (number, &(run, mut bytes)) in (1..).zip(&transfer.pieces) {
                 let lost = |corrupt: CorruptBlock| TaskError::RunLost { holder, run, detail: corrupt.0.into() };
-                let seal = Seal::of(self.attempt.task.job, run);
+                let seal = ChecksumSeed::new(self.attempt.task.job, run);
                 while let Some(block) = self.blocks.next(&mut bytes, seal, &sub_buckets).map_err(lost)? {
                     visit(block)?;
                 }

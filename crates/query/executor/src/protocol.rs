@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::Allowed;
 use tidewater_run::{Buckets, SpillSummary};
-use tidewater_shuffle::Piece;
+use tidewater_shuffle::RunSegment;
 use tidewater_sys::{ALIGN, DISK_METER_BYTES};
 use tidewater_types::{ByteCount, FileId, InputFile, MemoryPlan, Task, TaskError, TaskStats, WorkerId};
 
@@ -71,7 +71,7 @@ pub enum ExecutorCall {
 #[derive(Serialize, Deserialize)]
 pub struct Delivery {
     pub holder: WorkerId,
-    pub pieces: Vec<Piece>,
+    pub pieces: Vec<RunSegment>,
     /// In the shared memory.
     pub buffer: Range<usize>,
     pub is_last_of_source: bool,

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_consensus::ReadId;
-use tidewater_scheduler::Placement;
+use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{JobId, WorkerId};
 
 use self::jobs::Jobs;
@@ -61,7 +61,7 @@ pub(crate) struct Leader {
     questions: Vec<Question>,
     confirming: Option<(ReadId, Vec<Question>)>,
     /// Made when first needed after a change of members.
-    placement: Option<Placement>,
+    placement: Option<ReplicaPlacement>,
     next_chores: Duration,
 }
 
@@ -256,6 +256,6 @@ impl Leader {
     }
 }
 
-fn placement<'a>(cache: &'a mut Option<Placement>, cx: &Context) -> &'a Placement {
-    cache.get_or_insert_with(|| Placement::new(cx.catalog.members.staying()))
+fn placement<'a>(cache: &'a mut Option<ReplicaPlacement>, cx: &Context) -> &'a ReplicaPlacement {
+    cache.get_or_insert_with(|| ReplicaPlacement::new(cx.catalog.members.staying()))
 }

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_scheduler::Placement;
+use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::WorkerId;
 
 use super::links::Links;
@@ -43,7 +43,7 @@ struct TableLoad<'a> {
 
 impl Rebalancer {
     /// Call this only while every file has all its replicas. A move is planned, copied and confirmed as a repair is.
-    pub fn plan(&mut self, cx: &Context, links: &Links, placement: &Placement) -> Vec<Move> {
+    pub fn plan(&mut self, cx: &Context, links: &Links, placement: &ReplicaPlacement) -> Vec<Move> {
         let tables = &cx.catalog.tables;
         let mut incoming = BTreeMap::<WorkerId, usize>::new();
         tables.moves().for_each(|(_, planned)| *incoming.entry(planned.to).or_default() += 1);
@@ -96,7 +96,7 @@ impl<'a> TableLoad<'a> {
     }
 
     /// Plans up to `limit` moves to `target`, of files that are not among the `planned`.
-    fn fill(&mut self, target: WorkerId, placement: &Placement, limit: usize, planned: &[Move]) -> Vec<Move> {
+    fn fill(&mut self, target: WorkerId, placement: &ReplicaPlacement, limit: usize, planned: &[Move]) -> Vec<Move> {
         let Some(link) = self.links.get(target) else { return Vec::new() };
         let copysets = placement.partners(target);
         let shared =

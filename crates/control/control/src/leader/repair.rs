@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use tidewater_scheduler::Placement;
+use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{ByteCount, FileId, WorkerId};
 
 use super::jobs::Jobs;
@@ -81,7 +81,7 @@ impl Repair {
         self.received.push((file, planned));
     }
 
-    pub fn survey(&mut self, cx: &mut Context, links: &Links, placement: &Placement) {
+    pub fn survey(&mut self, cx: &mut Context, links: &Links, placement: &ReplicaPlacement) {
         if cx.catalog.version < self.proposed {
             return;
         }
@@ -101,7 +101,7 @@ impl Repair {
         }
     }
 
-    fn propose_moves(&mut self, cx: &mut Context, links: &Links, placement: &Placement) {
+    fn propose_moves(&mut self, cx: &mut Context, links: &Links, placement: &ReplicaPlacement) {
         let mut moves = self.plan(cx, links, placement);
         // Planning marks a change again for as long as any file lacks a replica.
         if !self.has_changed && cx.catalog.jobs.all_open().next().is_none() {
@@ -113,7 +113,7 @@ impl Repair {
         }
     }
 
-    fn plan(&mut self, cx: &Context, links: &Links, placement: &Placement) -> Vec<Move> {
+    fn plan(&mut self, cx: &Context, links: &Links, placement: &ReplicaPlacement) -> Vec<Move> {
         let tables = &cx.catalog.tables;
         let mut load: BTreeMap<WorkerId, usize> = BTreeMap::new();
         let earlier = mem::take(&mut self.planned_at);
@@ -180,14 +180,14 @@ impl Repair {
 }
 
 impl Health {
-    fn of(cx: &Context, links: &Links, placement: &Placement, table: &Table, file: &File) -> Self {
+    fn of(cx: &Context, links: &Links, placement: &ReplicaPlacement, table: &Table, file: &File) -> Self {
         let mut sound: Vec<_> = file.holders().filter(|&holder| links.has_copy(holder, file.id)).collect();
         let readable = sound.len();
         sound.retain(|&holder| !cx.catalog.members.is_draining(holder));
         Self {
             sound,
             readable,
-            wanted: usize::from(table.copies).min(placement.domains()).clamp(1, MOST_COPIES),
+            wanted: usize::from(table.copies).min(placement.failure_domain_count()).clamp(1, MOST_COPIES),
         }
     }
 
@@ -195,7 +195,7 @@ impl Health {
         &self,
         cx: &Context,
         links: &Links,
-        placement: &Placement,
+        placement: &ReplicaPlacement,
         (at, file): (FileAt, &File),
         has_time: impl Fn(WorkerId) -> bool,
     ) -> Option<Move> {
@@ -218,7 +218,7 @@ impl Health {
 
 /// Asks for each draining worker to be removed once no file, job or upload needs it. Consensus then
 /// waits until the rest can do without its vote.
-pub(super) fn finish_drains(cx: &mut Context, links: &Links, jobs: &Jobs, placement: &Placement) {
+pub(super) fn finish_drains(cx: &mut Context, links: &Links, jobs: &Jobs, placement: &ReplicaPlacement) {
     let (members, tables) = (&cx.catalog.members, &cx.catalog.tables);
     let may_leave = |&(worker, since): &(WorkerId, Version)| {
         let is_missed = |(_, table, file): (FileAt, &Table, &File)| {

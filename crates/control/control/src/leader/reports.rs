@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use tidewater_scheduler::Finished;
+use tidewater_scheduler::CompletedJob;
 use tidewater_types::{Failure, JobId, JobReport, JobState};
 
 use super::instalments;
@@ -55,10 +55,10 @@ pub(super) fn ending(
     cx: &Context,
     id: JobId,
     mut report: JobReport,
-    outcome: Result<Finished, Failure>,
+    outcome: Result<CompletedJob, Failure>,
 ) -> Ending {
     let result = match outcome {
-        Ok(Finished { manifest, receipt }) => {
+        Ok(CompletedJob { manifest, receipt }) => {
             (report.state, report.progress, report.coverage) = (JobState::Succeeded, 1.0, Some(receipt));
             Ok((manifest.schema, instalments::last(cx, id, &listing::pack(&manifest.files))))
         }

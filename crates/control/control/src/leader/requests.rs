@@ -204,7 +204,7 @@ impl Leader {
         cx.catalog.members.check_labels()?;
         let placement = placement(&mut self.placement, cx);
         if cx.catalog.jobs.upload_copies(id).is_none() {
-            let made = usize::from(copies).min(placement.domains()) as u64;
+            let made = usize::from(copies).min(placement.failure_domain_count()) as u64;
             if !self.has_disk(cx, id, ByteCount(size.0.saturating_mul(made)))? {
                 return Ok(Step::Busy);
             }
@@ -228,7 +228,7 @@ impl Leader {
             holders
         };
         let copysets: Vec<_> = serials.map(choose).collect();
-        let needed = usize::from(copies).min(placement.domains()).min(2);
+        let needed = usize::from(copies).min(placement.failure_domain_count()).min(2);
         if copysets.iter().any(|copyset| copyset.len() < needed) {
             return Err(refusal(format!(
                 "fewer than {needed} failure domains have a worker up with free disk"

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_types::{AttemptId, Coverage, Source, SourceList, WorkerId};
 
-use crate::compact::BitSet;
+use crate::containers::BitSet;
 use crate::workers::WorkerIdx;
 
 /// The cache holds about this many sources and spans of coverage, and always the latest batch.

@@ -195,7 +195,7 @@ impl Execution {
             return;
         }
         let stage = &mut self.graph[task.stage];
-        let is_recomputation = stage.ever_accepted.contains(task.index);
+        let is_recomputation = stage.accepted_once.contains(task.index);
         let slice = task.index % stage.width;
         let group = stage.group_of(task.index);
         let group = &mut stage.groups[group];

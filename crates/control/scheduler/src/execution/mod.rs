@@ -28,7 +28,7 @@ use crate::speculation::{MIN_ABSENCE_TIMEOUT, STRAGGLER_FACTOR};
 use crate::workers::{WorkerIdx, Workers};
 
 #[derive(Debug)]
-pub struct Attempt {
+pub struct RunningAttempt {
     pub id: AttemptId,
     /// Later attempts have greater numbers, which is not true of their ids.
     pub sequence: u64,
@@ -48,7 +48,7 @@ pub struct Execution {
     pub workers: Workers,
     /// Until the schedule has started there are no locality groups, so no task can be queued.
     pub has_started: bool,
-    attempts: BTreeMap<(TaskId, WorkerIdx), Attempt>,
+    attempts: BTreeMap<(TaskId, WorkerIdx), RunningAttempt>,
     attempts_started: u64,
     attempt_ids: AttemptIds,
     batch_inputs: BatchInputsCache,
@@ -80,11 +80,11 @@ impl Execution {
     }
 
     /// In the order of their tasks.
-    pub fn attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, &Attempt)> {
+    pub fn attempts(&self) -> impl Iterator<Item = (TaskId, WorkerIdx, &RunningAttempt)> {
         self.attempts.iter().map(|(&(task, worker), attempt)| (task, worker, attempt))
     }
 
-    pub fn attempt(&self, task: TaskId, worker: WorkerIdx) -> &Attempt {
+    pub fn attempt(&self, task: TaskId, worker: WorkerIdx) -> &RunningAttempt {
         &self.attempts[&(task, worker)]
     }
 
@@ -97,7 +97,7 @@ impl Execution {
     }
 
     /// The workers that have an attempt at a task.
-    pub fn runners(&self, task: TaskId) -> impl Iterator<Item = WorkerIdx> + '_ {
+    pub fn workers_running(&self, task: TaskId) -> impl Iterator<Item = WorkerIdx> + '_ {
         self.attempts.range((task, 0)..=(task, WorkerIdx::MAX)).map(|(&(_, worker), _)| worker)
     }
 
@@ -148,7 +148,7 @@ impl Execution {
         self.graph.set_state(task, TaskState::Running);
         let group = self.graph.group_of(task);
         self.graph[task.stage].groups[group].running += 1;
-        let attempt = Attempt {
+        let attempt = RunningAttempt {
             id,
             sequence: self.attempts_started,
             group,
@@ -168,7 +168,7 @@ impl Execution {
     }
 
     /// Forgets a running attempt. The caller must then update its task's state.
-    pub fn end_attempt(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> Attempt {
+    pub fn end_attempt(&mut self, task: TaskId, worker: WorkerIdx, now: Duration) -> RunningAttempt {
         let attempt = self.attempts.remove(&(task, worker)).expect("a running attempt");
         self.graph[task.stage].groups[attempt.group].running -= 1;
         self.workers[worker].attempts.retain(|&(id, _)| id != attempt.id);
@@ -187,29 +187,29 @@ impl Execution {
     }
 
     pub fn cancel_all(&mut self, task: TaskId, now: Duration) {
-        let runners: Vec<_> = self.runners(task).collect();
-        runners.into_iter().for_each(|worker| self.cancel(task, worker, now));
+        let running: Vec<_> = self.workers_running(task).collect();
+        running.into_iter().for_each(|worker| self.cancel(task, worker, now));
     }
 
     /// Cancels the attempts that run on a worker or send it a replica. The caller must requeue their tasks.
     pub fn cancel_attempts_involving(&mut self, worker: WorkerIdx, now: Duration) -> Vec<TaskId> {
         let id = self.workers[worker].id;
         let involved =
-            self.attempts().filter(|(_, runner, it)| *runner == worker || it.replicas.contains(&id));
-        let involved: Vec<_> = involved.map(|(task, runner, _)| (task, runner)).collect();
-        involved.iter().for_each(|&(task, runner)| self.cancel(task, runner, now));
+            self.attempts().filter(|(_, worker_running, it)| *worker_running == worker || it.replicas.contains(&id));
+        let involved: Vec<_> = involved.map(|(task, worker_running, _)| (task, worker_running)).collect();
+        involved.iter().for_each(|&(task, worker_running)| self.cancel(task, worker_running, now));
         involved.into_iter().map(|(task, _)| task).collect()
     }
 
     /// Queues a task again if its last attempt has ended through no fault of its own.
     pub fn requeue_if_stopped(&mut self, task: TaskId, now: Duration) {
-        if self.graph.state(task) == TaskState::Running && self.runners(task).next().is_none() {
+        if self.graph.state(task) == TaskState::Running && self.workers_running(task).next().is_none() {
             self.requeue(task, now);
         }
     }
 
     pub fn drop_run(&mut self, holder: WorkerIdx, run: AttemptId) {
-        self.actions.push_back(SchedulerAction::Drop(self.workers[holder].id, run));
+        self.actions.push_back(SchedulerAction::DropRun(self.workers[holder].id, run));
     }
 
     /// Tells the caller to offer an idle worker again.

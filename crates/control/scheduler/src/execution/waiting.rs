@@ -42,15 +42,15 @@ impl Execution {
             let tasks = self.graph[stage].tasks_of(batch).map(|index| TaskId::whole(stage, index));
             for task in tasks.flat_map(|task| self.graph.first_step(task)).collect::<Vec<_>>() {
                 let queued: Vec<_> =
-                    self.runners(task).filter(|&worker| self.attempt(task, worker).is_queued).collect();
+                    self.workers_running(task).filter(|&worker| self.attempt(task, worker).is_queued).collect();
                 queued.into_iter().for_each(|worker| self.cancel(task, worker, now));
-                for worker in self.runners(task).collect::<Vec<_>>() {
+                for worker in self.workers_running(task).collect::<Vec<_>>() {
                     self.redirect(task, worker, Arc::default());
                 }
-                if self.runners(task).next().is_some() {
+                if self.workers_running(task).next().is_some() {
                     let waiting = WaitingBatch { since: now, lost_inputs: BTreeMap::new() };
                     self.waiting.batches.entry((stage, batch)).or_insert(waiting);
-                } else if self.graph.state(task).has_its_inputs() {
+                } else if self.graph.state(task).is_runnable() {
                     self.graph.set_state(task, TaskState::Blocked);
                 }
             }

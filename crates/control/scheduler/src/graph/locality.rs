@@ -9,8 +9,8 @@
 //! Deletion from a queue is lazy. A task that stops being ready stays in its queue, and is skipped when
 //! it reaches the front. Every ready task is in at least one queue of its group.
 
-use super::{Stage, TaskState};
-use crate::compact::TaskQueue;
+use super::{StageState, TaskState};
+use crate::containers::TaskQueue;
 use crate::workers::WorkerIdx;
 
 #[derive(Debug, Default)]
@@ -82,7 +82,7 @@ impl LocalityGroup {
     }
 }
 
-impl Stage {
+impl StageState {
     /// The groups and source sets that have an open batch.
     pub fn open_batches(&self) -> impl Iterator<Item = (usize, usize)> + '_ {
         self.groups.iter().enumerate().flat_map(|(row, group)| {

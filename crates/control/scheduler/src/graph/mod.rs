@@ -12,25 +12,25 @@ use tidewater_types::{self as model, AttemptId, Coverage, StageId, TaskKey};
 use self::fragments::SplitTasks;
 pub use self::fragments::{InputId, SecondStep, SplitPlan};
 pub use self::locality::{LocalityGroup, MemberQueue, Membership, QueueKind};
-pub use self::stage::{Stage, TaskId, TaskRecord, TaskState};
+pub use self::stage::{StageState, TaskId, TaskRecord, TaskState};
 use crate::workers::WorkerIdx;
 
 /// Stages form a chain, so the tasks of stage `n` read runs of stage `n - 1`.
 #[derive(Debug)]
 pub struct TaskGraph {
     /// Empty if the plan was refused.
-    stages: Vec<Stage>,
+    stages: Vec<StageState>,
     splits: SplitTasks,
     /// The leader's term. A task's record gives the term of its attempt relative to this.
     term: u32,
 }
 
 impl TaskGraph {
-    pub fn new(stages: Vec<Stage>, term: u32) -> Self {
+    pub fn new(stages: Vec<StageState>, term: u32) -> Self {
         Self { stages, splits: SplitTasks::default(), term }
     }
 
-    pub fn stages(&self) -> &[Stage] {
+    pub fn stages(&self) -> &[StageState] {
         &self.stages
     }
 
@@ -217,15 +217,15 @@ impl TaskGraph {
 }
 
 impl Index<usize> for TaskGraph {
-    type Output = Stage;
+    type Output = StageState;
 
-    fn index(&self, stage: usize) -> &Stage {
+    fn index(&self, stage: usize) -> &StageState {
         &self.stages[stage]
     }
 }
 
 impl IndexMut<usize> for TaskGraph {
-    fn index_mut(&mut self, stage: usize) -> &mut Stage {
+    fn index_mut(&mut self, stage: usize) -> &mut StageState {
         &mut self.stages[stage]
     }
 }

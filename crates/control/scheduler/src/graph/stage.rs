@@ -14,8 +14,8 @@ use std::sync::Arc;
 use tidewater_types::{self as model, ByteCount, Failure, JobPlan, Ranges};
 
 use super::locality::LocalityGroup;
-use super::reduce_side::ReduceSide;
-use crate::compact::BitSet;
+use super::reduce_side::ReduceSideMerge;
+use crate::containers::BitSet;
 use crate::metrics::StageMetrics;
 use crate::workers::WorkerIdx;
 
@@ -71,7 +71,7 @@ impl TaskState {
     }
 
     /// Whether the task is running, or could be.
-    pub fn has_its_inputs(self) -> bool {
+    pub fn is_runnable(self) -> bool {
         matches!(self, Self::Ready | Self::Held | Self::Running)
     }
 }
@@ -91,7 +91,7 @@ impl TaskRecord {
 }
 
 #[derive(Debug, Default)]
-pub struct Batch {
+pub struct RunBatch {
     /// The part of the level before that it reads. Zero in an exchange's first stage.
     pub part: u32,
     pub group: u32,
@@ -109,7 +109,7 @@ pub struct Batch {
 }
 
 #[derive(Debug)]
-pub struct Stage {
+pub struct StageState {
     pub kind: model::Stage,
     /// The ranges and the pieces of its exchange.
     pub ranges: u32,
@@ -121,14 +121,14 @@ pub struct Stage {
     pub batch_pieces: u32,
     pub is_splittable: bool,
     /// Present in the merge level of a reduce-side merge.
-    pub(super) reduce_side: Option<ReduceSide>,
+    pub(super) reduce_side: Option<ReduceSideMerge>,
     /// If an exchange's parts are unequal: the first range of each, and then the end. They are the slices of its
     /// merge stage, and the batches of its reduce stage, whose `width` is then only their mean.
     part_bounds: Option<Arc<[u32]>>,
     pub records: Vec<TaskRecord>,
     /// For each task, the batch of the next stage that it has joined.
     readers: Vec<u32>,
-    pub batches: Vec<Batch>,
+    pub batches: Vec<RunBatch>,
     /// For each part of the level before, the pieces that are in some batch.
     pub batched: Vec<u32>,
     pub groups: Vec<LocalityGroup>,
@@ -136,38 +136,38 @@ pub struct Stage {
     pub split_groups: Vec<(u32, u32)>,
     /// The tasks that have been started at least once, and those that have been accepted at least once.
     pub started: BitSet,
-    pub ever_accepted: BitSet,
+    pub accepted_once: BitSet,
     pub done: u32,
     pub metrics: StageMetrics,
 }
 
-impl Stage {
-    pub fn all(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<Vec<Self>, Failure> {
-        check(plan)?;
-        check_tasks(plan, splits, cap)?;
+impl StageState {
+    pub fn from_plan(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<Vec<Self>, Failure> {
+        check_shape(plan)?;
+        check_task_count(plan, splits, cap)?;
         let mut stages = vec![Self::new(model::Stage::Map, plan.exchanges[0].ranges, splits, 1, 1)];
         stages[0].add_tasks(splits);
         let mut pieces = splits;
-        for (exchange, shape) in plan.exchanges.iter().enumerate() {
+        for (exchange, exchange_plan) in plan.exchanges.iter().enumerate() {
             let mut before = 1;
-            for (level, merge) in shape.merges.iter().enumerate() {
+            for (level, merge) in exchange_plan.merges.iter().enumerate() {
                 let kind = model::Stage::Merge { exchange, level };
-                let stage = Self::new(kind, shape.ranges, pieces, merge.parts, before);
+                let stage = Self::new(kind, exchange_plan.ranges, pieces, merge.parts, before);
                 let fan_in = merge.fan_in.max(1);
                 stages.push(Self {
                     fan_in,
                     batch_pieces: merge.batch_pieces,
-                    is_splittable: shape.is_splittable,
-                    reduce_side: ReduceSide::of(shape),
+                    is_splittable: exchange_plan.is_splittable,
+                    reduce_side: ReduceSideMerge::of(exchange_plan),
                     ..stage
                 });
                 before = merge.parts;
             }
             let kind = model::Stage::Reduce { exchange };
-            let mut reduce = Self::new(kind, shape.ranges, pieces, shape.ranges, before);
+            let mut reduce = Self::new(kind, exchange_plan.ranges, pieces, exchange_plan.ranges, before);
             (0..before).for_each(|part| _ = reduce.add_batch(part, part, 0));
-            stages.push(Self { is_splittable: shape.is_splittable, ..reduce });
-            pieces = shape.ranges;
+            stages.push(Self { is_splittable: exchange_plan.is_splittable, ..reduce });
+            pieces = exchange_plan.ranges;
         }
         Ok(stages)
     }
@@ -191,7 +191,7 @@ impl Stage {
             groups: Vec::new(),
             split_groups: Vec::new(),
             started: BitSet::default(),
-            ever_accepted: BitSet::default(),
+            accepted_once: BitSet::default(),
             done: 0,
             metrics: StageMetrics::default(),
         }
@@ -204,12 +204,12 @@ impl Stage {
     }
 
     pub fn add_batch(&mut self, part: u32, group: u32, source_set: usize) -> u32 {
-        self.batches.push(Batch {
+        self.batches.push(RunBatch {
             part,
             group,
             source_set: source_set as u16,
             wanted: self.width,
-            ..Batch::default()
+            ..RunBatch::default()
         });
         self.add_tasks(self.width);
         self.batches.len() as u32 - 1
@@ -253,7 +253,7 @@ impl Stage {
     }
 
     /// The batch that a task reads. Map tasks have none.
-    pub fn batch_of(&self, task: u32) -> Option<&Batch> {
+    pub fn batch_of(&self, task: u32) -> Option<&RunBatch> {
         self.batches.get(self.batch_number(task) as usize)
     }
 
@@ -339,7 +339,7 @@ impl Stage {
     }
 
     /// The slice that these ranges are, if they are exactly one.
-    pub fn part_named(&self, ranges: Ranges) -> Option<u32> {
+    pub fn part_with_ranges(&self, ranges: Ranges) -> Option<u32> {
         let part = match self.part_bounds.as_ref().filter(|_| self.is_merge()) {
             Some(bounds) => bounds.binary_search(&ranges.start).ok()? as u32,
             None => ranges.start / (self.ranges / self.parts),
@@ -353,14 +353,14 @@ impl Stage {
     }
 }
 
-fn check_tasks(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
+fn check_task_count(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failure> {
     let mut tasks = u64::from(splits);
     let mut pieces = u64::from(splits);
-    for shape in &plan.exchanges {
+    for exchange_plan in &plan.exchanges {
         let merges =
             |level: &model::Level| pieces.div_ceil(level.batch_pieces.max(1).into()) * u64::from(level.parts);
-        tasks += shape.merges.iter().map(merges).sum::<u64>() + u64::from(shape.ranges);
-        pieces = shape.ranges.into();
+        tasks += exchange_plan.merges.iter().map(merges).sum::<u64>() + u64::from(exchange_plan.ranges);
+        pieces = exchange_plan.ranges.into();
     }
     let limit = cap.0 / CAP_BYTES_PER_TASK;
     if tasks > limit {
@@ -371,22 +371,22 @@ fn check_tasks(plan: &JobPlan, splits: u32, cap: ByteCount) -> Result<(), Failur
     Ok(())
 }
 
-fn check(plan: &JobPlan) -> Result<(), Failure> {
-    let divides = |shape: &model::Exchange| {
-        let parts = shape.merges.iter().map(|level| level.parts).chain([shape.ranges]);
+fn check_shape(plan: &JobPlan) -> Result<(), Failure> {
+    let divides = |exchange_plan: &model::Exchange| {
+        let parts = exchange_plan.merges.iter().map(|level| level.parts).chain([exchange_plan.ranges]);
         let mut steps = parts.scan(1, |before, parts| Some((std::mem::replace(before, parts), parts)));
-        shape.ranges <= MAX_RANGES && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
+        exchange_plan.ranges <= MAX_RANGES && steps.all(|(before, parts)| parts > 0 && parts.is_multiple_of(before))
     };
     if plan.exchanges.is_empty() || plan.stages().count() > MAX_STAGES {
         return Err(Failure::invalid(format!("a plan needs an exchange, and at most {MAX_STAGES} stages")));
     }
-    if plan.exchanges.iter().any(|shape| shape.merges_on_reducers && shape.merges.len() != 1) {
+    if plan.exchanges.iter().any(|exchange_plan| exchange_plan.merges_on_reducers && exchange_plan.merges.len() != 1) {
         return Err(Failure::invalid("a reduce-side merge must have exactly one merge level"));
     }
-    match plan.exchanges.iter().find(|shape| !divides(shape)) {
-        Some(shape) => Err(Failure::invalid(format!(
+    match plan.exchanges.iter().find(|exchange_plan| !divides(exchange_plan)) {
+        Some(exchange_plan) => Err(Failure::invalid(format!(
             "exchange '{}' must have at most {MAX_RANGES} ranges, which each level's parts divide",
-            shape.name
+            exchange_plan.name
         ))),
         None => Ok(()),
     }

@@ -1,7 +1,7 @@
 //! Clusters and plans for the models to run.
 
 use bytes::Bytes;
-use tidewater_scheduler::Placement;
+use tidewater_scheduler::ReplicaPlacement;
 use tidewater_types::{
     ByteCount, Destination, Exchange, FileId, Format, Input, InputFile, JobPlan, Level, Location, Member,
     Sealed, StoredFile, Task, TaskStats, WorkerId,
@@ -14,7 +14,7 @@ pub fn member(id: u64, label: u64, slots: u32) -> Member {
 
 /// A table with three copies, placed as `table put` would.
 pub fn table(members: &[Member], files: u64, splits_per_file: u64, split_size: ByteCount) -> Input {
-    let placement = Placement::new(members);
+    let placement = ReplicaPlacement::new(members);
     let file = |serial| InputFile {
         location: Location::Stored {
             id: FileId(serial),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_scheduler::Schedule;
+use tidewater_scheduler::JobScheduler;
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, Member, Task, TaskError, WorkerId};
 
 use crate::common::{exchange, member, plan, table};
@@ -15,18 +15,18 @@ fn members(count: u64) -> Vec<Member> {
 /// Runs the job to its end. An attempt fails if `error_of` gives an error for its worker and its task.
 fn run(members: &[Member], error_of: impl Fn(u64, &Task) -> Option<TaskError>) -> Result<JobReport, Failure> {
     let mut script = Script::with_members(members);
-    while script.schedule.outcome().is_none() {
+    while script.scheduler.outcome().is_none() {
         let tasks: Vec<_> = members.iter().filter_map(|it| Some((it.id, script.take(it.id)?))).collect();
-        script.pass(Duration::from_millis(100));
+        script.advance(Duration::from_millis(100));
         for (worker, task) in tasks {
             match error_of(worker.0, &task) {
-                Some(error) => script.schedule.failed(worker, task.attempt, error, script.now),
+                Some(error) => script.scheduler.attempt_failed(worker, task.attempt, error, script.now),
                 None => script.seal(worker, &task),
             }
         }
     }
     assert!(script.now < Duration::from_secs(30), "{:?}", script.now);
-    script.schedule.outcome().unwrap().clone().map(|_| script.schedule.report())
+    script.scheduler.outcome().unwrap().clone().map(|_| script.scheduler.report())
 }
 
 fn excluded(report: &JobReport) -> Vec<u64> {
@@ -85,12 +85,12 @@ fn one_connection_reset_during_a_long_attempt_excludes_nobody() {
     let mut script = Script::new();
     (0..10).for_each(|_| _ = script.round(&[0, 1, 2, 3]));
     let task = script.take(WorkerId(1)).unwrap();
-    script.pass(Duration::from_secs(40));
+    script.advance(Duration::from_secs(40));
     let error = TaskError::Peer { peer: WorkerId(0), detail: "connection reset".into() };
-    script.schedule.failed(WorkerId(1), task.attempt, error, script.now);
-    script.pass(Duration::from_secs(10));
+    script.scheduler.attempt_failed(WorkerId(1), task.attempt, error, script.now);
+    script.advance(Duration::from_secs(10));
     script.finish(&[0, 1, 2, 3]);
-    script.check_that_nobody_was_dropped();
+    script.assert_no_worker_was_excluded();
 }
 
 #[test]
@@ -99,27 +99,27 @@ fn attempts_that_time_out_on_every_worker_exclude_nobody() {
     for _ in 0..600 {
         (0..4)
             .map(WorkerId)
-            .filter(|&id| !script.schedule.uses(id))
+            .filter(|&id| !script.scheduler.needs_worker(id))
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|id| _ = script.take(id));
-        script.pass(Duration::from_secs(1));
+        script.advance(Duration::from_secs(1));
     }
-    assert!(script.schedule.redone().tasks >= 12);
-    script.check_that_nobody_was_dropped();
+    assert!(script.scheduler.redone().tasks >= 12);
+    script.assert_no_worker_was_excluded();
 }
 
 #[test]
 fn failures_on_every_worker_exclude_at_most_half() {
     let mut script = Script::with_members(&members(10));
-    while script.schedule.outcome().is_none() {
+    while script.scheduler.outcome().is_none() {
         for id in (0..10).map(WorkerId) {
             if let Some(task) = script.take(id) {
-                script.schedule.failed(id, task.attempt, TaskError::Local("no space".into()), script.now);
+                script.scheduler.attempt_failed(id, task.attempt, TaskError::Local("no space".into()), script.now);
             }
         }
-        script.pass(Duration::from_millis(100));
-        assert!(script.schedule.excluded_workers().count() <= 5);
+        script.advance(Duration::from_millis(100));
+        assert!(script.scheduler.excluded_workers().count() <= 5);
     }
 }
 
@@ -129,23 +129,23 @@ fn a_job_fails_soon_when_nearly_every_disk_is_full() {
     let members = members(100);
     let input = table(&members, 100, 100, ByteCount::mib(1));
     let plan = plan(input, vec![exchange(100, &[])]);
-    let mut schedule = Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
     let mut now = Duration::ZERO;
-    (0..10).for_each(|healthy| _ = schedule.next_task(WorkerId(healthy), false, now));
-    while schedule.outcome().is_none() {
+    (0..10).for_each(|healthy| _ = scheduler.next_task(WorkerId(healthy), false, now));
+    while scheduler.outcome().is_none() {
         for full in (10..100).map(WorkerId) {
-            if let Some(task) = schedule.next_task(full, false, now) {
-                schedule.failed(full, task.attempt, TaskError::Local("no space left".into()), now);
+            if let Some(task) = scheduler.next_task(full, false, now) {
+                scheduler.attempt_failed(full, task.attempt, TaskError::Local("no space left".into()), now);
             }
         }
         // A worker that cannot write its log drops its runs, which looks like a restart.
         let restarted = &members[10 + now.as_millis() as usize / 100 % 90];
-        schedule.worker_lost(restarted.id, now);
-        schedule.worker_up(restarted, now);
+        scheduler.worker_lost(restarted.id, now);
+        scheduler.worker_up(restarted, now);
         now += Duration::from_millis(100);
-        schedule.tick(now);
+        scheduler.tick(now);
         assert!(now < Duration::from_secs(25));
     }
-    let failure = schedule.outcome().unwrap().clone().unwrap_err();
+    let failure = scheduler.outcome().unwrap().clone().unwrap_err();
     assert_eq!(failure.message, "tasks keep failing on 90 of 100 workers: no space left");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_scheduler::{Crash, Schedule};
+use tidewater_scheduler::{CrashRecord, JobScheduler};
 use tidewater_types::{
     ByteCount, Failure, FileId, InputFile, JobId, Location, Member, Sealed, Task, TaskError, TaskKey,
     TaskStats, WorkerId,
@@ -16,7 +16,7 @@ const ROUNDS: u64 = 40;
 
 /// A job of one map task and one reduce task, whose input every worker can read.
 struct Script {
-    schedule: Schedule,
+    scheduler: JobScheduler,
     members: Vec<Member>,
     now: Duration,
 }
@@ -28,22 +28,22 @@ impl Script {
         let location = || Location::Path { path: "scans".into(), modified_ns: 0 };
         input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
         let plan = plan(input, vec![exchange(1, &[])]);
-        let schedule = Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
-        Self { schedule, members, now: Duration::ZERO }
+        let scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+        Self { scheduler, members, now: Duration::ZERO }
     }
 
     /// Lets time pass until some worker is given a task.
     #[track_caller]
     fn next_task(&mut self) -> (WorkerId, Task) {
         loop {
-            assert_eq!(self.schedule.outcome(), None);
+            assert_eq!(self.scheduler.outcome(), None);
             for member in &self.members {
-                if let Some(task) = self.schedule.next_task(member.id, false, self.now) {
+                if let Some(task) = self.scheduler.next_task(member.id, false, self.now) {
                     return (member.id, task);
                 }
             }
             self.now += TICK;
-            self.schedule.tick(self.now);
+            self.scheduler.tick(self.now);
         }
     }
 
@@ -57,21 +57,21 @@ impl Script {
             files: Vec::new(),
             stats: TaskStats::default(),
         };
-        self.schedule.sealed(worker, sealed, self.now);
+        self.scheduler.attempt_succeeded(worker, sealed, self.now);
     }
 
     fn restart(&mut self, worker: WorkerId) {
-        self.schedule.worker_lost(worker, self.now);
-        self.schedule.worker_up(&self.members[worker.0 as usize], self.now);
+        self.scheduler.worker_lost(worker, self.now);
+        self.scheduler.worker_up(&self.members[worker.0 as usize], self.now);
     }
 
     #[track_caller]
     fn finish(mut self) {
-        while self.schedule.outcome().is_none() {
+        while self.scheduler.outcome().is_none() {
             let (worker, task) = self.next_task();
             self.seal(worker, &task);
         }
-        assert!(self.schedule.outcome().unwrap().is_ok(), "{:?}", self.schedule.outcome());
+        assert!(self.scheduler.outcome().unwrap().is_ok(), "{:?}", self.scheduler.outcome());
     }
 }
 
@@ -84,7 +84,7 @@ fn runs_lost_to_restarts_do_not_use_up_the_retries() {
         script.seal(holder, &map);
         let (reader, reduce) = script.next_task();
         let error = TaskError::RunLost { holder, run: map.attempt, detail: "no such run".into() };
-        script.schedule.failed(reader, reduce.attempt, error, script.now);
+        script.scheduler.attempt_failed(reader, reduce.attempt, error, script.now);
         script.restart(holder);
     }
     script.finish();
@@ -95,8 +95,8 @@ fn errors_from_machines_that_are_going_down_do_not_use_up_the_retries() {
     let mut script = Script::new(2 * ROUNDS + 1);
     for _ in 0..ROUNDS {
         let (worker, task) = script.next_task();
-        script.schedule.failed(worker, task.attempt, TaskError::Local("I/O error".into()), script.now);
-        script.schedule.worker_lost(worker, script.now);
+        script.scheduler.attempt_failed(worker, task.attempt, TaskError::Local("I/O error".into()), script.now);
+        script.scheduler.worker_lost(worker, script.now);
     }
     script.finish();
 }
@@ -108,11 +108,11 @@ fn separate_outages_of_the_input_do_not_add_up() {
         for _ in 0..10 {
             let (worker, task) = script.next_task();
             let error = TaskError::FileUnreadable { file: FileId(1), detail: "its holders are down".into() };
-            script.schedule.failed(worker, task.attempt, error, script.now);
+            script.scheduler.attempt_failed(worker, task.attempt, error, script.now);
         }
         let (holder, map) = script.next_task();
         script.seal(holder, &map);
-        script.schedule.worker_lost(holder, script.now);
+        script.scheduler.worker_lost(holder, script.now);
     }
     script.finish();
 }
@@ -126,7 +126,7 @@ fn a_task_that_has_crashed_a_worker_goes_to_another() {
         assert!(!crashed.contains(&worker));
         crashed.push(worker);
         script.restart(worker);
-        script.schedule.task_crashed(task.key(), crash(worker.0, worker.0, false), script.now);
+        script.scheduler.task_crashed(task.key(), crash(worker.0, worker.0, false), script.now);
     }
     script.finish();
 }
@@ -137,14 +137,14 @@ fn a_task_whose_workers_keep_disappearing_does_not_fail() {
     let mut script = Script::new(100);
     for _ in 0..ROUNDS {
         let (worker, _) = script.next_task();
-        script.schedule.worker_lost(worker, script.now);
+        script.scheduler.worker_lost(worker, script.now);
     }
     assert!(script.now < Duration::from_secs(3));
     script.finish();
 }
 
-fn crash(worker: u64, id: u64, is_conclusive: bool) -> Crash {
-    Crash { worker: WorkerId(worker), id, cause: Failure::internal("it aborted"), is_conclusive }
+fn crash(worker: u64, id: u64, is_conclusive: bool) -> CrashRecord {
+    CrashRecord { worker: WorkerId(worker), id, cause: Failure::internal("it aborted"), is_conclusive }
 }
 
 /// Each crash is its task's position, its worker, its id, and whether it is conclusive.
@@ -152,11 +152,11 @@ fn fails_the_job(workers: u64, crashes: &[(u32, u64, u64, bool)]) -> bool {
     let mut script = Script::new(workers);
     let (_, task) = script.next_task();
     for &(position, worker, id, is_conclusive) in crashes {
-        script.schedule.forget_crashes_of_former_members(|worker| worker.0 < workers);
+        script.scheduler.forget_crashes_of_former_members(|worker| worker.0 < workers);
         let key = TaskKey { position, ..task.key() };
-        script.schedule.task_crashed(key, crash(worker, id, is_conclusive), script.now);
+        script.scheduler.task_crashed(key, crash(worker, id, is_conclusive), script.now);
     }
-    script.schedule.outcome().is_some()
+    script.scheduler.outcome().is_some()
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn crashes_on_two_workers_fail_the_job_if_one_is_conclusive() {
 
 #[test]
 fn coincidences_of_crashes_do_not_fail_the_job() {
-    assert!(!fails_the_job(5, &[(0, 1, 10, false), (0, 2, 20, false), (0, 3, 30, false)]), "other jobs");
+    assert!(!fails_the_job(5, &[(0, 1, 10, false), (0, 2, 20, false), (0, 3, 30, false)]), "other attempts");
     assert!(!fails_the_job(5, &[(0, 1, 10, true), (0, 1, 11, true), (0, 1, 12, true)]), "one machine");
     assert!(!fails_the_job(5, &[(0, 1, 10, true), (1, 2, 20, true)]), "different tasks");
     assert!(!fails_the_job(5, &[(0, 9, 10, true), (0, 2, 20, true)]), "a worker that was replaced");
@@ -179,8 +179,8 @@ fn crashes_of_an_executor_and_of_a_worker_count_together() {
     let mut script = Script::new(5);
     let (first, task) = script.next_task();
     let error = TaskError::Crashed(Failure::internal("it panicked"));
-    script.schedule.failed(first, task.attempt, error, script.now);
+    script.scheduler.attempt_failed(first, task.attempt, error, script.now);
     let (second, task) = script.next_task();
-    script.schedule.task_crashed(task.key(), crash(second.0, 1, false), script.now);
-    assert!(script.schedule.outcome().is_some_and(Result::is_err));
+    script.scheduler.task_crashed(task.key(), crash(second.0, 1, false), script.now);
+    assert!(script.scheduler.outcome().is_some_and(Result::is_err));
 }

@@ -8,7 +8,7 @@ mod exclusions;
 mod losses;
 mod slow;
 mod splitting;
-mod world;
+mod cluster;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -17,11 +17,11 @@ use common::{exchange, member, plan, table};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use tidewater_scheduler::{Schedule, SchedulerAction};
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
     ByteCount, Exchange, FailureKind, InputFile, JobId, JobPlan, Location, Member, WorkerId,
 };
-use world::{Fault, Health, World};
+use cluster::{Fault, Health, SimCluster};
 
 fn seeds(default: u64) -> Range<u64> {
     let Ok(text) = std::env::var("SEEDS") else { return 0..default };
@@ -35,8 +35,8 @@ fn random_cluster(random: &mut StdRng) -> Vec<Member> {
         1..15 => random.random_range(20..120),
         _ => random.random_range(1..20),
     };
-    let (per_label, most_slots) = (*[1, 1, 2].choose(random).unwrap(), *[1, 1, 4].choose(random).unwrap());
-    (0..workers).map(|id| member(id, id / per_label, random.random_range(1..=most_slots))).collect()
+    let (per_domain, max_slots) = (*[1, 1, 2].choose(random).unwrap(), *[1, 1, 4].choose(random).unwrap());
+    (0..workers).map(|id| member(id, id / per_domain, random.random_range(1..=max_slots))).collect()
 }
 
 fn random_exchange(random: &mut StdRng, workers: u32) -> Exchange {
@@ -61,7 +61,7 @@ fn random_plan(random: &mut StdRng, members: &[Member]) -> JobPlan {
 }
 
 /// Lasting harm comes to a minority at most, and never to all but one failure domain.
-fn plan_random_faults(random: &mut StdRng, members: &[Member], world: &mut World) {
+fn plan_random_faults(random: &mut StdRng, members: &[Member], cluster: &mut SimCluster) {
     let count = members.len();
     let mut victims: Vec<usize> = (0..count).collect();
     victims.shuffle(random);
@@ -76,15 +76,15 @@ fn plan_random_faults(random: &mut StdRng, members: &[Member], world: &mut World
         let faults = match random.random_range(0..10) {
             0..3 => vec![Fault::Death { worker, silent: random.random() }],
             3 => vec![Fault::Drain(worker)],
-            4 => vec![Fault::Illness(worker, Health::FullDisk)],
-            5 => vec![Fault::Illness(worker, Health::HungDisk)],
-            6 => vec![Fault::Illness(worker, Health::Slow)],
-            7 => vec![Fault::Cut(worker, other), Fault::Cut((other + 1) % count, worker)],
-            8 => (0..count).map(|other| Fault::Cut(worker, other)).collect(),
-            _ => (0..count).map(|other| Fault::Cut(other, worker)).collect(),
+            4 => vec![Fault::Degrade(worker, Health::FullDisk)],
+            5 => vec![Fault::Degrade(worker, Health::HungDisk)],
+            6 => vec![Fault::Degrade(worker, Health::Slow)],
+            7 => vec![Fault::CutLink(worker, other), Fault::CutLink((other + 1) % count, worker)],
+            8 => (0..count).map(|other| Fault::CutLink(worker, other)).collect(),
+            _ => (0..count).map(|other| Fault::CutLink(other, worker)).collect(),
         };
-        let is_real = |fault: &Fault| !matches!(fault, Fault::Cut(from, to) if from == to);
-        faults.into_iter().filter(is_real).for_each(|fault| world.plan_fault(at_ms, fault));
+        let is_real = |fault: &Fault| !matches!(fault, Fault::CutLink(from, to) if from == to);
+        faults.into_iter().filter(is_real).for_each(|fault| cluster.plan_fault(at_ms, fault));
     }
     for _ in 0..random.random_range(0..8) {
         let worker = random.random_range(0..count);
@@ -95,28 +95,28 @@ fn plan_random_faults(random: &mut StdRng, members: &[Member], world: &mut World
             3 | 4 => Fault::Corruption(worker),
             _ => Fault::NewLeader,
         };
-        world.plan_fault(random.random_range(0..span_ms), fault);
+        cluster.plan_fault(random.random_range(0..span_ms), fault);
     }
 }
 
-fn random_world(seed: u64, has_faults: bool) -> World {
+fn random_simulation(seed: u64, has_faults: bool) -> SimCluster {
     let mut random = StdRng::seed_from_u64(seed);
     let members = random_cluster(&mut random);
-    let mut world = World::new(seed, &members, random_plan(&mut random, &members));
+    let mut cluster = SimCluster::new(seed, &members, random_plan(&mut random, &members));
     if has_faults {
-        plan_random_faults(&mut random, &members, &mut world);
+        plan_random_faults(&mut random, &members, &mut cluster);
     }
-    world
+    cluster
 }
 
 #[test]
 fn a_minority_of_faults_costs_time_but_never_the_answer() {
     for seed in seeds(1500) {
         println!("seed {seed}");
-        let mut world = random_world(seed, true);
-        if let Err(failure) = world.run() {
+        let mut cluster = random_simulation(seed, true);
+        if let Err(failure) = cluster.run() {
             assert!(
-                world.has_lost_input() && failure.message.contains("table file"),
+                cluster.has_lost_input() && failure.message.contains("table file"),
                 "seed {seed}: {failure}"
             );
         }
@@ -127,15 +127,15 @@ fn a_minority_of_faults_costs_time_but_never_the_answer() {
 fn suspicions_right_or_wrong_never_change_the_answer() {
     for seed in seeds(700) {
         println!("seed {seed}");
-        let (mut world, mut random) = (random_world(seed, seed % 2 == 0), StdRng::seed_from_u64(seed));
+        let (mut cluster, mut random) = (random_simulation(seed, seed % 2 == 0), StdRng::seed_from_u64(seed));
         let workers = random_cluster(&mut random).len();
         for _ in 0..workers.min(20) {
             let suspicion = Fault::Suspicion(random.random_range(0..workers), random.random_range(1..2_000));
-            world.plan_fault(random.random_range(0..6_000), suspicion);
+            cluster.plan_fault(random.random_range(0..6_000), suspicion);
         }
-        if let Err(failure) = world.run() {
-            let is_excused = world.has_lost_input() && failure.message.contains("table file");
-            assert!(is_excused, "seed {seed}: {failure}");
+        if let Err(failure) = cluster.run() {
+            let is_expected = cluster.has_lost_input() && failure.message.contains("table file");
+            assert!(is_expected, "seed {seed}: {failure}");
         }
     }
 }
@@ -150,7 +150,7 @@ fn reduce_side_exchange(random: &mut StdRng, workers: u32) -> Exchange {
 }
 
 /// Most exchanges are reduce-side merges.
-fn reduce_side_world(seed: u64, has_faults: bool) -> World {
+fn reduce_side_simulation(seed: u64, has_faults: bool) -> SimCluster {
     let mut random = StdRng::seed_from_u64(seed);
     let mut members = random_cluster(&mut random);
     members.truncate(100);
@@ -159,26 +159,26 @@ fn reduce_side_world(seed: u64, has_faults: bool) -> World {
     for shape in plan.exchanges.iter_mut().filter(|_| !seed.is_multiple_of(5)) {
         *shape = reduce_side_exchange(&mut random, workers);
     }
-    let mut world = World::new(seed, &members, plan);
+    let mut cluster = SimCluster::new(seed, &members, plan);
     if has_faults {
-        plan_random_faults(&mut random, &members, &mut world);
+        plan_random_faults(&mut random, &members, &mut cluster);
         let suspect = random.random_range(0..members.len());
-        world.plan_fault(
+        cluster.plan_fault(
             random.random_range(0..6_000),
             Fault::Suspicion(suspect, random.random_range(1..2_000)),
         );
     }
-    world
+    cluster
 }
 
 #[test]
 fn faults_during_a_reduce_side_merge_never_change_the_answer() {
     for seed in seeds(800) {
         println!("seed {seed}");
-        let mut world = reduce_side_world(seed, !seed.is_multiple_of(8));
-        if let Err(failure) = world.run() {
-            let is_excused = world.has_lost_input() && failure.message.contains("table file");
-            assert!(is_excused, "seed {seed}: {failure}");
+        let mut cluster = reduce_side_simulation(seed, !seed.is_multiple_of(8));
+        if let Err(failure) = cluster.run() {
+            let is_expected = cluster.has_lost_input() && failure.message.contains("table file");
+            assert!(is_expected, "seed {seed}: {failure}");
         }
     }
 }
@@ -186,26 +186,26 @@ fn faults_during_a_reduce_side_merge_never_change_the_answer() {
 #[test]
 fn a_clean_run_does_nothing_twice() {
     for seed in seeds(500) {
-        let mut world = random_world(seed, false);
-        world.run().unwrap();
-        assert_eq!(world.schedule.report().redone, Default::default(), "seed {seed}");
+        let mut cluster = random_simulation(seed, false);
+        cluster.run().unwrap();
+        assert_eq!(cluster.scheduler.report().redone, Default::default(), "seed {seed}");
     }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {
-        let mut world = random_world(seed, true);
-        (world.run(), world.trace)
+        let mut cluster = random_simulation(seed, true);
+        (cluster.run(), cluster.trace)
     };
     (0..30).for_each(|seed| assert_eq!(trace(seed), trace(seed)));
 }
 
 /// A grid of four by four. Its clean run takes about 12 s.
-fn grid() -> World {
+fn grid() -> SimCluster {
     let members: Vec<_> = (0..16).map(|id| member(id, id, 1)).collect();
     let exchanges = vec![exchange(128, &[(4, 4, 4)]), exchange(16, &[(4, 4, 16)])];
-    World::new(1, &members, plan(table(&members, 32, 4, ByteCount::mib(1)), exchanges))
+    SimCluster::new(1, &members, plan(table(&members, 32, 4, ByteCount::mib(1)), exchanges))
 }
 
 #[test]
@@ -213,11 +213,11 @@ fn a_new_leader_keeps_the_sealed_work() {
     let mut clean = grid();
     clean.run().unwrap();
     for at_ms in (500..clean.now_ms).step_by(1000) {
-        let mut world = grid();
-        world.plan_fault(at_ms, Fault::NewLeader);
-        world.run().unwrap();
-        assert!(world.now_ms < clean.now_ms + 2_000, "{} ms after a change at {at_ms}", world.now_ms);
-        assert_eq!(world.schedule.report().redone.tasks, 0);
+        let mut cluster = grid();
+        cluster.plan_fault(at_ms, Fault::NewLeader);
+        cluster.run().unwrap();
+        assert!(cluster.now_ms < clean.now_ms + 2_000, "{} ms after a change at {at_ms}", cluster.now_ms);
+        assert_eq!(cluster.scheduler.report().redone.tasks, 0);
     }
 }
 
@@ -225,49 +225,49 @@ fn a_new_leader_keeps_the_sealed_work() {
 fn a_minority_lost_one_by_one_does_not_use_up_the_retries() {
     let members: Vec<_> = (0..101).map(|id| member(id, id, 1)).collect();
     let input = table(&members, 101, 20, ByteCount::mib(1));
-    let mut world = World::new(1, &members, plan(input, vec![exchange(1010, &[]), exchange(1, &[])]));
+    let mut cluster = SimCluster::new(1, &members, plan(input, vec![exchange(1010, &[]), exchange(1, &[])]));
     for worker in 0..50 {
-        world.plan_fault(8_000 + 2_500 * worker as u64, Fault::Death { worker, silent: false });
+        cluster.plan_fault(8_000 + 2_500 * worker as u64, Fault::Death { worker, silent: false });
     }
-    world.run().unwrap();
-    assert_eq!(world.schedule.report().redone.lost_workers.len(), 50);
+    cluster.run().unwrap();
+    assert_eq!(cluster.scheduler.report().redone.lost_workers.len(), 50);
 }
 
 #[test]
-fn a_worker_with_a_bad_disk_is_given_up() {
+fn a_worker_with_a_bad_disk_is_excluded() {
     for (health, within_ms, are_runs_recomputed) in
         [(Health::FullDisk, 20_000, false), (Health::HungDisk, 50_000, true)]
     {
-        let mut world = grid();
-        world.plan_fault(2_000, Fault::Illness(5, health));
-        world.run().unwrap();
-        let report = world.schedule.report();
+        let mut cluster = grid();
+        cluster.plan_fault(2_000, Fault::Degrade(5, health));
+        cluster.run().unwrap();
+        let report = cluster.scheduler.report();
         let excluded = report.excluded_workers.iter().map(|it| (&*it.id, it.are_runs_recomputed));
         assert_eq!(Vec::from_iter(excluded), [("w5", are_runs_recomputed)]);
         assert_eq!(report.redone.lost_workers, [""; 0]);
-        assert!(world.now_ms < within_ms, "{health:?} took {} ms", world.now_ms);
+        assert!(cluster.now_ms < within_ms, "{health:?} took {} ms", cluster.now_ms);
     }
 }
 
 #[test]
-fn a_straggler_gets_a_backup() {
-    let mut world = grid();
-    world.plan_fault(10_000, Fault::Illness(5, Health::Slow));
-    world.run().unwrap();
-    assert!(world.schedule.report().redone.backup_attempts > 0 && world.now_ms < 19_000, "{}", world.now_ms);
+fn a_straggler_gets_a_speculative_attempt() {
+    let mut cluster = grid();
+    cluster.plan_fault(10_000, Fault::Degrade(5, Health::Slow));
+    cluster.run().unwrap();
+    assert!(cluster.scheduler.report().redone.backup_attempts > 0 && cluster.now_ms < 19_000, "{}", cluster.now_ms);
 }
 
 #[test]
 fn a_job_that_cannot_succeed_names_the_cause() {
     let check = |fault: fn(usize) -> Option<Fault>, cause: &str| {
-        let mut world = grid();
-        (0..16).filter_map(fault).for_each(|fault| world.plan_fault(100, fault));
-        let failure = world.run().unwrap_err();
+        let mut cluster = grid();
+        (0..16).filter_map(fault).for_each(|fault| cluster.plan_fault(100, fault));
+        let failure = cluster.run().unwrap_err();
         assert!(failure.kind == FailureKind::Faults && failure.message.contains(cause), "{failure}");
-        assert!(u128::from(world.now_ms) <= world.schedule.time_bound().as_millis() + 100);
+        assert!(u128::from(cluster.now_ms) <= cluster.scheduler.time_bound().as_millis() + 100);
     };
-    check(|worker| Some(Fault::Illness(worker, Health::FullDisk)), "the disk is full");
-    check(|worker| Some(Fault::Illness(worker, Health::HungDisk)), "within its bound");
+    check(|worker| Some(Fault::Degrade(worker, Health::FullDisk)), "the disk is full");
+    check(|worker| Some(Fault::Degrade(worker, Health::HungDisk)), "within its bound");
     check(|worker| (worker > 1).then_some(Fault::Death { worker, silent: true }), "no copy of file");
     check(|worker| Some(Fault::Drain(worker)), "no worker could take its tasks");
 }
@@ -275,18 +275,18 @@ fn a_job_that_cannot_succeed_names_the_cause() {
 #[test]
 fn a_result_is_not_saved_in_one_failure_domain_of_two() {
     let members = [member(0, 0, 1), member(1, 0, 1), member(2, 1, 1)];
-    let mut world =
-        World::new(1, &members, plan(table(&members, 6, 4, ByteCount::mib(1)), vec![exchange(30, &[])]));
-    world.plan_fault(4_000, Fault::Death { worker: 2, silent: true });
-    assert!(world.run().unwrap_err().message.contains("needs a second copy"));
+    let mut cluster =
+        SimCluster::new(1, &members, plan(table(&members, 6, 4, ByteCount::mib(1)), vec![exchange(30, &[])]));
+    cluster.plan_fault(4_000, Fault::Death { worker: 2, silent: true });
+    assert!(cluster.run().unwrap_err().message.contains("needs a second copy"));
 }
 
 #[test]
 fn work_that_does_not_add_up_is_never_committed() {
     let check = |tamper, cause: &str| {
-        let mut world = grid();
-        world.tamper = tamper;
-        let failure = world.run().unwrap_err();
+        let mut cluster = grid();
+        cluster.tamper = tamper;
+        let failure = cluster.run().unwrap_err();
         assert!(failure.kind == FailureKind::Internal && failure.message.contains(cause), "{failure}");
     };
     check(|sealed| sealed.stats.kept_rows += 1, "the rows do not add up");
@@ -300,27 +300,27 @@ fn a_malformed_plan_is_refused() {
     for exchanges in
         [vec![], vec![exchange(0, &[])], vec![exchange(9, &[(2, 2, 2)])], vec![exchange(4, &[(0, 2, 2)])]]
     {
-        let mut world = World::new(1, &members, plan(table(&members, 1, 1, ByteCount::mib(1)), exchanges));
-        assert_eq!(world.run().unwrap_err().kind, FailureKind::Invalid);
-        world.schedule.report();
+        let mut cluster = SimCluster::new(1, &members, plan(table(&members, 1, 1, ByteCount::mib(1)), exchanges));
+        assert_eq!(cluster.run().unwrap_err().kind, FailureKind::Invalid);
+        cluster.scheduler.report();
     }
 }
 
 /// It had been counted as help, so that no other guest was asked, and the job waited for its bound.
 #[test]
-fn a_guest_that_never_comes_is_replaced() {
+fn a_remote_worker_that_never_asks_for_its_task_is_replaced() {
     let members: Vec<_> = (0..5).map(|id| member(id, id, 1)).collect();
     let plan = plan(table(&members[..3], 1, 1, ByteCount::mib(1)), vec![exchange(1, &[])]);
-    let mut schedule = Schedule::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
-    (0..3).for_each(|holder| schedule.worker_draining(WorkerId(holder), Duration::ZERO));
-    (3..5).for_each(|other| assert!(schedule.next_task(WorkerId(other), false, Duration::ZERO).is_none()));
+    let mut scheduler = JobScheduler::new(JobId(1), 1, plan.into(), &members, Duration::ZERO);
+    (0..3).for_each(|holder| scheduler.worker_draining(WorkerId(holder), Duration::ZERO));
+    (3..5).for_each(|other| assert!(scheduler.next_task(WorkerId(other), false, Duration::ZERO).is_none()));
     let mut woken = Vec::new();
     for second in 0..10 {
-        schedule.tick(Duration::from_secs(second));
-        woken.extend(schedule.poll_action());
+        scheduler.tick(Duration::from_secs(second));
+        woken.extend(scheduler.poll_action());
     }
     assert_eq!(woken, [SchedulerAction::Wake(WorkerId(3)), SchedulerAction::Wake(WorkerId(4))]);
-    assert!(schedule.next_task(WorkerId(4), false, Duration::from_secs(10)).is_some());
+    assert!(scheduler.next_task(WorkerId(4), false, Duration::from_secs(10)).is_some());
 }
 
 /// The first reader's report once cancelled all the others, so each silence found only one of them.
@@ -328,18 +328,18 @@ fn a_guest_that_never_comes_is_replaced() {
 fn many_unreachable_workers_are_found_together() {
     let members: Vec<_> = (0..60).map(|id| member(id, id, 1)).collect();
     let input = table(&members, 60, 4, ByteCount::mib(1));
-    let mut world = World::new(1, &members, plan(input, vec![exchange(120, &[])]));
+    let mut cluster = SimCluster::new(1, &members, plan(input, vec![exchange(120, &[])]));
     for (from, to) in (0..60).flat_map(|from| (0..20).map(move |to| (from, 3 * to))).filter(|(a, b)| a != b) {
-        world.plan_fault(0, Fault::Cut(from, to));
+        cluster.plan_fault(0, Fault::CutLink(from, to));
     }
-    world.run().unwrap();
-    assert!(world.now_ms < 60_000, "{} ms", world.now_ms);
+    cluster.run().unwrap();
+    assert!(cluster.now_ms < 60_000, "{} ms", cluster.now_ms);
 }
 
 #[test]
 fn a_job_fails_soon_when_every_disk_is_full() {
-    let mut world = grid();
-    (0..16).for_each(|worker| world.plan_fault(2_000, Fault::Illness(worker, Health::FullDisk)));
-    assert!(world.run().unwrap_err().message.contains("the disk is full"));
-    assert!(world.now_ms < 40_000, "{} ms", world.now_ms);
+    let mut cluster = grid();
+    (0..16).for_each(|worker| cluster.plan_fault(2_000, Fault::Degrade(worker, Health::FullDisk)));
+    assert!(cluster.run().unwrap_err().message.contains("the disk is full"));
+    assert!(cluster.now_ms < 40_000, "{} ms", cluster.now_ms);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_scheduler::{Schedule, SchedulerAction};
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
     ByteCount, InputFile, JobId, Location, Measure, Member, Sealed, Slowness, Task, TaskError, TaskStats,
     WorkerId,
@@ -15,7 +15,7 @@ const FIRST: WorkerId = WorkerId(0);
 
 /// Four workers, 40 map tasks whose input all can read, and 40 reduce tasks.
 pub struct Script {
-    pub schedule: Schedule,
+    pub scheduler: JobScheduler,
     pub now: Duration,
 }
 
@@ -30,59 +30,59 @@ impl Script {
         input.files = input.files.iter().map(|file| InputFile { location: location(), ..file }).collect();
         let plan = plan(input, vec![exchange(40, &[])]);
         Self {
-            schedule: Schedule::new(JobId(1), 1, plan.into(), members, Duration::ZERO),
+            scheduler: JobScheduler::new(JobId(1), 1, plan.into(), members, Duration::ZERO),
             now: Duration::ZERO,
         }
     }
 
-    pub fn pass(&mut self, time: Duration) {
+    pub fn advance(&mut self, time: Duration) {
         self.now += time;
-        self.schedule.tick(self.now);
+        self.scheduler.tick(self.now);
     }
 
     pub fn take(&mut self, worker: WorkerId) -> Option<Task> {
-        self.schedule.next_task(worker, false, self.now)
+        self.scheduler.next_task(worker, false, self.now)
     }
 
     pub fn seal(&mut self, worker: WorkerId, task: &Task) {
         let stats = TaskStats { run_bytes: ByteCount::mib(1), ..TaskStats::default() };
         let sealed = Sealed::new(task, task.covers.clone(), Vec::new(), stats);
-        self.schedule.sealed(worker, sealed, self.now);
+        self.scheduler.attempt_succeeded(worker, sealed, self.now);
     }
 
     /// Each of these workers runs a task if it is given one. Returns the tasks.
     pub fn round(&mut self, workers: &[u64]) -> Vec<Task> {
         let take = |&id: &u64| Some((WorkerId(id), self.take(WorkerId(id))?));
         let tasks: Vec<_> = workers.iter().filter_map(take).collect();
-        self.pass(TASK_TIME);
+        self.advance(TASK_TIME);
         tasks.iter().for_each(|(worker, task)| self.seal(*worker, task));
         tasks.into_iter().map(|(_, task)| task).collect()
     }
 
     pub fn finish(&mut self, workers: &[u64]) -> Vec<Task> {
         let mut tasks = Vec::new();
-        while self.schedule.outcome().is_none() {
+        while self.scheduler.outcome().is_none() {
             tasks.extend(self.round(workers));
         }
-        assert!(self.schedule.outcome().unwrap().is_ok(), "{:?}", self.schedule.outcome());
+        assert!(self.scheduler.outcome().unwrap().is_ok(), "{:?}", self.scheduler.outcome());
         tasks
     }
 
     fn slow_down_first(&mut self, serving_bytes_per_second: u64) {
         let slowness =
             Slowness { measure: Measure::Outbound, rate: 1, peer_rate: 10, serving_bytes_per_second };
-        self.schedule.set_slow_workers(&[(FIRST, slowness)], self.now);
+        self.scheduler.set_slow_workers(&[(FIRST, slowness)], self.now);
     }
 
     #[track_caller]
-    pub fn check_that_nobody_was_dropped(&self) {
-        let report = self.schedule.report();
+    pub fn assert_no_worker_was_excluded(&self) {
+        let report = self.scheduler.report();
         assert_eq!((report.redone.lost_workers, report.excluded_workers), (Vec::new(), Vec::new()));
     }
 
     fn dropped_runs(&mut self) -> usize {
-        let actions = std::iter::from_fn(|| self.schedule.poll_action());
-        actions.filter(|action| matches!(action, SchedulerAction::Drop(..))).count()
+        let actions = std::iter::from_fn(|| self.scheduler.poll_action());
+        actions.filter(|action| matches!(action, SchedulerAction::DropRun(..))).count()
     }
 }
 
@@ -95,7 +95,7 @@ fn a_slow_workers_runs_are_recomputed_only_if_fetching_them_would_take_longer() 
         assert_eq!(script.take(FIRST), None);
         let tasks = script.finish(&[1, 2, 3]);
         assert!(tasks.iter().all(|task| !task.copies.contains(&FIRST)));
-        let redone = script.schedule.redone();
+        let redone = script.scheduler.redone();
         assert_eq!((redone.tasks, redone.lost_workers.len()), (recomputed as u64, 0));
     }
 }
@@ -105,11 +105,11 @@ fn a_slow_worker_is_used_again_when_it_recovers_or_too_few_others_are_left() {
     let mut script = Script::new();
     script.slow_down_first(0);
     assert_eq!(script.take(FIRST), None);
-    script.schedule.set_slow_workers(&[], script.now);
+    script.scheduler.set_slow_workers(&[], script.now);
     assert!(script.take(FIRST).is_some());
 
     script.slow_down_first(0);
-    (2..4).for_each(|id| script.schedule.worker_lost(WorkerId(id), script.now));
+    (2..4).for_each(|id| script.scheduler.worker_lost(WorkerId(id), script.now));
     script.slow_down_first(0);
     assert!(script.take(FIRST).is_some());
 }
@@ -124,27 +124,27 @@ fn losing_to_speculative_attempts_does_not_cost_a_worker_its_runs() {
         let sealed = script.round(&[1, 2, 3]);
         stuck.retain(|task| sealed.iter().all(|other| other.key() != task.key()));
         if sealed.is_empty() {
-            script.pass(Duration::from_secs(7));
+            script.advance(Duration::from_secs(7));
         }
     }
     assert_eq!(script.dropped_runs(), 0);
     script.finish(&[0, 1, 2, 3]);
-    script.check_that_nobody_was_dropped();
+    script.assert_no_worker_was_excluded();
 }
 
 #[test]
 fn scattered_failures_of_a_link_that_works_in_between_exclude_nobody() {
     let mut script = Script::new();
-    while script.schedule.report().stages[0].done < 40 {
+    while script.scheduler.report().stages[0].done < 40 {
         script.round(&[0, 1, 2, 3]);
     }
     for reader in 1..4 {
         let task = script.take(WorkerId(reader)).unwrap();
         let error = TaskError::Peer { peer: FIRST, detail: "connection reset".into() };
-        script.schedule.failed(WorkerId(reader), task.attempt, error, script.now);
-        script.pass(Duration::from_secs(3));
+        script.scheduler.attempt_failed(WorkerId(reader), task.attempt, error, script.now);
+        script.advance(Duration::from_secs(3));
         script.round(&[0, 1, 2, 3]);
     }
     script.finish(&[0, 1, 2, 3]);
-    script.check_that_nobody_was_dropped();
+    script.assert_no_worker_was_excluded();
 }

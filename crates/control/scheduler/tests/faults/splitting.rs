@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_types::{ByteCount, Exchange, Fragment, Sealed};
 
 use crate::common::{exchange, member, plan, table};
-use crate::world::{Fault, World};
+use crate::cluster::{Fault, SimCluster};
 use crate::{plan_random_faults, random_cluster, random_plan, reduce_side_exchange, seeds};
 
 #[test]
@@ -26,22 +26,22 @@ fn splits_under_faults_never_change_the_answer() {
             }
             shape.is_splittable = true;
         }
-        let mut world = World::new(seed, &members, plan);
-        world.task_length = 1 + seed % 2;
+        let mut cluster = SimCluster::new(seed, &members, plan);
+        cluster.task_length = 1 + seed % 2;
         if !seed.is_multiple_of(9) {
-            plan_random_faults(&mut random, &members, &mut world);
+            plan_random_faults(&mut random, &members, &mut cluster);
             for _ in 0..members.len().min(10) {
                 let suspect = random.random_range(0..members.len());
                 let suspicion = Fault::Suspicion(suspect, random.random_range(1..2_000));
-                world.plan_fault(random.random_range(0..15_000), suspicion);
+                cluster.plan_fault(random.random_range(0..15_000), suspicion);
             }
         }
-        if let Err(failure) = world.run() {
-            let is_excused = world.has_lost_input() && failure.message.contains("table file");
-            assert!(is_excused, "seed {seed}: {failure}");
+        if let Err(failure) = cluster.run() {
+            let is_expected = cluster.has_lost_input() && failure.message.contains("table file");
+            assert!(is_expected, "seed {seed}: {failure}");
         }
-        redirects_to_fragments += world.redirects_to_fragments;
-        let stages = world.schedule.report().stages;
+        redirects_to_fragments += cluster.redirects_to_fragments;
+        let stages = cluster.scheduler.report().stages;
         split_stages.extend(stages.into_iter().filter(|stage| stage.split > 0).map(|stage| stage.name));
     }
     assert!(split_stages.contains("group") && split_stages.contains("group merge 2"), "{split_stages:?}");
@@ -53,23 +53,23 @@ fn splits_under_faults_never_change_the_answer() {
 fn a_new_leader_keeps_the_merged_runs_of_unequal_parts() {
     let members: Vec<_> = (0..12).map(|id| member(id, id, 1)).collect();
     let shape = Exchange { merges_on_reducers: true, ..exchange(12 * 8, &[(12, 6, 30)]) };
-    let mut world = World::new(0, &members, plan(table(&members, 36, 4, ByteCount::mib(1)), vec![shape]));
-    world.plan_fault(5_000, Fault::NewLeader);
-    world.run().unwrap();
-    assert!(world.merged_ranges.len() == 12, "the parts stay as they were: {:?}", world.merged_ranges);
-    assert!(world.merged_ranges.iter().any(|(start, end)| end - start != 8));
+    let mut cluster = SimCluster::new(0, &members, plan(table(&members, 36, 4, ByteCount::mib(1)), vec![shape]));
+    cluster.plan_fault(5_000, Fault::NewLeader);
+    cluster.run().unwrap();
+    assert!(cluster.merged_ranges.len() == 12, "the parts stay as they were: {:?}", cluster.merged_ranges);
+    assert!(cluster.merged_ranges.iter().any(|(start, end)| end - start != 8));
 }
 
 #[test]
 fn a_fragment_that_reports_other_buckets_fails_the_job() {
     let members: Vec<_> = (0..4).map(|id| member(id, id, 1)).collect();
     let shape = Exchange { is_splittable: true, ..exchange(20, &[]) };
-    let mut world = World::new(0, &members, plan(table(&members, 8, 2, ByteCount::mib(1)), vec![shape]));
-    world.tamper = |sealed: &mut Sealed| {
+    let mut cluster = SimCluster::new(0, &members, plan(table(&members, 8, 2, ByteCount::mib(1)), vec![shape]));
+    cluster.tamper = |sealed: &mut Sealed| {
         if let Some(Fragment::Reduce(_, buckets)) = &mut sealed.fragment {
             buckets.end -= 1;
         }
     };
-    let failure = world.run().unwrap_err();
+    let failure = cluster.run().unwrap_err();
     assert!(failure.message.contains("was to cover"), "{failure}");
 }

@@ -7,11 +7,11 @@
 mod common;
 mod model;
 
-use model::{Night, Outcome};
+use model::{NightModel, NightResult};
 use tidewater_types::ByteCount;
 
 /// A clean night, and then three on which 1% of the workers are lost.
-fn nights(night: Night) -> (Outcome, [Outcome; 3]) {
+fn nights(night: NightModel) -> (NightResult, [NightResult; 3]) {
     let clean = night.run(None);
     let lost = night.workers.div_ceil(100) as usize;
     let bad = [0.3, 0.6, 0.9].map(|at| night.run(Some((lost, at * clean.seconds))));
@@ -20,13 +20,13 @@ fn nights(night: Night) -> (Outcome, [Outcome; 3]) {
 
 #[test]
 fn a_bad_night_on_800_workers_keeps_its_limits() {
-    let (clean, bad) = nights(Night::of(800, 0));
+    let (clean, bad) = nights(NightModel::new(800, 0));
     assert!(clean.report.redone.tasks + clean.report.redone.backup_attempts < 20);
     assert!(clean.progress_error < 0.2, "{}", clean.progress_error);
     for night in bad.iter().chain([&clean]) {
         assert!(night.seconds < 1.15 * clean.seconds + 5.0, "{} s against {}", night.seconds, clean.seconds);
-        assert!(night.read_again() < 0.015, "{}", night.read_again());
-        assert!(night.busiest() < 1.5, "{}", night.busiest());
+        assert!(night.reread_fraction() < 0.015, "{}", night.reread_fraction());
+        assert!(night.receive_skew() < 1.5, "{}", night.receive_skew());
         assert!(night.report.shuffle.median_transfer_bytes >= ByteCount::mib(1));
     }
 }
@@ -35,8 +35,8 @@ fn a_bad_night_on_800_workers_keeps_its_limits() {
 fn small_clusters_receive_evenly_although_machines_differ_fourfold() {
     for (workers, seed) in [3, 8, 15].into_iter().flat_map(|workers| (0..5).map(move |seed| (workers, seed)))
     {
-        let night = Night { spread: 4.0, ..Night::of(workers, seed) }.run(None);
-        assert!(night.busiest() < 1.5, "{workers} workers, seed {seed}: {}", night.busiest());
+        let night = NightModel { spread: 4.0, ..NightModel::new(workers, seed) }.run(None);
+        assert!(night.receive_skew() < 1.5, "{workers} workers, seed {seed}: {}", night.receive_skew());
     }
 }
 
@@ -44,7 +44,7 @@ fn small_clusters_receive_evenly_although_machines_differ_fourfold() {
 #[test]
 fn an_early_loss_does_not_hold_a_column_back() {
     for seed in 0..4 {
-        let night = Night { parts: 10, ..Night::of(103, seed) }.run(Some((4, 10.0)));
+        let night = NightModel { parts: 10, ..NightModel::new(103, seed) }.run(Some((4, 10.0)));
         let [_, merge, reduce, ..] = &night.report.stages[..] else { panic!("five stages") };
         assert!(merge.ended_s < reduce.started_s + 5.0, "{} s and {} s", merge.ended_s, reduce.started_s);
     }
@@ -52,17 +52,17 @@ fn an_early_loss_does_not_hold_a_column_back() {
 
 /// The columns that recovered first once took all the guests that the pairs allowed.
 #[test]
-fn a_column_that_recovers_late_still_gets_guests() {
-    let night = Night::of(800, 4).run(Some((8, 23.5)));
+fn a_column_that_recovers_late_still_gets_remote_workers() {
+    let night = NightModel::new(800, 4).run(Some((8, 23.5)));
     assert!(night.seconds < 49.0, "{} s", night.seconds);
 }
 
 #[test]
 fn slow_owners_of_a_reduce_side_merge_get_smaller_parts() {
-    let night = Night::as_planned(800, 0);
+    let night = NightModel::as_planned(800, 0);
     let sized = night.run(None);
     // With 19 ranges each, parts cannot be cut into quarters.
-    let equal = Night { ranges: [19.0, 1.0], ..night }.run(None);
+    let equal = NightModel { ranges: [19.0, 1.0], ..night }.run(None);
     assert!(sized.seconds < 0.93 * equal.seconds, "{} s against {}", sized.seconds, equal.seconds);
     assert_eq!(sized.report.stages[2].received_bytes, ByteCount(0), "no row is sent twice");
 }
@@ -70,7 +70,7 @@ fn slow_owners_of_a_reduce_side_merge_get_smaller_parts() {
 /// In this seed, two holders of some files are lost. The third once ran eleven merges before its last map tasks.
 #[test]
 fn the_last_wave_does_not_wait_for_one_workers_merges() {
-    let night = Night::as_planned(800, 0).run(Some((8, 12.8)));
+    let night = NightModel::as_planned(800, 0).run(Some((8, 12.8)));
     assert!(
         night.report.stages[0].ended_s < 26.0,
         "{} s, and 29.7 without the rule",
@@ -80,8 +80,8 @@ fn the_last_wave_does_not_wait_for_one_workers_merges() {
 
 #[test]
 fn ranges_that_are_lost_late_are_redone_by_many_workers() {
-    let night = Night::as_planned(188, 0);
-    let whole = Night { is_splittable: false, ..night }.run(Some((4, 32.0)));
+    let night = NightModel::as_planned(188, 0);
+    let whole = NightModel { is_splittable: false, ..night }.run(Some((4, 32.0)));
     let split = night.run(Some((4, 32.0)));
     assert!(split.seconds < whole.seconds - 2.0, "{} s against {}", split.seconds, whole.seconds);
 }
@@ -89,11 +89,11 @@ fn ranges_that_are_lost_late_are_redone_by_many_workers() {
 #[test]
 fn equal_machines_receive_evenly_beside_a_hot_value_and_split_nothing_without_one() {
     for workers in [188, 400] {
-        let night = Night { spread: 1.01, ..Night::as_planned(workers, 0) };
+        let night = NightModel { spread: 1.01, ..NightModel::as_planned(workers, 0) };
         assert!(night.run(None).report.stages.iter().all(|stage| stage.split == 0));
         for hot_share in [0.002, 0.05] {
-            let busiest = Night { hot_share, ..night }.run(None).busiest();
-            assert!(busiest < 1.3, "{workers} workers, a share of {hot_share}: {busiest}");
+            let receive_skew = NightModel { hot_share, ..night }.run(None).receive_skew();
+            assert!(receive_skew < 1.3, "{workers} workers, a share of {hot_share}: {receive_skew}");
         }
     }
 }
@@ -101,14 +101,14 @@ fn equal_machines_receive_evenly_beside_a_hot_value_and_split_nothing_without_on
 #[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table_as_planned() {
-    println!("workers seed | seconds, busy seconds and busiest: clean, and with a loss at 30, 60 and 90%");
+    println!("workers seed | seconds, busy seconds and receive_skew: clean, and with a loss at 30, 60 and 90%");
     for (workers, seed) in
         [100, 188, 800].into_iter().flat_map(|workers| (0..4).map(move |seed| (workers, seed)))
     {
-        let (clean, bad) = nights(Night::as_planned(workers, seed));
+        let (clean, bad) = nights(NightModel::as_planned(workers, seed));
         print!("{workers:7} {seed:4}");
         for night in [&clean].into_iter().chain(&bad) {
-            print!(" | {:5.1} {:5.1} {:4.2}", night.seconds, night.busy_s, night.busiest());
+            print!(" | {:5.1} {:5.1} {:4.2}", night.seconds, night.busy_s, night.receive_skew());
         }
         println!();
     }
@@ -117,15 +117,15 @@ fn table_as_planned() {
 #[test]
 #[ignore = "prints a table, and checks nothing"]
 fn table() {
-    println!("workers seed  seconds  pairs  busiest  read again");
+    println!("workers seed  seconds  pairs  receive_skew  read again");
     for (workers, seed) in
         [8, 100, 800].into_iter().flat_map(|workers| (0..8).map(move |seed| (workers, seed)))
     {
-        let (clean, bad) = nights(Night::of(workers, seed));
+        let (clean, bad) = nights(NightModel::new(workers, seed));
         print!("{workers:7} {seed:4}");
         for night in [&clean].into_iter().chain(&bad) {
-            let (pairs, again) = (night.report.shuffle.connections, 100.0 * night.read_again());
-            print!(" | {:5.1} {pairs:6} {:4.2} {again:5.2}%", night.seconds, night.busiest());
+            let (pairs, again) = (night.report.shuffle.connections, 100.0 * night.reread_fraction());
+            print!(" | {:5.1} {pairs:6} {:4.2} {again:5.2}%", night.seconds, night.receive_skew());
         }
         println!();
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
-use tidewater_scheduler::{Schedule, SchedulerAction};
+use tidewater_scheduler::{JobScheduler, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Exchange, Fragment, JobId, JobPlan, JobReport, Stage, Task, TaskError, TaskStats,
     WorkerId,
@@ -36,7 +36,7 @@ const TASK_S: f64 = 3e-3;
 /// Task threads run at a lower priority, which leaves serving this much of a busy core.
 const SERVING_SHARE: f64 = 0.9;
 /// What sockets can hold: a reader goes on while its source owes less than this.
-const MOST_DEBT_S: f64 = 0.05;
+const MAX_BACKLOG_S: f64 = 0.05;
 
 /// Seconds of a core of middling speed. A request costs this much at each end.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +48,7 @@ pub struct Costs {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Night {
+pub struct NightModel {
     pub workers: u32,
     /// The parts and the fan-in of both exchanges. With 0, they are direct.
     pub parts: u32,
@@ -71,7 +71,7 @@ pub struct Night {
     pub seed: u64,
 }
 
-pub struct Outcome {
+pub struct NightResult {
     pub seconds: f64,
     pub report: JobReport,
     /// The most by which progress differed from the share of the time that had passed.
@@ -88,7 +88,7 @@ struct Run {
     hot_rows: f64,
 }
 
-struct Job {
+struct SimAttempt {
     task: Task,
     /// Present if it is to be handed back.
     oversize: Option<TaskError>,
@@ -102,24 +102,24 @@ struct Job {
 struct Machine {
     speed: f64,
     is_dead: bool,
-    jobs: VecDeque<Job>,
+    attempts: VecDeque<SimAttempt>,
 }
 
 struct Cluster {
     plan: Arc<JobPlan>,
-    schedule: Schedule,
+    scheduler: JobScheduler,
     random: StdRng,
     machines: Vec<Machine>,
-    debts_s: Vec<f64>,
-    night: Night,
+    serving_backlog_s: Vec<f64>,
+    night: NightModel,
     runs: BTreeMap<AttemptId, Run>,
     busy_s: f64,
     splits_per_file: u32,
     now: Duration,
 }
 
-impl Night {
-    pub fn of(workers: u32, seed: u64) -> Self {
+impl NightModel {
+    pub fn new(workers: u32, seed: u64) -> Self {
         let parts = if workers <= 250 { 0 } else { workers.isqrt() };
         Self {
             workers,
@@ -142,7 +142,7 @@ impl Night {
     /// on 800 workers.
     pub fn as_planned(workers: u32, seed: u64) -> Self {
         let costs = Costs { map_row_s: 140e-9, merge_row_s: 80e-9, reduce_row_s: 150e-9, request_s: 1e-3 };
-        let night = Self { is_splittable: true, costs, suspected_s: 1.0, ..Self::of(workers, seed) };
+        let night = Self { is_splittable: true, costs, suspected_s: 1.0, ..Self::new(workers, seed) };
         let waves = (1600 / workers).clamp(1, 6);
         match workers <= 250 {
             true => Self { ranges: [(1128.0 / f64::from(workers)).clamp(6.0, 12.0), 1.0], ..night },
@@ -151,49 +151,49 @@ impl Night {
     }
 
     /// `loss` is how many workers go silent, and when.
-    pub fn run(&self, loss: Option<(usize, f64)>) -> Outcome {
+    pub fn run(&self, loss: Option<(usize, f64)>) -> NightResult {
         let mut cluster = self.cluster();
         let (count, lost_s) = loss.unwrap_or_default();
         let victims = sample(&mut StdRng::seed_from_u64(self.seed), self.workers as usize, count).into_vec();
         let (mut progress, mut reports) = (Vec::new(), Vec::new());
-        (0..cluster.machines.len()).for_each(|worker| cluster.fill(worker));
+        (0..cluster.machines.len()).for_each(|worker| cluster.request_tasks(worker));
         for step in 1.. {
             cluster.now = Duration::from_secs_f64(f64::from(step) * STEP_S);
             for &victim in &victims {
                 cluster.machines[victim].is_dead |= cluster.now.as_secs_f64() >= lost_s;
                 if cluster.now.as_secs_f64() >= lost_s + self.suspected_s {
-                    cluster.schedule.worker_suspected(WorkerId(victim as u64), cluster.now);
+                    cluster.scheduler.worker_suspected(WorkerId(victim as u64), cluster.now);
                 }
                 if cluster.now.as_secs_f64() >= lost_s + self.noticed_s {
-                    cluster.schedule.worker_lost(WorkerId(victim as u64), cluster.now);
+                    cluster.scheduler.worker_lost(WorkerId(victim as u64), cluster.now);
                 }
             }
             // Reports arrive a step late, so a worker with nothing queued idles for a round trip.
-            for (worker, Job { task, oversize, stats, .. }) in std::mem::replace(&mut reports, cluster.work())
+            for (worker, SimAttempt { task, oversize, stats, .. }) in std::mem::replace(&mut reports, cluster.work())
             {
                 let id = WorkerId(worker as u64);
                 match oversize {
-                    Some(error) => cluster.schedule.failed(id, task.attempt, error, cluster.now),
-                    None => cluster.schedule.sealed(id, seal(id, task, stats), cluster.now),
+                    Some(error) => cluster.scheduler.attempt_failed(id, task.attempt, error, cluster.now),
+                    None => cluster.scheduler.attempt_succeeded(id, seal(id, task, stats), cluster.now),
                 }
-                cluster.fill(worker);
+                cluster.request_tasks(worker);
             }
             if step % STEPS_PER_TICK == 0 {
-                cluster.schedule.tick(cluster.now);
-                progress.push(cluster.schedule.progress());
+                cluster.scheduler.tick(cluster.now);
+                progress.push(cluster.scheduler.progress());
             }
-            cluster.obey();
-            if let Some(outcome) = cluster.schedule.outcome() {
-                outcome.as_ref().expect("the job succeeds");
+            cluster.apply_actions();
+            if let Some(outcome) = cluster.scheduler.outcome() {
+                outcome.as_ref().expect("the attempt succeeds");
                 break;
             }
         }
         let errors =
             (1..).zip(&progress).map(|(tick, at)| (at - f64::from(tick) / progress.len() as f64).abs());
         let progress_error = errors.fold(0.0, f64::max);
-        Outcome {
+        NightResult {
             seconds: cluster.now.as_secs_f64(),
-            report: cluster.schedule.report(),
+            report: cluster.scheduler.report(),
             progress_error,
             busy_s: cluster.busy_s / f64::from(self.workers),
         }
@@ -221,9 +221,9 @@ impl Night {
         let machine =
             |_| Machine { speed: random.random_range(slowest..=2.0 - slowest), ..Machine::default() };
         Cluster {
-            schedule: Schedule::new(JobId(self.seed), 1, plan.clone(), &members, Duration::ZERO),
+            scheduler: JobScheduler::new(JobId(self.seed), 1, plan.clone(), &members, Duration::ZERO),
             machines: members.iter().map(machine).collect(),
-            debts_s: vec![0.0; members.len()],
+            serving_backlog_s: vec![0.0; members.len()],
             night: *self,
             runs: BTreeMap::new(),
             busy_s: 0.0,
@@ -240,39 +240,39 @@ fn wire_bytes(rows: f64) -> ByteCount {
 }
 
 impl Cluster {
-    fn obey(&mut self) {
-        while let Some(order) = self.schedule.poll_action() {
-            match order {
-                SchedulerAction::Wake(worker) => self.fill(worker.0 as usize),
-                SchedulerAction::Cancel(worker, attempt) => {
-                    self.machines[worker.0 as usize].jobs.retain(|job| job.task.attempt != attempt);
-                    self.fill(worker.0 as usize);
+    fn apply_actions(&mut self) {
+        while let Some(action) = self.scheduler.poll_action() {
+            match action {
+                SchedulerAction::Wake(worker) => self.request_tasks(worker.0 as usize),
+                SchedulerAction::Cancel(worker, id) => {
+                    self.machines[worker.0 as usize].attempts.retain(|attempt| attempt.task.attempt != id);
+                    self.request_tasks(worker.0 as usize);
                 }
-                SchedulerAction::Redirect(worker, attempt, moves) => {
+                SchedulerAction::Redirect(worker, id, moves) => {
                     let worker = worker.0 as usize;
-                    let mut jobs = std::mem::take(&mut self.machines[worker].jobs);
-                    for job in jobs.iter_mut().filter(|job| job.task.attempt == attempt) {
-                        let task = Task { sources: job.task.sources.redirected(&moves), ..job.task.clone() };
-                        *job = Job { left: job.left, ..self.price(worker, task) };
+                    let mut attempts = std::mem::take(&mut self.machines[worker].attempts);
+                    for attempt in attempts.iter_mut().filter(|attempt| attempt.task.attempt == id) {
+                        let task = Task { sources: attempt.task.sources.redirected(&moves), ..attempt.task.clone() };
+                        *attempt = SimAttempt { left: attempt.left, ..self.estimate_cost(worker, task) };
                     }
-                    self.machines[worker].jobs = jobs;
+                    self.machines[worker].attempts = attempts;
                 }
-                SchedulerAction::Drop(..) => {}
+                SchedulerAction::DropRun(..) => {}
             }
         }
     }
 
-    fn fill(&mut self, worker: usize) {
-        while let jobs @ (0 | 1) = self.machines[worker].jobs.len()
-            && let Some(task) = self.schedule.next_task(WorkerId(worker as u64), jobs == 1, self.now)
+    fn request_tasks(&mut self, worker: usize) {
+        while let attempts @ (0 | 1) = self.machines[worker].attempts.len()
+            && let Some(task) = self.scheduler.next_task(WorkerId(worker as u64), attempts == 1, self.now)
         {
-            let job = self.price(worker, task);
-            self.machines[worker].jobs.push_back(job);
+            let attempt = self.estimate_cost(worker, task);
+            self.machines[worker].attempts.push_back(attempt);
         }
     }
 
-    fn price(&mut self, worker: usize, task: Task) -> Job {
-        let mut job = Job {
+    fn estimate_cost(&mut self, worker: usize, task: Task) -> SimAttempt {
+        let mut attempt = SimAttempt {
             task,
             oversize: None,
             stats: TaskStats::default(),
@@ -280,19 +280,19 @@ impl Cluster {
             sources: Vec::new(),
             left: 1.0,
         };
-        let stage = self.plan.stage(job.task.stage);
+        let stage = self.plan.stage(attempt.task.stage);
         let input = if stage == Stage::Map {
-            self.read_split(worker, &mut job)
+            self.read_split(worker, &mut attempt)
         } else {
-            self.read_runs(worker, &mut job)
+            self.read_runs(worker, &mut attempt)
         };
-        if job.oversize.is_some() {
-            return job;
+        if attempt.oversize.is_some() {
+            return attempt;
         }
         let costs = self.night.costs;
         let rows = input.rows + input.hot_rows;
         let evenly = |rows, ranges| Run { rows, ranges, hot_rows: 0.0 };
-        let (row_s, made) = match (stage, &job.task.fragment) {
+        let (row_s, made) = match (stage, &attempt.task.fragment) {
             (Stage::Map, _) => (costs.map_row_s, input),
             (Stage::Merge { .. }, _) => (costs.merge_row_s, input),
             (_, Some(Fragment::Repartition(it))) if it.spreads_values => {
@@ -303,29 +303,29 @@ impl Cluster {
                 (costs.reduce_row_s, evenly(rows * REDUCTION, self.plan.exchanges[1].ranges))
             }
         };
-        self.runs.insert(job.task.attempt, made);
-        job.stats.run_bytes = wire_bytes(made.rows + made.hot_rows);
-        job.own_s = (job.own_s + rows * row_s) * self.random.random_range(0.9..1.1);
-        job
+        self.runs.insert(attempt.task.attempt, made);
+        attempt.stats.run_bytes = wire_bytes(made.rows + made.hot_rows);
+        attempt.own_s = (attempt.own_s + rows * row_s) * self.random.random_range(0.9..1.1);
+        attempt
     }
 
-    fn read_split(&self, worker: usize, job: &mut Job) -> Run {
-        let (input, split) = (&self.plan.input, job.task.covers.iter().next().expect("a split"));
+    fn read_split(&self, worker: usize, attempt: &mut SimAttempt) -> Run {
+        let (input, split) = (&self.plan.input, attempt.task.covers.iter().next().expect("a split"));
         let file = input.files.get(split / self.splits_per_file);
         let holders = || file.holders().iter().map(|id| id.0 as usize);
         if holders().all(|holder| holder != worker) {
             let wire_s = input.split_size.0 as f64 * WIRE_BYTE_S;
-            job.sources
+            attempt.sources
                 .extend(holders().find(|&it| !self.machines[it].is_dead).map(|holder| (holder, wire_s)));
-            job.own_s += wire_s;
+            attempt.own_s += wire_s;
         }
         let rows = (input.split_size.0 / INPUT_BYTES_PER_ROW) as f64;
         let hot_rows = rows * self.night.hot_share;
-        Run { rows: rows - hot_rows, ranges: job.task.ranges.count(), hot_rows }
+        Run { rows: rows - hot_rows, ranges: attempt.task.ranges.count(), hot_rows }
     }
 
-    fn read_runs(&self, worker: usize, job: &mut Job) -> Run {
-        let task = &job.task;
+    fn read_runs(&self, worker: usize, attempt: &mut SimAttempt) -> Run {
+        let task = &attempt.task;
         let ranges = match &task.fragment {
             Some(Fragment::Reduce(it, buckets)) => buckets.len() as f64 / f64::from(it.buckets),
             _ => f64::from(task.ranges.count()),
@@ -346,59 +346,59 @@ impl Cluster {
             let bytes = if is_oversize { ByteCount(0) } else { bytes };
             let mut wire_s = 0.0;
             if source.holder.0 as usize != worker {
-                job.stats.count_transfer(bytes);
+                attempt.stats.count_transfer(bytes);
                 wire_s = self.night.costs.request_s + bytes.0 as f64 * WIRE_BYTE_S;
             }
-            job.sources.push((source.holder.0 as usize, wire_s + RUN_READ_S * source.runs.len() as f64));
-            job.own_s += wire_s;
+            attempt.sources.push((source.holder.0 as usize, wire_s + RUN_READ_S * source.runs.len() as f64));
+            attempt.own_s += wire_s;
         }
-        job.oversize = is_oversize.then_some(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) });
+        attempt.oversize = is_oversize.then_some(TaskError::Oversize { bytes_by_holder, received: ByteCount(0) });
         input
     }
 
     /// One step of every core. Gives the attempts that ended in it.
-    fn work(&mut self) -> Vec<(usize, Job)> {
+    fn work(&mut self) -> Vec<(usize, SimAttempt)> {
         let is_stuck: Vec<bool> = self
             .machines
             .iter()
-            .zip(&self.debts_s)
-            .map(|(it, &debt)| it.is_dead || debt > MOST_DEBT_S)
+            .zip(&self.serving_backlog_s)
+            .map(|(it, &backlog_s)| it.is_dead || backlog_s > MAX_BACKLOG_S)
             .collect();
         let mut ended = Vec::new();
         for (worker, machine) in self.machines.iter_mut().enumerate().filter(|(_, machine)| !machine.is_dead)
         {
-            let share = if machine.jobs.is_empty() { 1.0 } else { SERVING_SHARE };
-            self.busy_s += if machine.jobs.is_empty() { 0.0 } else { STEP_S };
-            let paid_s = self.debts_s[worker].min(machine.speed * STEP_S * share);
-            self.debts_s[worker] -= paid_s;
-            let mut free_s = machine.speed * STEP_S - paid_s;
+            let share = if machine.attempts.is_empty() { 1.0 } else { SERVING_SHARE };
+            self.busy_s += if machine.attempts.is_empty() { 0.0 } else { STEP_S };
+            let served_s = self.serving_backlog_s[worker].min(machine.speed * STEP_S * share);
+            self.serving_backlog_s[worker] -= served_s;
+            let mut free_s = machine.speed * STEP_S - served_s;
             while free_s > 0.0
-                && let Some(job) = machine.jobs.front_mut()
-                && !job.sources.iter().any(|&(source, _)| is_stuck[source])
+                && let Some(attempt) = machine.attempts.front_mut()
+                && !attempt.sources.iter().any(|&(source, _)| is_stuck[source])
             {
-                let done = free_s / job.own_s;
-                job.sources
+                let done = free_s / attempt.own_s;
+                attempt.sources
                     .iter()
-                    .for_each(|&(source, cost_s)| self.debts_s[source] += cost_s * done.min(job.left));
-                free_s -= job.own_s * job.left;
-                job.left -= done;
-                ended.extend(machine.jobs.pop_front_if(|job| job.left <= 0.0).map(|job| (worker, job)));
+                    .for_each(|&(source, cost_s)| self.serving_backlog_s[source] += cost_s * done.min(attempt.left));
+                free_s -= attempt.own_s * attempt.left;
+                attempt.left -= done;
+                ended.extend(machine.attempts.pop_front_if(|attempt| attempt.left <= 0.0).map(|attempt| (worker, attempt)));
             }
-            self.debts_s[worker] = (self.debts_s[worker] - free_s.max(0.0)).max(0.0);
+            self.serving_backlog_s[worker] = (self.serving_backlog_s[worker] - free_s.max(0.0)).max(0.0);
         }
         ended
     }
 }
 
-impl Outcome {
+impl NightResult {
     /// The bytes that the busiest worker received, over the median worker's.
-    pub fn busiest(&self) -> f64 {
+    pub fn receive_skew(&self) -> f64 {
         let mut received: Vec<_> = self.report.workers.iter().map(|worker| worker.received_bytes.0).collect();
         received.sort_unstable();
         received[received.len() - 1] as f64 / received[received.len() / 2] as f64
     }
 
-    pub fn read_again(&self) -> f64 {
+    pub fn reread_fraction(&self) -> f64 {
         self.report.redone.input_bytes.0 as f64 / self.report.input.bytes.0 as f64
     }
 }

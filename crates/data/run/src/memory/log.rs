@@ -16,7 +16,7 @@ const PAGE: u64 = PAGE_BYTES as u64;
 #[derive(Debug, Default)]
 pub(crate) struct BucketLog {
     /// Whose bytes the log holds, in order.
-    fragments: Vec<Fragment>,
+    segments: Vec<LogSegment>,
     length: u64,
     /// The start of the log, in order.
     evicted: Vec<EvictedExtent>,
@@ -28,13 +28,13 @@ pub(crate) struct BucketLog {
 
 /// Consecutive bytes of one run.
 #[derive(Clone, Copy, Debug)]
-struct Fragment {
-    /// The run's number, and perhaps [`Fragment::CONTINUES`].
+struct LogSegment {
+    /// The run's number, and perhaps [`LogSegment::CONTINUES`].
     tag: u32,
     bytes: u32,
 }
 
-impl Fragment {
+impl LogSegment {
     /// Marks a fragment that may start inside a block, which the run's fragment before it began.
     const CONTINUES: u32 = 1 << 31;
 
@@ -44,7 +44,7 @@ impl Fragment {
 }
 
 // The rest of the allowance is for the extents, and for the vectors' spare room.
-const _: () = assert!(2 * size_of::<Fragment>() <= RunBudget::INDEX_BYTES_PER_BLOCK);
+const _: () = assert!(2 * size_of::<LogSegment>() <= RunBudget::INDEX_BYTES_PER_BLOCK);
 
 /// It starts in the log where the extent before it ends.
 #[derive(Debug)]
@@ -71,12 +71,12 @@ impl BucketLog {
             taken += count;
             self.length += count as u64;
         }
-        match self.fragments.last_mut() {
+        match self.segments.last_mut() {
             _ if taken == 0 => {}
             Some(last) if continues && last.run() == run => last.bytes += taken as u32,
             _ => {
-                let tag = if continues { run | Fragment::CONTINUES } else { run };
-                push_frugally(&mut self.fragments, Fragment { tag, bytes: taken as u32 });
+                let tag = if continues { run | LogSegment::CONTINUES } else { run };
+                push_with_slow_growth(&mut self.segments, LogSegment { tag, bytes: taken as u32 });
             }
         }
         taken
@@ -87,11 +87,11 @@ impl BucketLog {
     pub fn find(&self, select: impl Fn(u32) -> Option<usize>) -> Vec<(usize, Range<u64>)> {
         let mut found: Vec<(usize, Range<u64>)> = Vec::new();
         let mut end = 0;
-        for fragment in &self.fragments {
+        for segment in &self.segments {
             let start = end;
-            end += u64::from(fragment.bytes);
-            let Some(key) = select(fragment.run()) else { continue };
-            let continued = match fragment.tag & Fragment::CONTINUES {
+            end += u64::from(segment.bytes);
+            let Some(key) = select(segment.run()) else { continue };
+            let continued = match segment.tag & LogSegment::CONTINUES {
                 0 => None,
                 _ => found.iter().rposition(|(earlier, _)| *earlier == key),
             };
@@ -145,7 +145,7 @@ impl BucketLog {
         let pages = if end == self.length { self.pages.len() } else { (end / PAGE - start / PAGE) as usize };
         pool.free(self.pages.drain(..pages));
         self.pages.shrink_to_fit();
-        push_frugally(&mut self.evicted, EvictedExtent { end, file, file_offset });
+        push_with_slow_growth(&mut self.evicted, EvictedExtent { end, file, file_offset });
     }
 
     pub fn pages_mut(&mut self) -> &mut VecDeque<Page> {
@@ -154,7 +154,7 @@ impl BucketLog {
 }
 
 /// Grows a vector by a quarter at a time, where it would otherwise double.
-fn push_frugally<T>(items: &mut Vec<T>, item: T) {
+fn push_with_slow_growth<T>(items: &mut Vec<T>, item: T) {
     if items.len() == items.capacity() {
         items.reserve_exact(items.len() / 4 + 1);
     }

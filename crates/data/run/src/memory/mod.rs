@@ -9,7 +9,7 @@
 //! Memory stays nearly full, and every group of ranges has about the same share on disk. Bytes that have been served
 //! are evicted before any others, because only a recovery reads them again.
 //!
-//! The runs also give way to other uses. [`RunMemory::lend`] evicts until it can hand over the bytes.
+//! The runs also give way to other uses. [`RunMemory::reclaim`] evicts until it can hand over the bytes.
 
 mod group;
 mod log;
@@ -41,10 +41,10 @@ const _: () = assert!(RunBudget::PAGE_BYTES == PAGE_BYTES);
 
 /// Clones share it.
 #[derive(Clone, Debug)]
-pub struct RunMemory(Arc<Shared>);
+pub struct RunMemory(Arc<RunMemoryState>);
 
 #[derive(Debug)]
-struct Shared {
+struct RunMemoryState {
     budget: RunBudget,
     pool: Arc<PagePool>,
     indexes: Allowance,
@@ -66,7 +66,7 @@ impl RunMemory {
     /// A writer that finds it full evicts for itself.
     pub fn new(bytes: usize) -> Self {
         let budget = RunBudget::new(bytes);
-        Self(Arc::new(Shared {
+        Self(Arc::new(RunMemoryState {
             budget,
             pool: PagePool::new(budget.pool()),
             indexes: Allowance::new(budget.max_indexes()),
@@ -85,14 +85,14 @@ impl RunMemory {
         let shared = Arc::downgrade(&memory.0);
         std::thread::Builder::new()
             .name("evict".into())
-            .spawn(move || work_in_background(&shared, &wakeups))?;
+            .spawn(move || run_eviction_thread(&shared, &wakeups))?;
         Ok(memory)
     }
 
     /// Takes memory from the runs until the result is dropped. It waits for what must be evicted first, and returns
     /// `None` if the runs have too little or the disk refuses them.
-    pub fn lend(&self, bytes: usize) -> Option<Withheld> {
-        let Shared { pool, evicting, .. } = &*self.0;
+    pub fn reclaim(&self, bytes: usize) -> Option<Withheld> {
+        let RunMemoryState { pool, evicting, .. } = &*self.0;
         let withheld = pool.withhold(bytes)?;
         while !pool.is_within_limit() {
             let _evicting = evicting.lock();
@@ -114,7 +114,7 @@ impl RunMemory {
     }
 
     pub(crate) fn reserve_index(&self, bytes: usize) -> Option<IndexReservation> {
-        Some(IndexReservation { _share: self.0.indexes.try_reserve(bytes)?, _bytes: self.lend(bytes)? })
+        Some(IndexReservation { _share: self.0.indexes.try_reserve(bytes)?, _bytes: self.reclaim(bytes)? })
     }
 
     /// The group that is to take a spill of at most `bytes`, or `None` if the spill is better written directly.
@@ -131,11 +131,11 @@ impl RunMemory {
         if !RunBudget::admits(pool.limit(), pool.free_bytes(), bytes, buckets.len()) {
             return None;
         }
-        let fragments = self.reserve_index(
+        let segments = self.reserve_index(
             buckets.len() * RunBudget::INDEX_BYTES_PER_BLOCK + 2 * size_of::<IndexReservation>(),
         )?;
         let group = current.cloned().or_else(|| self.join_group(stage, buckets, path))?;
-        group.hold(fragments);
+        group.hold(segments);
         Some(group)
     }
 
@@ -178,7 +178,7 @@ impl RunMemory {
         mut bytes: &[u8],
         mut continues: bool,
     ) -> io::Result<()> {
-        let Shared { pool, evicting, .. } = &*self.0;
+        let RunMemoryState { pool, evicting, .. } = &*self.0;
         loop {
             let taken = group.log(bucket).append(pool, run, bytes, continues);
             if taken == bytes.len() {
@@ -206,11 +206,11 @@ impl RunMemory {
     }
 
     fn lacks_headroom(&self) -> bool {
-        let Shared { pool, latest_spill_bytes, .. } = &*self.0;
+        let RunMemoryState { pool, latest_spill_bytes, .. } = &*self.0;
         pool.free_bytes() < RunBudget::headroom(pool.limit(), latest_spill_bytes.load(Relaxed))
     }
 
-    /// Says whether there was anything to evict. The caller holds [`Shared::evicting`].
+    /// Says whether there was anything to evict. The caller holds [`RunMemoryState::evicting`].
     fn evict_batch(&self) -> io::Result<bool> {
         let batch_bytes = self.0.budget.eviction_batch() as u64;
         let groups = self.groups();
@@ -238,7 +238,7 @@ impl RunMemory {
 }
 
 /// Runs until the memory is dropped.
-fn work_in_background(shared: &Weak<Shared>, wakeups: &Receiver<()>) {
+fn run_eviction_thread(shared: &Weak<RunMemoryState>, wakeups: &Receiver<()>) {
     loop {
         let is_woken = wakeups.recv_timeout(TRIM_INTERVAL).is_ok();
         let Some(memory) = shared.upgrade().map(RunMemory) else { return };

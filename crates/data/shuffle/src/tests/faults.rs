@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_rpc::Connection;
 
 use super::*;
-use crate::protocol::{Header, Lost, MAX_MESSAGE_BYTES};
+use crate::protocol::{TransferHeader, ServeError, MAX_MESSAGE_BYTES};
 
 const SOURCE: WorkerId = WorkerId(2);
 /// Each transfer then has at most 1,000 bytes.
@@ -26,7 +26,7 @@ impl Cluster {
     }
 
     /// Starts fetching each bucket as a span of its own.
-    fn fetcher(&self, task: &Task, attempt: &AttemptHandle) -> Fetcher {
+    fn fetcher(&self, task: &Task, attempt: &AttemptHandle) -> ShuffleFetcher {
         let stats = self.workers[0].map_output_stats(task, 0..BUCKETS, BUCKETS, attempt).unwrap();
         let spans = (0..BUCKETS).map(|bucket| bucket..bucket + 1).collect();
         self.workers[0].fetch_spans(task, &stats, spans, buffers(BUFFER_BYTES), attempt)
@@ -81,13 +81,13 @@ fn a_source_that_misreports_its_size_fails_the_attempt_and_takes_no_memory() {
         let mut cluster = Cluster::start(2);
         cluster.add_run(2, 0, 2000);
         cluster.intercept(move |runs, mut connection| async move {
-            if let Ok(Request::Transfer(_, Extent::AllIfAtMost(_))) =
+            if let Ok(ShuffleRequest::Transfer(_, TransferExtent::AllIfAtMost(_))) =
                 connection.receive_message(MAX_MESSAGE_BYTES).await
             {
                 let covers = vec![Coverage::one(0)];
-                let header = Header { pieces: Vec::new(), selection_bytes: claimed_bytes, covers };
-                connection.send_message(&Ok::<_, Lost>(header)).await.unwrap();
-                connection.send_message(&Ok::<_, Lost>(())).await.unwrap();
+                let header = TransferHeader { segments: Vec::new(), selection_bytes: claimed_bytes, covers };
+                connection.send_message(&Ok::<_, ServeError>(header)).await.unwrap();
+                connection.send_message(&Ok::<_, ServeError>(())).await.unwrap();
                 runs.serve(connection).await;
             }
         });
@@ -114,7 +114,7 @@ fn a_reader_that_is_redirected_part_way_through_a_source_reads_no_row_twice() {
         let mut is_inside_lost_source = false;
         let outcome = (0..BUCKETS).try_for_each(|bucket| {
             while let Some(transfer) = fetcher.next(&mut TaskStats::default())? {
-                let [Piece { run, bytes }] = transfer.pieces[..] else { panic!("each source has one run") };
+                let [RunSegment { run, bytes }] = transfer.segments[..] else { panic!("each source has one run") };
                 fetched.entry((run, bucket)).or_default().extend(&transfer.data[..bytes as usize]);
                 transfers += 1;
                 if transfers == redirect_after {

@@ -138,7 +138,7 @@ impl DistinctReducer<'_> {
         let size = |block: RowBlock| block.padded_size((PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
         let sizes: Vec<u64> =
             partitions.clone().map(|partition| buffer.blocks(partition).map(size).sum()).collect();
-        for joined in tidewater_run::spans(partitions.start, &sizes, PARTITION_BYTES) {
+        for joined in tidewater_run::coalesce_buckets(partitions.start, &sizes, PARTITION_BYTES) {
             self.reduce.attempt.report_progress();
             let mut blocks: Vec<_> = joined.flat_map(|partition| buffer.blocks(partition)).collect();
             blocks.sort_by_key(|block| block.kind.0);

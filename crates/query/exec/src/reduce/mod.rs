@@ -46,7 +46,7 @@ struct ReduceContext<'a> {
 impl<'a> ReduceContext<'a> {
     /// The range's buckets, joined into spans of up to `bytes`. Each span is finished before the next.
     fn spans(&self, bytes: usize) -> Vec<Range<u32>> {
-        tidewater_run::spans(self.input.buckets.start, &self.input.packed_sizes, bytes as u64)
+        tidewater_run::coalesce_buckets(self.input.buckets.start, &self.input.packed_sizes, bytes as u64)
     }
 
     fn read(&self, spans: &[Range<u32>]) -> Result<ShuffleReader<'a>, TaskError> {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tidewater_datasource::Allowed;
 use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
-use tidewater_shuffle::{AttemptHandle, HeldRun, RunStore, Shuffle};
+use tidewater_shuffle::{AttemptHandle, StoredRun, RunStore, ShuffleService};
 use tidewater_storage::Store;
 use tidewater_sys::{Cancel, Withheld};
 use tidewater_types::{AttemptId, ByteCount, Failure, JobId, JobPlan, MemoryPlan, Sealed, Task, TaskError};
@@ -62,7 +62,7 @@ pub struct ExecutorPool {
     run_memory: RunMemory,
     store: Arc<Store>,
     allowed: Allowed,
-    shuffle: Shuffle,
+    shuffle: ShuffleService,
     runtime: Handle,
     monitor: Arc<MemoryMonitor>,
     usage_monitor: Arc<UsageMonitor>,
@@ -86,7 +86,7 @@ impl ExecutorPool {
             run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
             store,
             allowed: allowed.except(&folder),
-            shuffle: Shuffle::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
+            shuffle: ShuffleService::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
             runtime,
             folder,
             monitor: Arc::default(),
@@ -111,7 +111,7 @@ impl ExecutorPool {
         self.shuffle.drop_job(job);
     }
 
-    pub fn shuffle(&self) -> &Shuffle {
+    pub fn shuffle(&self) -> &ShuffleService {
         &self.shuffle
     }
 
@@ -226,7 +226,7 @@ impl TaskSlot {
         };
         let slots = self.permit.insert(shuffle.block_on(claim, cancel)?).num_permits();
         let step = memory.runs.as_usize() / LOAN_STEPS;
-        let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.lend(step)).flatten();
+        let borrow = |_| (!cancel.is_cancelled()).then(|| run_memory.reclaim(step)).flatten();
         let loans: Vec<_> = (0..LOAN_STEPS).map_while(borrow).collect();
         Ok((ByteCount(memory.task.0 * slots as u64 + (step * loans.len()) as u64), loans))
     }
@@ -289,7 +289,7 @@ impl TaskSlot {
             self.worker.shuffle.runs.insert(
                 task.job,
                 task.attempt,
-                HeldRun { run, stage: task.stage, covers },
+                StoredRun { run, stage: task.stage, covers },
             );
         }
         Ok(Sealed::new(task, covers, files, stats))

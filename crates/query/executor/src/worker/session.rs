@@ -9,8 +9,8 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use tidewater_datasource::Open;
-use tidewater_run::{Buckets, Run, RunBuilder, Seal, SpillSink};
-use tidewater_shuffle::{AttemptHandle, Fetcher, MapOutputStats};
+use tidewater_run::{Buckets, Run, RunBuilder, ChecksumSeed, SpillSink};
+use tidewater_shuffle::{AttemptHandle, ShuffleFetcher, MapOutputStats};
 use tidewater_storage::FileWriter;
 use tidewater_sys::{DirectFile, SharedMemory, SharedSlice};
 use tidewater_types::{Coverage, Failure, InputFile, Location, StoredFile, Task, TaskError, TaskStats};
@@ -34,7 +34,7 @@ pub struct AttemptSession<'a> {
     shared: SharedMemory,
     layout: SharedLayout,
     input: Option<MapOutputStats>,
-    fetcher: Option<Fetcher>,
+    fetcher: Option<ShuffleFetcher>,
     /// Counts the transfers.
     traffic: TaskStats,
     run: Option<RunBuilder>,
@@ -103,7 +103,7 @@ impl<'a> AttemptSession<'a> {
         let TaskStats { received_bytes, transfers, .. } = self.traffic;
         Ok(AttemptOutput {
             stats: TaskStats { received_bytes, transfers, ..outcome? },
-            covers: self.fetcher.as_ref().map_or(Ok(&self.task.covers), Fetcher::covers)?.clone(),
+            covers: self.fetcher.as_ref().map_or(Ok(&self.task.covers), ShuffleFetcher::covers)?.clone(),
             run: self.run.map(RunBuilder::finish),
             files: self.saved_files,
         })
@@ -154,7 +154,7 @@ impl<'a> AttemptSession<'a> {
         let mut fetcher = self.fetcher.take().ok_or_else(invalid_call)?;
         let delivery = fetcher.next(&mut self.traffic)?.map(|transfer| Delivery {
             holder: transfer.holder,
-            pieces: transfer.pieces.clone(),
+            pieces: transfer.segments.clone(),
             buffer: transfer.data.range(),
             is_last_of_source: transfer.is_last_of_source,
         });
@@ -168,7 +168,7 @@ impl<'a> AttemptSession<'a> {
         let path = self.worker.folder.join(format!("{job}-{attempt}.run"));
         let memory = self.worker.run_memory.clone();
         self.run =
-            Some(RunBuilder::new(path.clone(), Seal::of(job, attempt), buckets, memory).of_stage(job, stage));
+            Some(RunBuilder::new(path.clone(), ChecksumSeed::new(job, attempt), buckets, memory).with_stage(job, stage));
         Ok(path)
     }
 

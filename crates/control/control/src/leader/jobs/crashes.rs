@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_scheduler::{Crash, Schedule};
+use tidewater_scheduler::{CrashRecord, JobScheduler};
 use tidewater_types::{Failure, FailureKind, JobId, WorkerId};
 
 use super::Jobs;
@@ -32,13 +32,13 @@ impl Jobs {
 }
 
 /// Tells a job's schedule of all the crashes that the log holds for it.
-pub(super) fn replay(cx: &Context, open: &OpenJob, schedule: &mut Schedule) {
+pub(super) fn replay(cx: &Context, open: &OpenJob, schedule: &mut JobScheduler) {
     let is_member = |worker| cx.catalog.members.get(worker).is_some();
     schedule.forget_crashes_of_former_members(is_member);
     for &TaskCrash { task, worker, boot, cause, is_conclusive } in open.crashes.iter() {
         if is_member(worker) {
             let cause = Failure::new(FailureKind::Faults, format!("{worker} {cause} (see its log)"));
-            schedule.task_crashed(task, Crash { worker, id: boot, cause, is_conclusive }, cx.awake);
+            schedule.task_crashed(task, CrashRecord { worker, id: boot, cause, is_conclusive }, cx.awake);
         }
     }
 }

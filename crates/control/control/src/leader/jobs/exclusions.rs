@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_scheduler::Schedule;
+use tidewater_scheduler::JobScheduler;
 use tidewater_types::{JobId, WorkerId};
 
 use crate::protocol::Exclusion;
@@ -21,7 +21,7 @@ struct Entry {
 
 impl Exclusions {
     /// Takes note of the exclusions that a job has in force now.
-    pub fn follow(&mut self, job: JobId, schedule: &Schedule, now: Duration) {
+    pub fn follow(&mut self, job: JobId, schedule: &JobScheduler, now: Duration) {
         for (worker, exclusion) in schedule.excluded_workers() {
             let entry = Entry { reason: exclusion.reason.clone(), last_in_force: now };
             if self.0.insert((worker, job), entry).is_none_or(|known| known.reason != exclusion.reason) {

@@ -1,6 +1,6 @@
 //! Which jobs run, whose task a free slot gets, and when a job is over.
 //!
-//! Each running job has a [`Schedule`], which knows its tasks and nothing of other jobs. A free slot goes to
+//! Each running job has a [`JobScheduler`], which knows its tasks and nothing of other jobs. A free slot goes to
 //! the job with the fewest attempts under way, and jobs with equally few take turns. So every job gets a fair
 //! share of the slots, even when there are more jobs than slots. A job that waits long for its first slot
 //! preempts an attempt of a larger one.
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_consensus::MAX_COMMAND;
-use tidewater_scheduler::{Finished, Schedule, SchedulerAction};
+use tidewater_scheduler::{CompletedJob, JobScheduler, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Failure, FileId, JobId, JobReport, JobState, LEADER_RESTS_FROM, RedoneReport,
     Sealed, TaskError, WorkerId,
@@ -153,7 +153,7 @@ impl Jobs {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.earlier_timeline.merge_until(timeline, job.timed_from);
         // Once this leader has handed out a task, a worker's counts may include its own.
-        if job.schedule.attempts_begun() == 0 && begun.attempts > job.begun_before.attempts {
+        if job.schedule.attempts_started() == 0 && begun.attempts > job.begun_before.attempts {
             job.begun_before = begun;
         }
     }
@@ -169,19 +169,19 @@ impl Jobs {
         let Some(job) = self.running.get_mut(&id) else { return };
         job.attempts = job.attempts.saturating_sub(1);
         match result {
-            Ok(sealed) => job.tell(|schedule| schedule.sealed(worker, sealed, cx.awake)),
+            Ok(sealed) => job.tell(|schedule| schedule.attempt_succeeded(worker, sealed, cx.awake)),
             Err(error) => {
                 if !matches!(error, TaskError::Cancelled | TaskError::Oversize { .. }) {
                     tracing::warn!(job = %id, %attempt, %worker, %error, "attempt failed");
                 }
-                job.tell(|schedule| schedule.failed(worker, attempt, error, cx.awake));
+                job.tell(|schedule| schedule.attempt_failed(worker, attempt, error, cx.awake));
             }
         }
     }
 
     /// Whether any job could miss this worker if it left now.
     pub fn need(&self, worker: WorkerId) -> bool {
-        !self.ending.is_empty() || self.running.values().any(|job| job.schedule.uses(worker))
+        !self.ending.is_empty() || self.running.values().any(|job| job.schedule.needs_worker(worker))
     }
 
     pub fn progress(&self, id: JobId) -> (JobState, f64) {
@@ -208,7 +208,7 @@ impl Jobs {
         cx: &mut Context,
         links: &Links,
         id: JobId,
-        outcome: Result<Finished, Failure>,
+        outcome: Result<CompletedJob, Failure>,
     ) -> bool {
         if self.ending.contains(&id) {
             return true;
@@ -283,7 +283,7 @@ impl Jobs {
             tracing::info!(job = %id, request_id = open.job.label.request_id, table = open.job.destination.table, "job running");
             let plan = open.plan();
             let mut schedule =
-                Schedule::new(id, cx.term as u32, plan.clone(), cx.catalog.members.iter(), cx.awake);
+                JobScheduler::new(id, cx.term as u32, plan.clone(), cx.catalog.members.iter(), cx.awake);
             for (file, holders) in cx.catalog.moved_input(id, &plan) {
                 schedule.file_moved(file, &holders, cx.awake);
             }
@@ -334,7 +334,7 @@ impl Jobs {
                     SchedulerAction::Redirect(worker, attempt, moves) => {
                         links.order(worker, Order::Redirect(id, attempt, moves))
                     }
-                    SchedulerAction::Drop(worker, attempt) => links.order(worker, Order::Drop(id, attempt)),
+                    SchedulerAction::DropRun(worker, attempt) => links.order(worker, Order::Drop(id, attempt)),
                 }
             }
         }
@@ -380,7 +380,7 @@ fn takes_no_tasks(cx: &Context, worker: WorkerId) -> bool {
 }
 
 /// Half an entry is left for the report.
-fn fits_in_log(finished: Finished) -> Result<Finished, Failure> {
+fn fits_in_log(finished: CompletedJob) -> Result<CompletedJob, Failure> {
     if crate::encode(&finished.manifest).len() > MAX_COMMAND / 2 {
         let files = finished.manifest.files.len();
         return Err(Failure::data(format!("the result has {files} files, too many for one table")));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_scheduler::{Finished, Schedule};
+use tidewater_scheduler::{CompletedJob, JobScheduler};
 use tidewater_types::{ByteCount, Failure, JobId, JobReport, RedoneReport, SlowWorkerReport, WorkerId};
 
 use super::saves;
@@ -15,7 +15,7 @@ use crate::leader::roll_call::RollCall;
 use crate::protocol::Version;
 
 pub(super) struct Running {
-    pub schedule: Schedule,
+    pub schedule: JobScheduler,
     /// While a new leader gathers, the members that had not reported when the schedule was made.
     pub unheard: Vec<WorkerId>,
     pub accepted: Version,
@@ -67,17 +67,17 @@ impl Running {
     }
 
     pub fn begun(&self) -> Begun {
-        let speculative_attempts = self.schedule.speculative_attempts_begun();
+        let speculative_attempts = self.schedule.speculative_attempts_started();
         self.begun_before.plus(Begun {
-            input_bytes: self.schedule.input_begun(),
-            attempts: self.schedule.attempts_begun() - speculative_attempts,
+            input_bytes: self.schedule.input_bytes_started(),
+            attempts: self.schedule.attempts_started() - speculative_attempts,
             speculative_attempts,
         })
     }
 
     /// Until the end is proposed, a fault can still send a job back to work.
-    pub fn tell(&mut self, change: impl FnOnce(&mut Schedule)) {
-        self.schedule.reconsider(change);
+    pub fn tell(&mut self, change: impl FnOnce(&mut JobScheduler)) {
+        self.schedule.update_uncommitted(change);
         self.roll_call = self.roll_call.take().filter(|_| self.schedule.outcome().is_some());
     }
 
@@ -86,7 +86,7 @@ impl Running {
         cx: &mut Context,
         links: &mut Links,
         id: JobId,
-    ) -> Option<Result<Finished, Failure>> {
+    ) -> Option<Result<CompletedJob, Failure>> {
         let outcome = self.schedule.outcome()?;
         if let (Ok(finished), None) = (outcome, &self.roll_call) {
             if cx.catalog.version < self.instalment {

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use tidewater_types::{Exchange, Ranges};
 
-use super::{MemberQueue, Membership, QueueKind, Stage, TaskGraph, TaskId};
-use crate::compact::{TaskQueue, mix};
+use super::{MemberQueue, Membership, QueueKind, StageState, TaskGraph, TaskId};
+use crate::containers::{TaskQueue, splitmix64};
 use crate::workers::{WorkerIdx, Workers};
 
 const MAX_SOURCE_SETS: u32 = 256;
@@ -32,7 +32,7 @@ const MAX_SPEED_DIFFERENCE: f64 = 0.5;
 
 /// The state of the merge level of a reduce-side merge.
 #[derive(Debug)]
-pub struct ReduceSide {
+pub struct ReduceSideMerge {
     /// For each source set, the running tasks that read from it.
     running_by_source_set: Vec<u32>,
     /// The buckets of the runs that it reads. Each part is made of whole ones.
@@ -48,7 +48,7 @@ struct Throughput {
     time: Duration,
 }
 
-impl ReduceSide {
+impl ReduceSideMerge {
     pub(super) fn of(exchange: &Exchange) -> Option<Self> {
         let level = exchange.merges.first().filter(|_| exchange.merges_on_reducers)?;
         let source_sets = level.parts.div_ceil(level.fan_in.max(1)).min(MAX_SOURCE_SETS);
@@ -62,7 +62,7 @@ impl ReduceSide {
     }
 }
 
-impl Stage {
+impl StageState {
     /// Any other stage has one.
     pub fn source_sets(&self) -> usize {
         self.reduce_side.as_ref().map_or(1, |it| it.running_by_source_set.len())
@@ -73,12 +73,12 @@ impl Stage {
     }
 
     /// Into how many rows a team of workers is cut.
-    pub fn rows_for(&self, team: usize) -> usize {
+    pub fn rows_for(&self, subgrid: usize) -> usize {
         match self.reduce_side {
             Some(_) => 1,
             // Rounding down makes rows a little long. In a row that is too short, some would own two slices.
-            None if self.is_merge() && self.width > 1 => (team / self.fan_in as usize).max(1),
-            None => team.div_ceil(self.fan_in as usize).max(1),
+            None if self.is_merge() && self.width > 1 => (subgrid / self.fan_in as usize).max(1),
+            None => subgrid.div_ceil(self.fan_in as usize).max(1),
         }
     }
 
@@ -89,7 +89,7 @@ impl Stage {
             let owner = |slice| (slice + row as u32) % self.width % members.len().max(1) as u32;
             return (0..self.width).map(owner).collect();
         }
-        let adopted = adopted.filter_map(|(ranges, holder)| Some((self.part_named(ranges)?, holder)));
+        let adopted = adopted.filter_map(|(ranges, holder)| Some((self.part_with_ranges(ranges)?, holder)));
         assign_parts(self.width, members, adopted)
     }
 
@@ -107,7 +107,7 @@ impl Stage {
         let running = &self.reduce_side.as_ref()?.running_by_source_set;
         let readers = |task| self.batch_of(task).map_or(0, |batch| running[usize::from(batch.source_set)]);
         let max_readers = f64::from(self.groups[0].slots) / running.len() as f64 * MAX_OVERSUBSCRIPTION;
-        let best = ready.iter().copied().min_by_key(|&task| (readers(task), mix(task.into())));
+        let best = ready.iter().copied().min_by_key(|&task| (readers(task), splitmix64(task.into())));
         let best = best.filter(|&task| !can_wait || f64::from(readers(task)) < max_readers);
         let mut rest = TaskQueue::default();
         ready.into_iter().filter(|&task| Some(task) != best).for_each(|task| rest.push(task));
@@ -125,7 +125,7 @@ impl TaskGraph {
 
     /// Whether a part's merged runs are mostly not with its owner, because its merges were split. Any worker can
     /// then reduce it as cheaply as the owner.
-    pub fn has_left_its_owner(&self, stage: usize, part: usize) -> bool {
+    pub fn has_moved_from_owner(&self, stage: usize, part: usize) -> bool {
         let follows_merges = stage > 0 && self[stage - 1].reduce_side.is_some();
         let Some(batch) = self[stage].batches.get(part).filter(|_| follows_merges) else { return false };
         let split = batch.inputs.iter().filter(|&&merge| self.is_split(TaskId::whole(stage - 1, merge)));
@@ -148,7 +148,7 @@ impl TaskGraph {
     }
 
     /// Notes how fast a worker has made a run, if that may decide the size of its part.
-    pub fn record_speed(&mut self, task: TaskId, worker: WorkerIdx, run_bytes: u64, took: Duration) {
+    pub fn record_speed(&mut self, task: TaskId, worker: WorkerIdx, run_bytes: u64, elapsed: Duration) {
         let mean = self[task.stage].metrics.mean_run_bytes();
         let is_typical = run_bytes / MAX_RUN_OVER_MEAN <= mean && mean / MAX_RUN_OVER_MEAN <= run_bytes;
         let reader = self.stages.get_mut(task.stage + 1).and_then(|stage| stage.reduce_side.as_mut());
@@ -156,7 +156,7 @@ impl TaskGraph {
             let speed = speeds.entry(worker).or_default();
             speed.tasks += 1;
             speed.run_bytes += run_bytes as f64;
-            speed.time += took;
+            speed.time += elapsed;
         }
     }
 
@@ -187,7 +187,7 @@ impl TaskGraph {
 
     /// Gives a stage the parts that an earlier leader chose, if it has left merged runs for these ranges.
     pub fn restore_parts(&mut self, stage: usize, runs: impl Iterator<Item = Ranges>) {
-        let Stage { ranges, parts, reduce_side: Some(ref mut state), .. } = self[stage] else { return };
+        let StageState { ranges, parts, reduce_side: Some(ref mut state), .. } = self[stage] else { return };
         let buckets = state.buckets;
         let width = ranges / buckets;
         let aligned = runs.filter(|run| run.start.is_multiple_of(width) && run.end.is_multiple_of(width));
@@ -222,17 +222,17 @@ fn assign_parts(
     let mut claims: Vec<_> = runs_held.into_iter().collect();
     claims.sort_by_key(|&(_, count)| Reverse(count));
 
-    let unowned = members.len() as u32;
+    let no_owner = members.len() as u32;
     let mut free: BTreeMap<WorkerIdx, u32> = members.iter().map(|member| member.worker).zip(0..).collect();
-    let mut owners = vec![unowned; parts as usize];
+    let mut owners = vec![no_owner; parts as usize];
     for ((part, holder), _) in claims {
-        if owners[part as usize] == unowned {
-            owners[part as usize] = free.remove(&holder).unwrap_or(unowned);
+        if owners[part as usize] == no_owner {
+            owners[part as usize] = free.remove(&holder).unwrap_or(no_owner);
         }
     }
     let mut free: Vec<u32> = free.into_values().collect();
     free.sort_unstable();
-    for (owner, member) in owners.iter_mut().filter(|owner| **owner == unowned).zip(free) {
+    for (owner, member) in owners.iter_mut().filter(|owner| **owner == no_owner).zip(free) {
         *owner = member;
     }
     owners

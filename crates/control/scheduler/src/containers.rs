@@ -34,7 +34,7 @@ impl BitSet {
     }
 
     /// Adds all of `other`, and says how many were new.
-    pub fn absorb(&mut self, other: &BitSet) -> u32 {
+    pub fn union_with(&mut self, other: &BitSet) -> u32 {
         let new = other.words.iter().enumerate().map(|(at, word)| (word & !self.word(at)).count_ones()).sum();
         self.words.resize(self.words.len().max(other.words.len()), 0);
         self.words.iter_mut().zip(&other.words).for_each(|(word, more)| *word |= more);
@@ -116,7 +116,7 @@ impl TaskQueue {
 }
 
 /// SplitMix64: a fixed hash, so that every build and every leader agrees.
-pub fn mix(value: u64) -> u64 {
+pub fn splitmix64(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

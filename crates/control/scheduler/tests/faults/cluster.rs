@@ -13,15 +13,15 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use tidewater_scheduler::{Finished, Placement, Schedule, SchedulerAction};
+use tidewater_scheduler::{CompletedJob, ReplicaPlacement, JobScheduler, SchedulerAction};
 use tidewater_types::{
     AttemptId, ByteCount, Coverage, Failure, FileId, Fragment, JobId, JobPlan, Location, Member,
     Partitioning, Sealed, Splits, Stage, StoredFile, Task, TaskError, TaskStats, WorkerId,
 };
 
 const TICK_MS: u64 = 100;
-const DEATH_NOTICED_MS: u64 = 3_000;
-const NETWORK_PATIENCE_MS: u64 = 15_000;
+const DEATH_DETECTION_MS: u64 = 3_000;
+const NETWORK_TIMEOUT_MS: u64 = 15_000;
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -33,9 +33,9 @@ pub enum Fault {
     Restart(usize),
     Join(Member),
     Drain(usize),
-    Illness(usize, Health),
+    Degrade(usize, Health),
     /// The first cannot reach the second. Both still reach the leader.
-    Cut(usize, usize),
+    CutLink(usize, usize),
     Heal,
     Corruption(usize),
     NewLeader,
@@ -45,7 +45,7 @@ pub enum Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Health {
-    Sound,
+    Healthy,
     Slow,
     FullDisk,
     /// Its tasks never end, even when cancelled, and its runs cannot be read.
@@ -74,8 +74,8 @@ struct Machine {
     runs: BTreeMap<AttemptId, (Sealed, u64)>,
 }
 
-pub struct World {
-    pub schedule: Schedule,
+pub struct SimCluster {
+    pub scheduler: JobScheduler,
     pub now_ms: u64,
     /// A hash of every task that was handed out.
     pub trace: u64,
@@ -117,7 +117,7 @@ fn value_before(value: u64, partitioning: Partitioning, bucket: u32) -> u64 {
     }
 }
 
-impl World {
+impl SimCluster {
     /// A member's id is its position.
     pub fn new(seed: u64, members: &[Member], plan: JobPlan) -> Self {
         let plan = Arc::new(plan);
@@ -125,8 +125,8 @@ impl World {
             Location::Stored { id, holders } => Some((*id, holders.clone())),
             Location::Path { .. } | Location::Object { .. } => None,
         });
-        let mut world = Self {
-            schedule: Schedule::new(JobId(seed), 1, plan.clone(), members, Duration::ZERO),
+        let mut cluster = Self {
+            scheduler: JobScheduler::new(JobId(seed), 1, plan.clone(), members, Duration::ZERO),
             now_ms: 0,
             trace: 0,
             tamper: |_| {},
@@ -143,8 +143,8 @@ impl World {
             cuts: BTreeSet::new(),
             progress: 0.0,
         };
-        world.after(0, Event::Tick);
-        world
+        cluster.after(0, Event::Tick);
+        cluster
     }
 
     pub fn plan_fault(&mut self, at_ms: u64, fault: Fault) {
@@ -152,11 +152,11 @@ impl World {
     }
 
     /// Runs the job to its end. One that succeeds is checked to be exact and saved.
-    pub fn run(&mut self) -> Result<Finished, Failure> {
-        (0..self.machines.len()).for_each(|worker| self.fill(worker));
+    pub fn run(&mut self) -> Result<CompletedJob, Failure> {
+        (0..self.machines.len()).for_each(|worker| self.request_tasks(worker));
         loop {
-            self.obey();
-            if let Some(outcome) = self.schedule.outcome() {
+            self.apply_actions();
+            if let Some(outcome) = self.scheduler.outcome() {
                 return outcome.clone().inspect(|finished| self.check(finished));
             }
             let ((at, _), event) = self.events.pop_first().expect("there is always a tick");
@@ -181,83 +181,83 @@ impl World {
         let now = self.now();
         match event {
             Event::Tick => {
-                self.schedule.tick(now);
-                assert!(self.schedule.progress() >= self.progress && self.schedule.progress() <= 1.0);
-                self.progress = self.schedule.progress();
+                self.scheduler.tick(now);
+                assert!(self.scheduler.progress() >= self.progress && self.scheduler.progress() <= 1.0);
+                self.progress = self.scheduler.progress();
                 self.after(TICK_MS, Event::Tick);
             }
-            Event::Fault(fault) => self.suffer(fault),
+            Event::Fault(fault) => self.inject(fault),
             Event::End(worker, attempt) => self.end(worker, attempt),
             Event::Report(worker, attempt, result) => {
                 match result {
-                    Ok(sealed) => self.schedule.sealed(WorkerId(worker as u64), sealed, now),
-                    Err(error) => self.schedule.failed(WorkerId(worker as u64), attempt, error, now),
+                    Ok(sealed) => self.scheduler.attempt_succeeded(WorkerId(worker as u64), sealed, now),
+                    Err(error) => self.scheduler.attempt_failed(WorkerId(worker as u64), attempt, error, now),
                 }
-                self.obey();
-                self.fill(worker);
+                self.apply_actions();
+                self.request_tasks(worker);
             }
             Event::Declare(worker) if !self.machines[worker].is_alive => {
                 self.machines[worker].is_declared = true;
-                self.schedule.worker_lost(WorkerId(worker as u64), now);
+                self.scheduler.worker_lost(WorkerId(worker as u64), now);
                 self.repair();
             }
             Event::Clear(worker) if self.machines[worker].is_alive => {
-                self.schedule.worker_cleared(WorkerId(worker as u64), now)
+                self.scheduler.worker_cleared(WorkerId(worker as u64), now)
             }
             Event::Declare(_) | Event::Clear(_) => {}
             Event::Return(worker) => {
                 self.machines[worker] = Machine::new(self.machines[worker].member.clone());
-                self.schedule.worker_lost(WorkerId(worker as u64), now);
-                self.schedule.worker_up(&self.machines[worker].member, now);
+                self.scheduler.worker_lost(WorkerId(worker as u64), now);
+                self.scheduler.worker_up(&self.machines[worker].member, now);
             }
         }
     }
 
-    fn suffer(&mut self, fault: Fault) {
+    fn inject(&mut self, fault: Fault) {
         match fault {
             Fault::Death { worker, silent } => {
                 let machine = &mut self.machines[worker];
                 (machine.is_alive, machine.refuses) = (false, !silent);
                 machine.tasks.clear();
                 machine.runs.clear();
-                self.after(DEATH_NOTICED_MS, Event::Declare(worker));
+                self.after(DEATH_DETECTION_MS, Event::Declare(worker));
             }
             Fault::Restart(worker) => {
-                self.suffer(Fault::Death { worker, silent: false });
+                self.inject(Fault::Death { worker, silent: false });
                 let away = self.random.random_range(100..8_000);
                 self.after(away, Event::Return(worker));
             }
             Fault::Join(member) => {
                 let member = Member { id: WorkerId(self.machines.len() as u64), ..member };
-                self.schedule.worker_up(&member, self.now());
+                self.scheduler.worker_up(&member, self.now());
                 self.machines.push(Machine::new(member));
             }
             Fault::Drain(worker) => {
                 self.machines[worker].is_draining = true;
-                self.schedule.worker_draining(WorkerId(worker as u64), self.now());
+                self.scheduler.worker_draining(WorkerId(worker as u64), self.now());
             }
-            Fault::Illness(worker, health) => self.machines[worker].health = health,
-            Fault::Cut(from, to) => _ = self.cuts.insert((from, to)),
+            Fault::Degrade(worker, health) => self.machines[worker].health = health,
+            Fault::CutLink(from, to) => _ = self.cuts.insert((from, to)),
             Fault::Heal => self.cuts.clear(),
             Fault::Corruption(worker) => {
                 self.machines[worker].runs.retain(|_, _| self.random.random_bool(0.7))
             }
             Fault::NewLeader => self.elect(),
             Fault::Suspicion(worker, lasts_ms) => {
-                self.schedule.worker_suspected(WorkerId(worker as u64), self.now());
+                self.scheduler.worker_suspected(WorkerId(worker as u64), self.now());
                 self.after(lasts_ms, Event::Clear(worker));
             }
         }
     }
 
     fn repair(&mut self) {
-        let (now, placement) = (self.now(), Placement::new(self.machines.iter().map(|it| &it.member)));
+        let (now, placement) = (self.now(), ReplicaPlacement::new(self.machines.iter().map(|it| &it.member)));
         let is_alive = |id: WorkerId| self.machines[id.0 as usize].is_alive;
         for (&file, holders) in &mut self.holders {
             if holders.iter().any(|&id| is_alive(id)) && !holders.iter().all(|&id| is_alive(id)) {
                 holders.retain(|&id| is_alive(id));
                 holders.extend(placement.choose(holders, 3, file.0, is_alive));
-                self.schedule.file_moved(file, holders, now);
+                self.scheduler.file_moved(file, holders, now);
             }
         }
     }
@@ -268,32 +268,32 @@ impl World {
         self.term += 1;
         self.progress = 0.0;
         let members = self.machines.iter().map(|machine| &machine.member);
-        self.schedule = Schedule::new(JobId(0), self.term, self.plan.clone(), members, now);
+        self.scheduler = JobScheduler::new(JobId(0), self.term, self.plan.clone(), members, now);
         let mut work = Vec::new();
         for (worker, machine) in self.machines.iter().enumerate() {
             match machine {
-                Machine { is_declared: true, .. } => self.schedule.worker_lost(machine.member.id, now),
-                Machine { is_draining: true, .. } => self.schedule.worker_draining(machine.member.id, now),
+                Machine { is_declared: true, .. } => self.scheduler.worker_lost(machine.member.id, now),
+                Machine { is_draining: true, .. } => self.scheduler.worker_draining(machine.member.id, now),
                 _ => {}
             }
             let is_late = self.term > 2 && self.random.random_bool(0.2);
             work.extend(machine.runs.values().map(|(sealed, _)| (worker, is_late, sealed.clone())));
         }
-        self.holders.iter().for_each(|(&file, holders)| self.schedule.file_moved(file, holders, now));
+        self.holders.iter().for_each(|(&file, holders)| self.scheduler.file_moved(file, holders, now));
         work.shuffle(&mut self.random);
         for (worker, is_late, sealed) in work {
             match is_late {
                 true => self.after(2_000, Event::Report(worker, sealed.attempt, Ok(sealed))),
-                false => self.schedule.adopt(WorkerId(worker as u64), sealed, now),
+                false => self.scheduler.adopt(WorkerId(worker as u64), sealed, now),
             }
         }
-        (0..self.machines.len()).for_each(|worker| self.fill(worker));
+        (0..self.machines.len()).for_each(|worker| self.request_tasks(worker));
     }
 
-    fn obey(&mut self) {
-        while let Some(order) = self.schedule.poll_action() {
-            match order {
-                SchedulerAction::Wake(worker) => self.fill(worker.0 as usize),
+    fn apply_actions(&mut self) {
+        while let Some(action) = self.scheduler.poll_action() {
+            match action {
+                SchedulerAction::Wake(worker) => self.request_tasks(worker.0 as usize),
                 SchedulerAction::Cancel(worker, attempt) => {
                     let worker = worker.0 as usize;
                     if self.machines[worker].health != Health::HungDisk
@@ -313,7 +313,7 @@ impl World {
                         self.start(worker, position);
                     }
                 }
-                SchedulerAction::Drop(worker, run) => {
+                SchedulerAction::DropRun(worker, run) => {
                     // The order can be lost with its leader, and the next one then finds the run.
                     if self.random.random_bool(0.5) {
                         self.machines[worker.0 as usize].runs.remove(&run);
@@ -324,11 +324,11 @@ impl World {
     }
 
     /// A worker asks only when the schedule says that it should, so a missed wake-up hangs the job.
-    fn fill(&mut self, worker: usize) {
+    fn request_tasks(&mut self, worker: usize) {
         let slots = self.machines[worker].member.cores as usize;
         while self.machines[worker].tasks.len() <= slots {
             let queued = self.machines[worker].tasks.len() == slots;
-            let Some(task) = self.schedule.next_task(WorkerId(worker as u64), queued, self.now()) else {
+            let Some(task) = self.scheduler.next_task(WorkerId(worker as u64), queued, self.now()) else {
                 return;
             };
             assert!(!self.machines[worker].is_declared && !self.machines[worker].is_draining);
@@ -351,9 +351,9 @@ impl World {
             (Health::HungDisk, _) => return,
             (Health::FullDisk, _) => 1,
             (_, Some(peer)) if self.machines[peer].refuses => 1,
-            (_, Some(_)) => NETWORK_PATIENCE_MS,
+            (_, Some(_)) => NETWORK_TIMEOUT_MS,
             (Health::Slow, None) => usual * 40,
-            (Health::Sound, None) => usual,
+            (Health::Healthy, None) => usual,
         };
         self.after(duration, Event::End(worker, task.attempt));
     }
@@ -363,8 +363,8 @@ impl World {
         let mut peers = sources.chain(task.copies.iter().map(|&peer| (peer, true)));
         let fails = |&(peer, writes): &(WorkerId, bool)| {
             let machine = &self.machines[peer.0 as usize];
-            let is_ill = machine.health == Health::HungDisk || (writes && machine.health == Health::FullDisk);
-            !machine.is_alive || is_ill || self.cuts.contains(&(worker, peer.0 as usize))
+            let is_degraded = machine.health == Health::HungDisk || (writes && machine.health == Health::FullDisk);
+            !machine.is_alive || is_degraded || self.cuts.contains(&(worker, peer.0 as usize))
         };
         peers.find(fails).map(|(peer, _)| peer.0 as usize)
     }
@@ -486,7 +486,7 @@ impl World {
         Ok((Coverage::disjoint_union(&sets).expect("sources that do not overlap"), sum))
     }
 
-    fn check(&self, finished: &Finished) {
+    fn check(&self, finished: &CompletedJob) {
         let mut values: Vec<u64> = (0..self.splits.count()).map(hash).collect();
         for exchange in &self.plan.exchanges {
             let sum = values.iter().copied().fold(0, u64::wrapping_add);
@@ -496,13 +496,13 @@ impl World {
         let saved = ranges.map(|files| files.iter().map(|file| file.id.0).fold(0, u64::wrapping_add));
         assert!(saved.eq(values), "the result is not exact");
         assert_eq!(finished.receipt.kept_rows, (0..self.splits.count()).map(rows_of).sum::<u64>());
-        assert_eq!(self.schedule.report().input.rows, u64::from(self.splits.count()) * 1000);
+        assert_eq!(self.scheduler.report().input.rows, u64::from(self.splits.count()) * 1000);
         let domains: BTreeSet<_> = self.machines.iter().map(|machine| &machine.member.label).collect();
         for file in &finished.manifest.files {
             let holders = || file.holders.iter().map(|id| &self.machines[id.0 as usize]);
-            let labels: BTreeSet<_> = holders().map(|machine| &machine.member.label).collect();
-            assert!(holders().all(|machine| !machine.is_declared) && labels.len() == file.holders.len());
-            assert!(labels.len() >= domains.len().min(2), "{file:?} has too few copies");
+            let domains_used: BTreeSet<_> = holders().map(|machine| &machine.member.label).collect();
+            assert!(holders().all(|machine| !machine.is_declared) && domains_used.len() == file.holders.len());
+            assert!(domains_used.len() >= domains.len().min(2), "{file:?} has too few copies");
         }
     }
 }
@@ -515,7 +515,7 @@ impl Machine {
             is_declared: false,
             is_draining: false,
             refuses: false,
-            health: Health::Sound,
+            health: Health::Healthy,
             tasks: Vec::new(),
             runs: BTreeMap::new(),
         }

@@ -8,7 +8,7 @@ use tidewater_record::{BATCH_ROWS, ColumnarBatch, RowBlock, BucketBuffer, Bucket
 use tidewater_sys::{ALIGN, DirectFile, HUGE_PAGE, Pages, align_down, align_up};
 use tidewater_types::TaskError;
 
-use crate::block::{CHECKSUM_BYTES, HEADER_BYTES, Seal};
+use crate::block::{CHECKSUM_BYTES, HEADER_BYTES, ChecksumSeed};
 use crate::builder::{RunBuilder, SpillSink, SpillSummary};
 use crate::memory::RunMemory;
 use crate::run::Run;
@@ -20,14 +20,14 @@ const WRITE_BYTES: usize = HUGE_PAGE - 2 * BLOCK_BYTES;
 
 /// Turns a [`HashPartitioner`]'s records into blocks, and writes them to the run's file or gives them to the sink.
 pub struct RunWriter<S> {
-    seal: Seal,
-    output: Output<S>,
+    checksum_seed: ChecksumSeed,
+    output: SpillOutput<S>,
     /// How many of the buffer's buckets make one bucket of the run.
     sub_buckets: u32,
     has_spilled: bool,
 }
 
-struct Output<S> {
+struct SpillOutput<S> {
     sink: S,
     path: PathBuf,
     /// Created at the first spill that does not fit in memory.
@@ -36,8 +36,8 @@ struct Output<S> {
 }
 
 /// The bytes of a spill that have been put together and not yet passed on.
-struct Staging<'s, S> {
-    seal: Seal,
+struct SpillStaging<'s, S> {
+    checksum_seed: ChecksumSeed,
     bytes: Pages,
     filled: usize,
     /// Bytes of the spill that came before these.
@@ -45,15 +45,15 @@ struct Staging<'s, S> {
     /// Where each finished bucket ends, and how many of those the sink has been told of.
     bucket_ends: Vec<u32>,
     reported_ends: usize,
-    output: &'s mut Output<S>,
+    output: &'s mut SpillOutput<S>,
     is_in_memory: bool,
 }
 
 impl<S: SpillSink> RunWriter<S> {
-    pub fn new(path: PathBuf, seal: Seal, sink: S) -> Self {
+    pub fn new(path: PathBuf, checksum_seed: ChecksumSeed, sink: S) -> Self {
         Self {
-            seal,
-            output: Output { sink, path, file: None, file_bytes: 0 },
+            checksum_seed,
+            output: SpillOutput { sink, path, file: None, file_bytes: 0 },
             sub_buckets: 1,
             has_spilled: false,
         }
@@ -117,8 +117,8 @@ impl<S: SpillSink> RunWriter<S> {
         let room = max_bytes.min(WRITE_BYTES + BLOCK_BYTES + 2 * largest_extent + index_bytes);
         let bytes = Pages::huge(if room > HUGE_PAGE / 2 { room.max(HUGE_PAGE) } else { room });
         let output = &mut self.output;
-        let mut staging = Staging {
-            seal: self.seal,
+        let mut staging = SpillStaging {
+            checksum_seed: self.checksum_seed,
             bytes,
             filled: 0,
             written: 0,
@@ -152,8 +152,8 @@ impl<S: SpillSink> RunWriter<S> {
 
 impl RunWriter<RunBuilder> {
     /// A writer for a run that is read in the same process.
-    pub fn local(path: PathBuf, seal: Seal, buckets: Buckets, memory: RunMemory) -> Self {
-        Self::new(path.clone(), seal, RunBuilder::new(path, seal, buckets, memory))
+    pub fn local(path: PathBuf, checksum_seed: ChecksumSeed, buckets: Buckets, memory: RunMemory) -> Self {
+        Self::new(path.clone(), checksum_seed, RunBuilder::new(path, checksum_seed, buckets, memory))
     }
 
     pub fn finish(self) -> Run {
@@ -161,7 +161,7 @@ impl RunWriter<RunBuilder> {
     }
 }
 
-impl<S> Output<S> {
+impl<S> SpillOutput<S> {
     fn append_to_file(&mut self, pages: &[u8]) -> io::Result<()> {
         let file = match &self.file {
             Some(file) => file,
@@ -173,7 +173,7 @@ impl<S> Output<S> {
     }
 }
 
-impl<S: SpillSink> Staging<'_, S> {
+impl<S: SpillSink> SpillStaging<'_, S> {
     fn position(&self) -> u64 {
         self.written + self.filled as u64
     }
@@ -197,7 +197,7 @@ impl<S: SpillSink> Staging<'_, S> {
                 self.add(next.rows);
             }
             self.filled += CHECKSUM_BYTES;
-            self.seal.close(&mut self.bytes[start..self.filled], first.bucket, first.kind);
+            self.checksum_seed.finish_block(&mut self.bytes[start..self.filled], first.bucket, first.kind);
             if self.filled >= WRITE_BYTES {
                 self.write(align_down(self.filled as u64) as usize)?;
             }
@@ -211,7 +211,7 @@ impl<S: SpillSink> Staging<'_, S> {
         for bucket in 0..self.bucket_ends.len() {
             self.add(&self.bucket_ends[bucket].to_le_bytes());
         }
-        self.add(&self.seal.checksum(&self.bytes[start..self.filled]));
+        self.add(&self.checksum_seed.checksum(&self.bytes[start..self.filled]));
         let end = align_up(self.filled as u64) as usize;
         self.bytes[self.filled..end].fill(0);
         self.write(end).map(|()| self.bucket_ends)
@@ -222,10 +222,10 @@ impl<S: SpillSink> Staging<'_, S> {
         debug_assert!(bytes.is_multiple_of(ALIGN));
         let pages = &self.bytes[..bytes];
         if self.is_in_memory {
-            let passed =
+            let appended =
                 self.bucket_ends.partition_point(|&end| u64::from(end) <= self.written + bytes as u64);
-            self.output.sink.append(pages, &self.bucket_ends[self.reported_ends..passed])?;
-            self.reported_ends = passed;
+            self.output.sink.append(pages, &self.bucket_ends[self.reported_ends..appended])?;
+            self.reported_ends = appended;
         } else if let Err(error) = self.output.append_to_file(pages) {
             return Err(TaskError::Local(format!("could not write {}: {error}", self.output.path.display())));
         }
