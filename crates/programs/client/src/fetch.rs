@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
 use tidewater_datasource::{Open, Source, conform, decode_schema, scan};
-use tidewater_sql::Sieve;
+use tidewater_sql::PruningPredicate;
 use tidewater_types::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
 
 use crate::error::failure_of;
@@ -93,7 +93,7 @@ impl Snapshot {
 /// The files one after another, in the logical types of the source's columns.
 pub(crate) fn read(
     source: Source,
-    sieve: Option<Sieve>,
+    sieve: Option<PruningPredicate>,
     open: Arc<dyn Open>,
 ) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
     let Source { format, files, schema, folders } = source;
@@ -110,7 +110,7 @@ pub(crate) fn read(
         let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());
         let mut scan = scan(&input, whole, schema.clone(), memory, open.clone());
         if let Some(sieve) = sieve.clone() {
-            scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
+            scan = scan.pruning_by(Box::new(move |extents| sieve.may_match(extents)));
         }
         scan.spilling_to(&std::env::temp_dir())
             .map(move |batch| conform(&batch.map_err(failure_of)?, &schema))

@@ -44,7 +44,7 @@ pub use tidewater_control::protocol::{
     Cluster, Fingerprint, InputState, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
 };
 pub use tidewater_plan::{CostEstimate, PlanOverrides};
-pub use tidewater_sql::Explain;
+pub use tidewater_sql::ExplainMode;
 
 use crate::leader::Leader;
 

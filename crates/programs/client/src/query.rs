@@ -8,7 +8,7 @@ use tidewater_control::protocol::{
 use tidewater_datagen::DatasetSpec;
 use tidewater_datasource::Allowed;
 use tidewater_plan::{CostEstimate, PlanOverrides, PlannedJob};
-use tidewater_sql::Explain;
+use tidewater_sql::ExplainMode;
 use tidewater_types::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,7 +44,7 @@ pub struct Query {
 
 /// A statement that the planner has checked against its files, and holds.
 struct Bound {
-    explain: Explain,
+    explain: ExplainMode,
     /// None for a cluster table.
     path: Option<String>,
     state: InputState,
@@ -58,7 +58,7 @@ pub struct Options {
 
 /// A job that is ready to submit.
 pub struct Prepared {
-    pub explain: Explain,
+    pub explain: ExplainMode,
     pub fingerprint: Fingerprint,
     planned: PlannedJob,
     label: JobLabel,
@@ -103,7 +103,7 @@ impl Query {
 
     /// Whether it is known to be an EXPLAIN that runs nothing and reads no cluster table.
     pub fn needs_no_cluster(&self) -> bool {
-        self.bound.as_ref().is_some_and(|bound| matches!(bound.explain, Explain::Plan))
+        self.bound.as_ref().is_some_and(|bound| matches!(bound.explain, ExplainMode::Plan))
     }
 
     /// Plans for workers that need not exist.
@@ -125,7 +125,7 @@ impl Query {
         is_encrypted: bool,
         options: Options,
     ) -> Result<PlannedJob> {
-        if options.overrides.input_size.is_some() && bound.explain != Explain::Plan {
+        if options.overrides.input_size.is_some() && bound.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
         }
         let request = JobRequest {
@@ -208,7 +208,7 @@ impl Client {
         let options = Options { destination, overrides: PlanOverrides::default() };
         Ok(Prepared {
             fingerprint: fingerprint(&planned.plan.sql, None, InputState::Absent, &options),
-            explain: Explain::No,
+            explain: ExplainMode::No,
             planned,
             label: JobLabel::default(),
             as_of: self.cluster().await?.as_of,

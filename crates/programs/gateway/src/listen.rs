@@ -25,38 +25,38 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::Token;
+use crate::BearerToken;
 
 /// On each port. Once all have shown the token, any more wait to be accepted.
 /// Both ports together stay within 1,024 open files.
-const MOST_CONNECTIONS: usize = 256;
-const MOST_REQUESTS_PER_CONNECTION: u32 = 64;
-const MOST_HEADER_BYTES: usize = 32 << 10;
+const MAX_CONNECTIONS: usize = 256;
+const MAX_REQUESTS_PER_CONNECTION: u32 = 64;
+const MAX_HEADER_BYTES: usize = 32 << 10;
 /// How long a peer has to begin, to finish a request's headers, or to answer a ping.
-const PATIENCE: Duration = Duration::from_secs(20);
+const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client whose machine has vanished closes nothing, and is found out by a ping.
-const PING_GAP: Duration = Duration::from_secs(10);
+const PING_INTERVAL: Duration = Duration::from_secs(10);
 /// How long requests may go on once the gateway is told to stop.
-const GRACE: Duration = Duration::from_secs(10);
+const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// Accepting fails when files run out, and would fail again at once.
-const ACCEPT_RETRY_GAP: Duration = Duration::from_millis(100);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub struct Listener {
+pub struct GatewayListener {
     socket: TcpListener,
     address: SocketAddr,
     tls: Option<TlsAcceptor>,
 }
 
 /// What serves one connection.
-struct Conversation {
+struct ConnectionState {
     router: Router,
-    token: Token,
-    has_shown_token: Arc<AtomicBool>,
+    token: BearerToken,
+    is_authenticated: Arc<AtomicBool>,
     /// Once this has lost its sender, no new request is taken.
     stopping: watch::Receiver<()>,
 }
 
-impl Listener {
+impl GatewayListener {
     pub async fn bind(address: SocketAddr, tls: Option<ServerConfig>) -> Result<Self, Failure> {
         let refuse = |error| Failure::invalid(format!("cannot listen on {address}: {error}"));
         let socket = TcpListener::bind(address).await.map_err(refuse)?;
@@ -76,71 +76,71 @@ impl Listener {
         self.address
     }
 
-    pub(crate) async fn serve(self, router: Router, token: &Token, stop: impl Future<Output = ()>) {
+    pub(crate) async fn serve(self, router: Router, token: &BearerToken, stop: impl Future<Output = ()>) {
         let (mut stop, mut connections) = (pin!(stop), JoinSet::new());
         let stopping = watch::Sender::new(());
-        let mut strangers = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
+        let mut unauthenticated = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
         loop {
-            strangers.retain(|(has_shown_token, task)| !has_shown_token.load(Relaxed) && !task.is_finished());
-            if connections.len() == MOST_CONNECTIONS
-                && let Some((_, oldest)) = strangers.pop_front()
+            unauthenticated.retain(|(is_authenticated, task)| !is_authenticated.load(Relaxed) && !task.is_finished());
+            if connections.len() == MAX_CONNECTIONS
+                && let Some((_, oldest)) = unauthenticated.pop_front()
             {
                 oldest.abort();
             }
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = connections.join_next() => {}
-                accepted = self.socket.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+                accepted = self.socket.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                     Ok((stream, _)) => {
-                        let has_shown_token = Arc::<AtomicBool>::default();
-                        let conversation = Conversation {
+                        let is_authenticated = Arc::<AtomicBool>::default();
+                        let state = ConnectionState {
                             router: router.clone(),
                             token: token.clone(),
-                            has_shown_token: has_shown_token.clone(),
+                            is_authenticated: is_authenticated.clone(),
                             stopping: stopping.subscribe(),
                         };
-                        strangers.push_back((has_shown_token, connections.spawn(begin(stream, self.tls.clone(), conversation))));
+                        unauthenticated.push_back((is_authenticated, connections.spawn(handshake(stream, self.tls.clone(), state))));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
-                        sleep(ACCEPT_RETRY_GAP).await;
+                        sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 },
             }
         }
         drop((self.socket, stopping));
-        let _ = timeout(GRACE, async { while connections.join_next().await.is_some() {} }).await;
+        let _ = timeout(SHUTDOWN_GRACE_PERIOD, async { while connections.join_next().await.is_some() {} }).await;
         connections.shutdown().await;
     }
 }
 
-async fn begin(stream: TcpStream, tls: Option<TlsAcceptor>, conversation: Conversation) {
-    if stream.set_nodelay(true).is_err() || timeout(PATIENCE, stream.readable()).await.is_err() {
+async fn handshake(stream: TcpStream, tls: Option<TlsAcceptor>, state: ConnectionState) {
+    if stream.set_nodelay(true).is_err() || timeout(PEER_TIMEOUT, stream.readable()).await.is_err() {
         return;
     }
-    let Some(tls) = tls else { return converse(stream, conversation).await };
-    match timeout(PATIENCE, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
-        Ok(stream) => converse(stream, conversation).await,
+    let Some(tls) = tls else { return serve_connection(stream, state).await };
+    match timeout(PEER_TIMEOUT, tls.accept(stream)).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(stream) => serve_connection(stream, state).await,
         Err(error) => tracing::debug!(%error, "a handshake failed"),
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, conversation: Conversation) {
-    let Conversation { router, token, has_shown_token, mut stopping } = conversation;
+async fn serve_connection(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, state: ConnectionState) {
+    let ConnectionState { router, token, is_authenticated, mut stopping } = state;
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |request: hyper::Request<Incoming>| {
-        has_shown_token.fetch_or(token.admits(request.headers()), Relaxed);
+        is_authenticated.fetch_or(token.authenticates(request.headers()), Relaxed);
         router.call(request)
     });
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(MOST_HEADER_BYTES);
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(PEER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())
-        .keep_alive_interval(PING_GAP)
-        .keep_alive_timeout(PATIENCE)
-        .max_concurrent_streams(MOST_REQUESTS_PER_CONNECTION)
-        .max_header_list_size(MOST_HEADER_BYTES as u32);
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PEER_TIMEOUT)
+        .max_concurrent_streams(MAX_REQUESTS_PER_CONNECTION)
+        .max_header_list_size(MAX_HEADER_BYTES as u32);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     let outcome = tokio::select! {
         outcome = &mut connection => outcome,

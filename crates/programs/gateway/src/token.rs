@@ -13,9 +13,9 @@ use subtle::ConstantTimeEq;
 use tidewater_types::Failure;
 
 #[derive(Clone)]
-pub struct Token(Arc<str>);
+pub struct BearerToken(Arc<str>);
 
-impl Token {
+impl BearerToken {
     /// White space around the token is not part of it.
     pub fn read(path: &Path) -> Result<Self, Failure> {
         let refuse = |why: &str| {
@@ -52,7 +52,7 @@ impl Token {
     }
 
     /// Whether a request has the token: as a bearer token, or as the password of any user.
-    pub fn admits(&self, headers: &HeaderMap) -> bool {
+    pub fn authenticates(&self, headers: &HeaderMap) -> bool {
         let offers = headers.get_all(AUTHORIZATION).iter();
         offers.filter_map(|offer| secret_in(offer.to_str().ok()?)).any(|secret| self.matches(&secret))
     }
@@ -76,19 +76,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_whole_token_admits() {
-        let admits = |offer: &str| {
-            Token("se:cret".into()).admits(&HeaderMap::from_iter([(AUTHORIZATION, offer.parse().unwrap())]))
+    fn only_the_whole_token_authenticates() {
+        let authenticates = |offer: &str| {
+            BearerToken("se:cret".into()).authenticates(&HeaderMap::from_iter([(AUTHORIZATION, offer.parse().unwrap())]))
         };
         for offer in ["Bearer se:cret", "bearer  se:cret", "Basic YW5uOnNlOmNyZXQ=", "Basic YW5uOnNlOmNyZXQ"]
         {
-            assert!(admits(offer), "{offer}");
+            assert!(authenticates(offer), "{offer}");
         }
         for offer in
             ["", "se:cret", "Bearer ", "Bearer se:cre", "Bearer se:crets", "Basic c2U6Y3JldA==", "Basic !"]
         {
-            assert!(!admits(offer), "{offer}");
+            assert!(!authenticates(offer), "{offer}");
         }
-        assert!(!Token("secret".into()).admits(&HeaderMap::new()));
+        assert!(!BearerToken("secret".into()).authenticates(&HeaderMap::new()));
     }
 }

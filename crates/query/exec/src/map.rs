@@ -5,7 +5,7 @@ use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
 use tidewater_datasource::{RowFilter, Scanned};
 use tidewater_plan::{PhysicalPlan, DistinctRoute, Shares};
-use tidewater_sql::{RowEvaluator, Rows, Sieve};
+use tidewater_sql::{RowEvaluator, EvaluatedRows, PruningPredicate};
 use tidewater_types::{Failure, TaskError, TaskStats};
 
 use crate::context::{TaskContext, JobContext};
@@ -32,8 +32,8 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
         inputs,
     );
     let mut scan = scan.spilling_to(attempt.temp_dir).with_room_for_dictionaries(budget.dictionaries);
-    if let Some(sieve) = Sieve::new(&physical.query) {
-        scan = scan.pruning_by(Box::new(move |extents| sieve.may_pass(extents)));
+    if let Some(sieve) = PruningPredicate::new(&physical.query) {
+        scan = scan.pruning_by(Box::new(move |extents| sieve.may_match(extents)));
     }
     let may_keep_any = |rows, columns: &[_]| evaluator.may_keep_any(rows, columns);
     let reads = evaluator.filter_columns();
@@ -96,7 +96,7 @@ impl<'a> Mapper<'a> {
         Ok(())
     }
 
-    fn encode(&mut self, rows: &Rows) -> Result<(), TaskError> {
+    fn encode(&mut self, rows: &EvaluatedRows) -> Result<(), TaskError> {
         self.stats.kept_rows += rows.count as u64;
         let step = self.encoder.step_rows();
         for start in (0..rows.count).step_by(step) {

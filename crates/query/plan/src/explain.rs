@@ -1,7 +1,7 @@
 //! A plan in words: its stages, its memory, and the reason for each choice.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use tidewater_sql::Sieve;
+use tidewater_sql::PruningPredicate;
 use tidewater_types::{ByteCount, Folders, Format, Input, JobPlan, Member, MemoryPlan, Speeds};
 
 use crate::cost::{ClusterModel, CostEstimate};
@@ -148,7 +148,7 @@ fn pruning(input: &Input, physical: &PhysicalPlan) -> Vec<String> {
             "Folders give {columns}, by which the filter prunes {pruned_files} of {files} ({pruned_bytes})."
         ));
     }
-    let mut bounded = Sieve::new(&physical.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
+    let mut bounded = PruningPredicate::new(&physical.query).map_or(Vec::new(), |sieve| sieve.bounded_columns());
     bounded.retain(|column| !columns.contains(column));
     if input.format == Format::Parquet && !bounded.is_empty() {
         let columns = bounded.join(", ");

@@ -21,7 +21,7 @@ mod strategy;
 
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::{Open, Source};
-use tidewater_sql::Query;
+use tidewater_sql::AggregateQuery;
 use tidewater_types::{
     ByteCount, Destination, Expected, Failure, FileList, JobPlan, JobReport, LEADER_RESTS_FROM, Member,
     MemoryPlan, Speeds, Splits, TaskBudget,
@@ -59,7 +59,7 @@ pub struct PlanOverrides {
 
 pub struct PlanRequest<'a> {
     pub sql: &'a str,
-    pub query: Query,
+    pub query: AggregateQuery,
     pub source: &'a Source,
     pub open: &'a dyn Open,
     /// Those that are up, with the leader first.
@@ -184,7 +184,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
 
 /// Refuses a query that cannot run on workers with this `cap`. `memory_with` divides any cap as they would.
 fn check_memory(
-    query: &Query,
+    query: &AggregateQuery,
     source: &Source,
     open: &dyn Open,
     cap: ByteCount,

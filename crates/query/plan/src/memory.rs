@@ -1,16 +1,16 @@
 //! What a program's tasks need, in the terms of the memory policy.
 
-use tidewater_sql::Query;
+use tidewater_sql::AggregateQuery;
 use tidewater_types::{ByteCount, FixedNeeds, MapNeeds, Shares, TaskBudget};
 
 use crate::overhead::QueryOverhead;
 use crate::{PhysicalPlan, ExchangeKind};
 
 /// What is left of a worker's memory for a `task`, once the job's code and the query's overhead are set aside.
-pub fn task_budget(task: ByteCount, query: &Query, reads_s3: bool) -> TaskBudget {
+pub fn task_budget(task: ByteCount, query: &AggregateQuery, reads_s3: bool) -> TaskBudget {
     let overhead = ByteCount(QueryOverhead::of(query).bytes());
     let program_text = ByteCount(query.footprint().program_text as u64);
-    TaskBudget::new(task, FixedNeeds { has_expressions: query.computes(), program_text, reads_s3, overhead })
+    TaskBudget::new(task, FixedNeeds { has_expressions: query.has_computed_expressions(), program_text, reads_s3, overhead })
 }
 
 impl PhysicalPlan {

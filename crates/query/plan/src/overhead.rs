@@ -6,7 +6,7 @@
 
 use tidewater_aggregate::StateSize;
 use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
-use tidewater_sql::Query;
+use tidewater_sql::AggregateQuery;
 use tidewater_types::{ByteCount, Failure, TaskBudget};
 
 /// A vector has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 12.
@@ -40,7 +40,7 @@ pub(crate) struct QueryOverhead {
 }
 
 impl QueryOverhead {
-    pub fn of(query: &Query) -> Self {
+    pub fn of(query: &AggregateQuery) -> Self {
         let sets = query.sets().len();
         let StateSize { vectors: states, opaque_bytes } = StateSize::of(&query.arguments(), query.aggregates());
         let keys = VECTORS_PER_KEY * query.keys().len();

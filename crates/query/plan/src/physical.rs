@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{KeyDictionary, Grouping, RecordKindId};
 use tidewater_datagen::DatasetSpec;
 use tidewater_record::PresetFields;
-use tidewater_sql::Query;
+use tidewater_sql::AggregateQuery;
 use tidewater_types::{ByteCount, TaskBudget};
 
 /// The sample is always hashed with this seed, so that the same input gives the same estimates and the same plan.
@@ -28,7 +28,7 @@ impl JobKind {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhysicalPlan {
-    pub query: Query,
+    pub query: AggregateQuery,
     pub(crate) key_dictionaries: Vec<KeyDictionary>,
     pub(crate) argument_dictionaries: Vec<KeyDictionary>,
     /// For each DISTINCT column.
@@ -111,7 +111,7 @@ impl PhysicalPlan {
         hash >> 16 << 16
     }
 
-    pub(crate) fn new(query: Query, task_memory: ByteCount, workers: u32, compresses: bool) -> Self {
+    pub(crate) fn new(query: AggregateQuery, task_memory: ByteCount, workers: u32, compresses: bool) -> Self {
         Self {
             key_dictionaries: vec![KeyDictionary::default(); query.keys().len()],
             argument_dictionaries: vec![KeyDictionary::default(); query.arguments().len()],

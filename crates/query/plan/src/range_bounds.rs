@@ -5,7 +5,7 @@
 //! and one task may get most rows. Wherever the dividers lie, the ranges are in order end to end.
 
 use tidewater_aggregate::{ColumnarBatch, Combiner, EncodedInput, Grouping, RecordKind};
-use tidewater_sql::{GroupEvaluator, Query};
+use tidewater_sql::{GroupEvaluator, AggregateQuery};
 
 /// The start of a sort key divides rows as well as all of it, unless many share that start.
 const MAX_BOUND_BYTES: usize = 128;
@@ -17,7 +17,7 @@ pub struct SortKeys(Vec<Vec<u8>>);
 
 impl SortKeys {
     /// There are none if the query skips or limits rows, since only one task could count those.
-    pub fn of(query: &Query, grouping: &Grouping, sample: &[EncodedInput]) -> Self {
+    pub fn of(query: &AggregateQuery, grouping: &Grouping, sample: &[EncodedInput]) -> Self {
         if !query.is_ordered() || query.limit().is_some() || query.offset() > 0 {
             return Self::default();
         }

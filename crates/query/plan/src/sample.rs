@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use arrow::array::RecordBatch;
 use tidewater_aggregate::{ColumnarBatch, KeyDictionary, EncodedInput, InputEncoder, Grouping, RecordKind, hash_vectors};
 use tidewater_datasource::{Open, Source, longest_value};
-use tidewater_sql::{Query, RowEvaluator, Rows};
+use tidewater_sql::{AggregateQuery, RowEvaluator, EvaluatedRows};
 use tidewater_types::{ByteCount, Failure, Hottest};
 
 use crate::PhysicalPlan;
@@ -174,7 +174,7 @@ impl SampleStats {
         physical.input_dictionaries = sample.dictionary_bytes;
         let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
         // A value that the query cannot take is for the job to report.
-        let evaluate = |evaluator: RowEvaluator| -> Vec<Rows> {
+        let evaluate = |evaluator: RowEvaluator| -> Vec<EvaluatedRows> {
             let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
             evaluated.filter(|rows| rows.count > 0).collect()
         };
@@ -189,7 +189,7 @@ impl SampleStats {
         let grouping = physical.grouping();
         let seed = physical.sample_seed();
         let mut encoder = InputEncoder::new(&grouping, usize::MAX);
-        let encode = |rows: &Rows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
+        let encode = |rows: &EvaluatedRows| encoder.encode(rows.count, &rows.keys, &rows.arguments).ok();
         let encoded: Vec<_> = evaluated.iter().filter_map(encode).collect();
         let (mut hottest, scale) = (Hottest::default(), sample.estimated_rows as f64 / sampled_rows as f64);
         let groups = |set| {
@@ -242,11 +242,11 @@ impl SampleStats {
 }
 
 /// The longest strings of different columns may be in different rows, but a group can bring them together.
-fn max_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -> usize {
+fn max_row_bytes(query: &AggregateQuery, input: &[RecordBatch], evaluated: &[EvaluatedRows]) -> usize {
     let fields = query.arguments();
     let holders = query.aggregates().iter().filter(|aggregate| aggregate.holds_values(&fields));
     let held = Vec::from_iter(holders.flat_map(|aggregate| &aggregate.arguments));
-    let of_group = |rows: &Rows| {
+    let of_group = |rows: &EvaluatedRows| {
         let arguments = held.iter().map(|&&at| &rows.arguments[at]);
         rows.keys.iter().chain(arguments).map(|array| longest_value(array)).sum::<usize>()
     };
@@ -255,7 +255,7 @@ fn max_row_bytes(query: &Query, input: &[RecordBatch], evaluated: &[Rows]) -> us
     evaluated.iter().map(of_group).chain(input.iter().map(of_input)).max().unwrap_or(0)
 }
 
-fn learn_dictionaries(physical: &mut PhysicalPlan, sample: &[Rows], workers: u32) {
+fn learn_dictionaries(physical: &mut PhysicalPlan, sample: &[EvaluatedRows], workers: u32) {
     let all_keys = MAX_COMMON_WORDS.min(MAX_COMMON_WORDS_SENT / workers as usize);
     for (at, field) in physical.query.keys().iter().enumerate() {
         let arrays: Vec<_> = sample.iter().map(|rows| rows.keys[at].clone()).collect();

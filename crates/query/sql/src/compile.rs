@@ -1,4 +1,4 @@
-//! From a [`Scalar`] to the DataFusion expression that evaluates it.
+//! From a [`ScalarExpr`] to the DataFusion expression that evaluates it.
 
 use std::sync::{Arc, LazyLock};
 
@@ -16,12 +16,12 @@ use datafusion_physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
 use crate::like::Like;
 use crate::regex::RegexOperation;
-use crate::room::{Metered, is_string};
-use crate::scalar::{Operation, Scalar};
+use crate::budget::{BudgetedExpr, is_string};
+use crate::scalar::{Operation, ScalarExpr};
 use crate::short_circuit::ShortCircuit;
-use crate::{arguments, blend, casts, functions};
+use crate::{guards, branchless_case, casts, functions};
 
-pub(crate) type Compiled = Arc<dyn PhysicalExpr>;
+pub(crate) type PhysicalExprRef = Arc<dyn PhysicalExpr>;
 
 /// Every call of a function holds these, and they take over a kilobyte.
 static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
@@ -37,21 +37,21 @@ const OPERATORS: &[Operator] = {
     ]
 };
 
-pub(crate) fn compile(scalar: &Scalar, input: &Schema) -> Result<Compiled> {
+pub(crate) fn compile(scalar: &ScalarExpr, input: &Schema) -> Result<PhysicalExprRef> {
     match scalar {
-        Scalar::Column(position) => Ok(Arc::new(Column::new(input.field(*position).name(), *position))),
-        Scalar::Literal(literal) => Ok(Arc::new(Literal::new(literal.value()?))),
-        Scalar::Apply(operation, operands) => {
+        ScalarExpr::Column(position) => Ok(Arc::new(Column::new(input.field(*position).name(), *position))),
+        ScalarExpr::Literal(literal) => Ok(Arc::new(Literal::new(literal.value()?))),
+        ScalarExpr::Apply(operation, operands) => {
             let operands = operands.iter().enumerate();
             let operands =
                 operands.map(|(at, operand)| guarded(operation, at, compile(operand, input)?, input));
-            metered(operation, operands.collect::<Result<_>>()?, input)
+            budgeted(operation, operands.collect::<Result<_>>()?, input)
         }
     }
 }
 
 /// For a worker, which has only the client's word for what the scalar gives.
-pub(crate) fn compile_as(scalar: &Scalar, input: &Schema, declared: &DataType) -> Result<Compiled> {
+pub(crate) fn compile_as(scalar: &ScalarExpr, input: &Schema, declared: &DataType) -> Result<PhysicalExprRef> {
     let compiled = compile(scalar, input)?;
     match compiled.data_type(input)? {
         given if given == *declared => Ok(compiled),
@@ -60,41 +60,41 @@ pub(crate) fn compile_as(scalar: &Scalar, input: &Schema, declared: &DataType) -
 }
 
 /// Keeps from an operation the values of an operand that would make it panic.
-fn guarded(operation: &Operation, position: usize, operand: Compiled, input: &Schema) -> Result<Compiled> {
+fn guarded(operation: &Operation, position: usize, operand: PhysicalExprRef, input: &Schema) -> Result<PhysicalExprRef> {
     if !matches!(operation, Operation::Call(_) | Operation::Cast(_) | Operation::TryCast(_)) {
         return Ok(operand);
     }
-    match arguments::guard(operation, position, &operand.data_type(input)?) {
+    match guards::guard(operation, position, &operand.data_type(input)?) {
         Some(guard) => call(same_type(guard, &operand, input)?, &[operand], input),
         None => Ok(operand),
     }
 }
 
 /// Applies an operation so that any strings that it makes count against the room for a slice.
-fn metered(operation: &Operation, mut operands: Vec<Compiled>, input: &Schema) -> Result<Compiled> {
-    let gives_strings = |compiled: &Compiled| compiled.data_type(input).is_ok_and(|it| is_string(&it));
+fn budgeted(operation: &Operation, mut operands: Vec<PhysicalExprRef>, input: &Schema) -> Result<PhysicalExprRef> {
+    let gives_strings = |compiled: &PhysicalExprRef| compiled.data_type(input).is_ok_and(|it| is_string(&it));
     if *operation == Operation::Case {
         for branch in operands.iter_mut().filter(|branch| gives_strings(branch)) {
-            *branch = Metered::counted(branch.clone());
+            *branch = BudgetedExpr::counted(branch.clone());
         }
     }
     let applied = apply(operation, &operands, input)?;
     Ok(match operation {
-        Operation::Call(name) if operands.iter().any(gives_strings) => Metered::bounded(applied, name),
+        Operation::Call(name) if operands.iter().any(gives_strings) => BudgetedExpr::bounded(applied, name),
         Operation::Binary(symbol) if gives_strings(&applied) || RegexOperation::of(symbol).is_some() => {
-            Metered::bounded(applied, symbol)
+            BudgetedExpr::bounded(applied, symbol)
         }
-        _ if gives_strings(&applied) => Metered::counted(applied),
+        _ if gives_strings(&applied) => BudgetedExpr::counted(applied),
         _ => applied,
     })
 }
 
-fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result<Compiled> {
+fn apply(operation: &Operation, operands: &[PhysicalExprRef], input: &Schema) -> Result<PhysicalExprRef> {
     let first_is = |test: fn(&DataType) -> bool| operands[0].data_type(input).is_ok_and(|it| test(&it));
     Ok(match (operation, operands) {
         (Operation::Binary(symbol), [text, pattern])
             if let Some(like) = Like::of(symbol)
-                && !constant_of(pattern).is_some_and(Like::is_left_to_arrow) =>
+                && !as_literal(pattern).is_some_and(Like::uses_arrow_kernel) =>
         {
             call(like.function(vec![text.data_type(input)?, pattern.data_type(input)?]), operands, input)?
         }
@@ -118,7 +118,7 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
         (Operation::Not, [value]) => Arc::new(NotExpr::new(value.clone())),
         (Operation::IsNull, [value]) => Arc::new(IsNullExpr::new(value.clone())),
         (Operation::In, [value, list @ ..]) => in_list(value.clone(), list.to_vec(), &false, input)?,
-        (Operation::Case, _) if let Some(blend) = blend::function(operands, input) => {
+        (Operation::Case, _) if let Some(blend) = branchless_case::function(operands, input) => {
             call(blend, operands, input)?
         }
         (Operation::Case, _) => {
@@ -149,18 +149,18 @@ fn apply(operation: &Operation, operands: &[Compiled], input: &Schema) -> Result
     })
 }
 
-fn call(function: Arc<ScalarUDF>, operands: &[Compiled], input: &Schema) -> Result<Compiled> {
+fn call(function: Arc<ScalarUDF>, operands: &[PhysicalExprRef], input: &Schema) -> Result<PhysicalExprRef> {
     Ok(Arc::new(ScalarFunctionExpr::try_new(function, operands.to_vec(), input, OPTIONS.clone())?))
 }
 
-pub(crate) fn constant_of(compiled: &Compiled) -> Option<&ScalarValue> {
+pub(crate) fn as_literal(compiled: &PhysicalExprRef) -> Option<&ScalarValue> {
     compiled.downcast_ref::<Literal>().map(Literal::value)
 }
 
 /// Makes a function of a kernel that keeps its operand's type.
 fn same_type(
     kernel: fn(&ArrayRef) -> Result<ArrayRef>,
-    value: &Compiled,
+    value: &PhysicalExprRef,
     input: &Schema,
 ) -> Result<Arc<ScalarUDF>> {
     Ok(unary(value.data_type(input)?, value.data_type(input)?, kernel))
@@ -195,7 +195,7 @@ fn canonical(array: &ArrayRef) -> Result<ArrayRef> {
 }
 
 /// An error's own words, without the names of the layers that it came through.
-pub(crate) fn cause(error: &DataFusionError) -> String {
+pub(crate) fn root_cause(error: &DataFusionError) -> String {
     let message = match error.find_root() {
         DataFusionError::ArrowError(error, _) => error.to_string(),
         DataFusionError::NotImplemented(what) => format!("not supported: {what}"),

@@ -4,7 +4,7 @@
 //! chose, and runs none of DataFusion's code. Columns are converted to their logical types only for
 //! the expressions that compute with them.
 //!
-//! Rows are evaluated in slices, each as long as there is [`room`] for. Nearly always, that is all.
+//! Rows are evaluated in slices, each as long as there is [`budget`] for. Nearly always, that is all.
 
 use std::sync::Arc;
 
@@ -18,12 +18,12 @@ use arrow::row::{RowConverter, SortField};
 use datafusion_common::DataFusionError;
 use tidewater_types::{ByteCount, Failure};
 
-use crate::Query;
-use crate::compile::{Compiled, cause, compile_as};
+use crate::AggregateQuery;
+use crate::compile::{PhysicalExprRef, root_cause, compile_as};
 use crate::footprint::Temporaries;
-use crate::query::{Column, Expression};
-use crate::room::{self, SLICE_BYTES};
-use crate::scalar::Scalar;
+use crate::query::{Column, NamedExpr};
+use crate::budget::{self, SLICE_BYTES};
+use crate::scalar::ScalarExpr;
 use crate::string_conditions::StringConditions;
 
 /// A row that is a slice by itself has more room, by this many times its own size.
@@ -35,65 +35,65 @@ const MAX_TEMPORARY_BYTES: usize = 2 * SLICE_BYTES;
 
 /// Applies WHERE to a table's rows, and computes the keys and arguments of those that pass.
 pub struct RowEvaluator {
-    step: Step,
+    operator: FilterProject,
     key_count: usize,
 }
 
-pub struct Rows {
+pub struct EvaluatedRows {
     pub count: usize,
     pub keys: Vec<ArrayRef>,
     pub arguments: Vec<ArrayRef>,
 }
 
 impl RowEvaluator {
-    pub fn new(query: &Query) -> Result<Self, Failure> {
+    pub fn new(query: &AggregateQuery) -> Result<Self, Failure> {
         Self::with_filter(query, query.filter.as_ref())
     }
 
     /// As if the query had no WHERE.
-    pub fn unfiltered(query: &Query) -> Result<Self, Failure> {
+    pub fn unfiltered(query: &AggregateQuery) -> Result<Self, Failure> {
         Self::with_filter(query, None)
     }
 
-    fn with_filter(query: &Query, filter: Option<&Expression>) -> Result<Self, Failure> {
-        let step = Step::new(&query.columns, filter, query.keys.iter().chain(&query.arguments))?;
-        Ok(Self { step, key_count: query.keys.len() })
+    fn with_filter(query: &AggregateQuery, filter: Option<&NamedExpr>) -> Result<Self, Failure> {
+        let operator = FilterProject::new(&query.columns, filter, query.keys.iter().chain(&query.arguments))?;
+        Ok(Self { operator, key_count: query.keys.len() })
     }
 
-    /// `batch` has the columns of [`Query::columns`], in that order. Stop at the first failure.
-    pub fn slices(&self, batch: &RecordBatch) -> impl Iterator<Item = Result<Rows, Failure>> {
-        self.step.slices(batch.num_rows(), batch.columns().to_vec()).map(|slice| Ok(self.rows(slice?)))
+    /// `batch` has the columns of [`AggregateQuery::columns`], in that order. Stop at the first failure.
+    pub fn slices(&self, batch: &RecordBatch) -> impl Iterator<Item = Result<EvaluatedRows, Failure>> {
+        self.operator.slices(batch.num_rows(), batch.columns().to_vec()).map(|slice| Ok(self.rows(slice?)))
     }
 
-    /// For each of [`Query::columns`], whether WHERE reads it.
+    /// For each of [`AggregateQuery::columns`], whether WHERE reads it.
     pub fn filter_columns(&self) -> &[bool] {
-        &self.step.filter_reads
+        &self.operator.filter_reads
     }
 
     /// Returns false only if WHERE rejects all of these rows. Only [`RowEvaluator::filter_columns`] are needed.
     pub fn may_keep_any(&self, count: usize, columns: &[Option<ArrayRef>]) -> bool {
-        let Some(filter) = &self.step.filter else { return true };
+        let Some(filter) = &self.operator.filter else { return true };
         let columns =
-            Vec::from_iter(columns.iter().map(|column| column.clone().unwrap_or_else(|| unread(count))));
-        room::begin(SLICE_BYTES);
+            Vec::from_iter(columns.iter().map(|column| column.clone().unwrap_or_else(|| unread_placeholder(count))));
+        budget::reset(SLICE_BYTES);
         // A failure is reported when the rows are evaluated in full.
-        filter.evaluate(count, &columns).map_or(true, |verdicts| verdicts[0].as_boolean().true_count() > 0)
+        filter.evaluate(count, &columns).map_or(true, |matches| matches[0].as_boolean().true_count() > 0)
     }
 
     /// All the [`RowEvaluator::slices`] in one. It fails if they are too large together.
-    pub fn evaluate(&self, batch: &RecordBatch) -> Result<Rows, Failure> {
-        Ok(self.rows(self.step.whole(batch.num_rows(), batch.columns().to_vec())?))
+    pub fn evaluate(&self, batch: &RecordBatch) -> Result<EvaluatedRows, Failure> {
+        Ok(self.rows(self.operator.evaluate_whole(batch.num_rows(), batch.columns().to_vec())?))
     }
 
-    fn rows(&self, (count, mut keys): Slice) -> Rows {
+    fn rows(&self, (count, mut keys): Slice) -> EvaluatedRows {
         let arguments = keys.split_off(self.key_count);
-        Rows { count, keys, arguments }
+        EvaluatedRows { count, keys, arguments }
     }
 }
 
 /// Applies HAVING to finished groups, and computes the result's rows and their sort keys.
 pub struct GroupEvaluator {
-    step: Step,
+    operator: FilterProject,
     key_types: Vec<DataType>,
     sets: Vec<Vec<usize>>,
     groupings: Vec<Vec<usize>>,
@@ -103,14 +103,14 @@ pub struct GroupEvaluator {
     order: Option<RowConverter>,
 }
 
-pub struct Finished {
+pub struct ResultRows {
     pub rows: RecordBatch,
-    /// Present if [`Query::is_ordered`]. Their order as bytes is the order that the query asks for.
+    /// Present if [`AggregateQuery::is_ordered`]. Their order as bytes is the order that the query asks for.
     pub sort_keys: Option<BinaryArray>,
 }
 
 impl GroupEvaluator {
-    pub fn new(query: &Query) -> Result<Self, Failure> {
+    pub fn new(query: &AggregateQuery) -> Result<Self, Failure> {
         let outputs = query.select.iter().chain(query.order.iter().map(|key| &key.expression));
         let sort_fields = query.order.iter().map(|key| {
             let options = SortOptions { descending: key.descending, nulls_first: key.nulls_first };
@@ -118,25 +118,25 @@ impl GroupEvaluator {
         });
         let order = (!query.order.is_empty()).then(|| RowConverter::new(sort_fields.collect()));
         Ok(Self {
-            step: Step::new(&query.group_columns, query.having.as_ref(), outputs)?,
+            operator: FilterProject::new(&query.group_columns, query.having.as_ref(), outputs)?,
             key_types: query.keys.iter().map(|key| key.column.data_type.0.clone()).collect(),
             sets: query.sets.clone(),
             groupings: query.groupings.clone(),
             result: query.result_schema(),
             is_ordered: query.is_ordered(),
-            order: order.transpose().map_err(misfit)?,
+            order: order.transpose().map_err(schema_mismatch)?,
         })
     }
 
-    /// Takes `count` groups of one of [`Query::sets`], with the keys of that set only.
+    /// Takes `count` groups of one of [`AggregateQuery::sets`], with the keys of that set only.
     pub fn slices(
         &self,
         set: usize,
         count: usize,
         keys: Vec<ArrayRef>,
         aggregates: Vec<ArrayRef>,
-    ) -> impl Iterator<Item = Result<Finished, Failure>> {
-        self.step.slices(count, self.columns(set, count, keys, aggregates)).map(|slice| self.finish(slice?))
+    ) -> impl Iterator<Item = Result<ResultRows, Failure>> {
+        self.operator.slices(count, self.columns(set, count, keys, aggregates)).map(|slice| self.finish(slice?))
     }
 
     fn columns(
@@ -158,41 +158,41 @@ impl GroupEvaluator {
         keys.chain(aggregates).chain(groupings).collect()
     }
 
-    fn finish(&self, (count, mut outputs): Slice) -> Result<Finished, Failure> {
+    fn finish(&self, (count, mut outputs): Slice) -> Result<ResultRows, Failure> {
         let sort_columns = outputs.split_off(self.result.fields().len());
         let sort_keys = match &self.order {
             Some(order) => Some(
                 order
                     .convert_columns(&sort_columns)
                     .and_then(|keys| keys.try_into_binary())
-                    .map_err(misfit)?,
+                    .map_err(schema_mismatch)?,
             ),
             None => self.is_ordered.then(|| BinaryArray::from_iter_values(std::iter::repeat_n([], count))),
         };
-        Ok(Finished { rows: RecordBatch::try_new(self.result.clone(), outputs).map_err(misfit)?, sort_keys })
+        Ok(ResultRows { rows: RecordBatch::try_new(self.result.clone(), outputs).map_err(schema_mismatch)?, sort_keys })
     }
 }
 
 /// How many rows passed the filter, and their outputs.
 type Slice = (usize, Vec<ArrayRef>);
 
-enum Setback {
+enum EvaluationError {
     /// For the expression of this name.
-    NoRoom(String),
+    OverBudget(String),
     Failed(Failure),
 }
 
-impl Setback {
+impl EvaluationError {
     fn of(error: &DataFusionError, Column { name, .. }: &Column) -> Self {
-        match room::has_run_out(error) {
-            true => Self::NoRoom(name.clone()),
-            false => Self::Failed(Failure::data(format!("cannot compute {name}: {}", cause(error)))),
+        match budget::is_exhausted(error) {
+            true => Self::OverBudget(name.clone()),
+            false => Self::Failed(Failure::data(format!("cannot compute {name}: {}", root_cause(error)))),
         }
     }
 }
 
 /// A filter, then expressions over the rows that pass it.
-struct Step {
+struct FilterProject {
     filter: Option<Projection>,
     filter_reads: Vec<bool>,
     outputs: Projection,
@@ -200,11 +200,11 @@ struct Step {
     needed: Vec<bool>,
 }
 
-impl Step {
+impl FilterProject {
     fn new<'a>(
         input: &[Column],
-        filter: Option<&Expression>,
-        outputs: impl Iterator<Item = &'a Expression> + Clone,
+        filter: Option<&NamedExpr>,
+        outputs: impl Iterator<Item = &'a NamedExpr> + Clone,
     ) -> Result<Self, Failure> {
         let mut needed = vec![false; input.len()];
         outputs.clone().for_each(|output| output.scalar.mark_columns(&mut needed));
@@ -221,36 +221,36 @@ impl Step {
             let start = next.take()?;
             loop {
                 rows = rows.min(count - start);
-                let cut = |column: &ArrayRef| {
+                let slice_of = |column: &ArrayRef| {
                     if rows == count { column.clone() } else { column.slice(start, rows) }
                 };
-                let sliced: Vec<_> = columns.iter().map(cut).collect();
-                let own =
-                    sliced.iter().filter(|_| rows == 1).filter_map(|column| room::bytes_of(column).ok());
-                let room = SLICE_BYTES + LONG_ROW_GROWTH * own.sum::<usize>();
-                room::begin(room);
+                let sliced: Vec<_> = columns.iter().map(slice_of).collect();
+                let row_bytes =
+                    sliced.iter().filter(|_| rows == 1).filter_map(|column| budget::bytes_of(column).ok());
+                let budget_bytes = SLICE_BYTES + LONG_ROW_GROWTH * row_bytes.sum::<usize>();
+                budget::reset(budget_bytes);
                 match self.evaluate(rows, &sliced) {
                     Ok(slice) => {
                         next = Some(start + rows).filter(|&end| end < count);
                         rows += rows / 8 + 1;
                         return Some(Ok(slice));
                     }
-                    Err(Setback::NoRoom(_)) if rows > 1 => rows /= 2,
-                    Err(Setback::NoRoom(name)) => return Some(Err(too_large("one value", &name, room))),
-                    Err(Setback::Failed(failure)) => return Some(Err(failure)),
+                    Err(EvaluationError::OverBudget(_)) if rows > 1 => rows /= 2,
+                    Err(EvaluationError::OverBudget(name)) => return Some(Err(too_large("one value", &name, budget_bytes))),
+                    Err(EvaluationError::Failed(failure)) => return Some(Err(failure)),
                 }
             }
         })
     }
 
-    fn whole(&self, count: usize, columns: Vec<ArrayRef>) -> Result<Slice, Failure> {
+    fn evaluate_whole(&self, count: usize, columns: Vec<ArrayRef>) -> Result<Slice, Failure> {
         let (mut slices, mut bytes) = (Vec::<Slice>::new(), 0);
         for slice in self.slices(count, columns) {
             // A single slice has been found to fit, so only those that are followed by another are counted.
             let earlier = slices.last().into_iter().flat_map(|(_, arrays)| arrays);
             for (output, array) in self.outputs.outputs.iter().zip(earlier) {
                 let Output::Computed(_, column) = output else { continue };
-                bytes += room::bytes_of(array).unwrap_or(0);
+                bytes += budget::bytes_of(array).unwrap_or(0);
                 if bytes > WHOLE_BYTES {
                     return Err(too_large("one batch", &column.name, WHOLE_BYTES));
                 }
@@ -261,23 +261,23 @@ impl Step {
             return Ok(slices.remove(0));
         }
         let joined = (0..self.outputs.outputs.len()).map(|output| {
-            concat(&slices.iter().map(|(_, arrays)| &*arrays[output]).collect::<Vec<_>>()).map_err(misfit)
+            concat(&slices.iter().map(|(_, arrays)| &*arrays[output]).collect::<Vec<_>>()).map_err(schema_mismatch)
         });
         Ok((slices.iter().map(|(count, _)| count).sum(), joined.collect::<Result<_, _>>()?))
     }
 
-    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Slice, Setback> {
+    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Slice, EvaluationError> {
         if columns.len() != self.needed.len() {
             let message = format!("got {} columns for {}", columns.len(), self.needed.len());
-            return Err(Setback::Failed(Failure::internal(message)));
+            return Err(EvaluationError::Failed(Failure::internal(message)));
         }
         let Some(filter) = &self.filter else { return Ok((count, self.outputs.evaluate(count, columns)?)) };
-        let verdicts = room::borrowing(|| filter.evaluate(count, columns))?;
-        let passes = FilterBuilder::new(verdicts[0].as_boolean()).optimize().build();
-        let count = passes.count();
+        let matches = budget::scoped(|| filter.evaluate(count, columns))?;
+        let predicate = FilterBuilder::new(matches[0].as_boolean()).optimize().build();
+        let count = predicate.count();
         let kept = columns.iter().zip(&self.needed).map(|(column, &needed)| match needed {
-            true => passes.filter(column).map_err(|error| Setback::Failed(misfit(error))),
-            false => Ok(unread(count)),
+            true => predicate.filter(column).map_err(|error| EvaluationError::Failed(schema_mismatch(error))),
+            false => Ok(unread_placeholder(count)),
         });
         Ok((count, self.outputs.evaluate(count, &kept.collect::<Result<Vec<_>, _>>()?)?))
     }
@@ -294,22 +294,22 @@ struct Projection {
 }
 
 enum Output {
-    Bare(usize),
+    PassThrough(usize),
     /// A column that an earlier output hands on too. It is shared here, but whoever takes the slice copies it.
     Repeated(usize, Column),
-    Computed(Compiled, Column),
+    Computed(PhysicalExprRef, Column),
 }
 
 impl Projection {
     fn new<'a>(
         input: &[Column],
-        outputs: impl Iterator<Item = &'a Expression> + Clone,
+        outputs: impl Iterator<Item = &'a NamedExpr> + Clone,
     ) -> Result<Self, Failure> {
         let mut conditions = StringConditions::new(input);
         let scalars = Vec::from_iter(outputs.clone().map(|output| conditions.extract(&output.scalar, input)));
         let mut used = vec![false; input.len() + conditions.fields().len()];
         let computed =
-            outputs.clone().zip(&scalars).filter(|(output, _)| !matches!(output.scalar, Scalar::Column(_)));
+            outputs.clone().zip(&scalars).filter(|(output, _)| !matches!(output.scalar, ScalarExpr::Column(_)));
         computed.for_each(|(_, scalar)| scalar.mark_columns(&mut used));
         let fields = input.iter().zip(used).map(|(column, used)| match used {
             true => column.field(),
@@ -318,12 +318,12 @@ impl Projection {
         let operands = Arc::new(Schema::new(fields.chain(conditions.fields()).collect::<Vec<_>>()));
         let temporaries = outputs.clone().map(|output| Temporaries::of(&output.scalar));
         let temporaries = temporaries.fold(Temporaries::default(), Temporaries::max);
-        let mut is_handed_on = vec![false; input.len()];
-        let outputs = outputs.zip(scalars).map(|(Expression { column, scalar }, extracted)| match scalar {
-            Scalar::Column(position) if std::mem::replace(&mut is_handed_on[*position], true) => {
+        let mut is_passed_through = vec![false; input.len()];
+        let outputs = outputs.zip(scalars).map(|(NamedExpr { column, scalar }, extracted)| match scalar {
+            ScalarExpr::Column(position) if std::mem::replace(&mut is_passed_through[*position], true) => {
                 Ok(Output::Repeated(*position, column.clone()))
             }
-            Scalar::Column(position) => Ok(Output::Bare(*position)),
+            ScalarExpr::Column(position) => Ok(Output::PassThrough(*position)),
             _ => compile_as(&extracted, &operands, &column.data_type.0)
                 .map(|compiled| Output::Computed(compiled, column.clone()))
                 .map_err(|error| Failure::internal(format!("cannot compile {}: {error}", column.name))),
@@ -331,18 +331,18 @@ impl Projection {
         Ok(Self { outputs: outputs.collect::<Result<_, _>>()?, operands, conditions, temporaries })
     }
 
-    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, Setback> {
+    fn evaluate(&self, count: usize, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, EvaluationError> {
         let mut operands = None;
         let outputs = self.outputs.iter().map(|output| match output {
-            Output::Bare(position) => Ok(columns[*position].clone()),
+            Output::PassThrough(position) => Ok(columns[*position].clone()),
             Output::Repeated(position, column) => {
-                let taken = room::bytes_of(&columns[*position]).and_then(room::take);
-                taken.map(|()| columns[*position].clone()).map_err(|error| Setback::of(&error, column))
+                let taken = budget::bytes_of(&columns[*position]).and_then(budget::reserve);
+                taken.map(|()| columns[*position].clone()).map_err(|error| EvaluationError::of(&error, column))
             }
             // A constant that fails must not do so where no row asks for it.
             Output::Computed(_, column) if count == 0 => Ok(new_null_array(&column.data_type.0, 0)),
             Output::Computed(compiled, column) => {
-                let failed = |error| Setback::of(&error, column);
+                let failed = |error| EvaluationError::of(&error, column);
                 let operands = match &operands {
                     Some(operands) => operands,
                     None => operands.insert(self.convert(count, columns).map_err(failed)?),
@@ -360,44 +360,44 @@ impl Projection {
             columns.iter().chain(&conditions).zip(self.operands.fields()).map(|(column, field)| match field
                 .data_type()
             {
-                DataType::Null => Ok(unread(count)),
+                DataType::Null => Ok(unread_placeholder(count)),
                 logical if logical == column.data_type() => Ok(column.clone()),
                 logical => {
-                    room::take(room::bytes_of(column)?)?;
+                    budget::reserve(budget::bytes_of(column)?)?;
                     Ok(cast_with_options(column, logical, &strict)?)
                 }
             });
         let options = RecordBatchOptions::new().with_row_count(Some(count));
         let columns: Vec<ArrayRef> = columns.collect::<Result<_, DataFusionError>>()?;
         let read = columns.iter().filter(|column| !column.data_type().is_null());
-        let input_bytes = read.map(|column| room::bytes_of(column)).sum::<Result<usize, _>>()?;
+        let input_bytes = read.map(|column| budget::bytes_of(column)).sum::<Result<usize, _>>()?;
         // One row is never filtered, and its arrays are no larger than the expression itself.
         if count > 1 && self.temporaries.bytes(count, input_bytes) > MAX_TEMPORARY_BYTES {
-            return Err(room::exhausted());
+            return Err(budget::exhausted());
         }
         Ok(RecordBatch::try_new_with_options(self.operands.clone(), columns, &options)?)
     }
 }
 
 /// The values keep their room until the slice is done. A constant takes its own before it is written out.
-fn compute(compiled: &Compiled, operands: &RecordBatch) -> Result<ArrayRef, DataFusionError> {
-    let values = room::borrowing(|| compiled.evaluate(operands))?;
-    room::take(room::bytes_for(operands.num_rows(), &values)?)?;
+fn compute(compiled: &PhysicalExprRef, operands: &RecordBatch) -> Result<ArrayRef, DataFusionError> {
+    let values = budget::scoped(|| compiled.evaluate(operands))?;
+    budget::reserve(budget::bytes_for(operands.num_rows(), &values)?)?;
     values.into_array(operands.num_rows())
 }
 
-fn too_large(what: &str, name: &str, room: usize) -> Failure {
-    let (name, room) = (&name[..name.floor_char_boundary(200)], ByteCount(room as u64));
+fn too_large(what: &str, name: &str, budget_bytes: usize) -> Failure {
+    let (name, budget_bytes) = (&name[..name.floor_char_boundary(200)], ByteCount(budget_bytes as u64));
     Failure::data(format!(
-        "{what} of {name} could be too large for the memory cap, which leaves room for {room}"
+        "{what} of {name} could be too large for the memory cap, which leaves room for {budget_bytes}"
     ))
 }
 
 /// Holds the place of a column that nothing reads.
-fn unread(count: usize) -> ArrayRef {
+fn unread_placeholder(count: usize) -> ArrayRef {
     Arc::new(NullArray::new(count))
 }
 
-fn misfit(error: ArrowError) -> Failure {
+fn schema_mismatch(error: ArrowError) -> Failure {
     Failure::internal(format!("columns do not fit the query: {error}"))
 }

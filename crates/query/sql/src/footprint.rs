@@ -1,16 +1,16 @@
 //! What a query's expressions take in memory, as far as their shape tells.
 //!
-//! The planner sets a [`Footprint`] aside from each task's memory, or refuses the query. What depends on the
-//! number of rows is bounded by evaluating fewer at a time: see [`Temporaries`] and [`crate::room`].
+//! The planner sets a [`ExpressionFootprint`] aside from each task's memory, or refuses the query. What depends on the
+//! number of rows is bounded by evaluating fewer at a time: see [`Temporaries`] and [`crate::budget`].
 
 use std::collections::HashSet;
 
 use datafusion_common::ScalarValue;
 
-use crate::Query;
+use crate::AggregateQuery;
 use crate::like::Like;
 use crate::regex::RegexOperation;
-use crate::scalar::{Operation, Scalar};
+use crate::scalar::{Operation, ScalarExpr};
 
 /// A node of an expression, as plain data and compiled.
 const NODE_BYTES: usize = 400;
@@ -23,7 +23,7 @@ const VALUE_BYTES: usize = 16;
 const TEXT_BYTES_PER_DOUBLING: f64 = (2 << 20) as f64;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Footprint {
+pub struct ExpressionFootprint {
     /// For the expressions themselves, with their constants and names.
     pub expressions: usize,
     /// For the largest regular expression or LIKE pattern. Only one is compiled at a time.
@@ -32,9 +32,9 @@ pub struct Footprint {
     pub program_text: usize,
 }
 
-impl Query {
-    pub fn footprint(&self) -> Footprint {
-        let mut footprint = Footprint::default();
+impl AggregateQuery {
+    pub fn footprint(&self) -> ExpressionFootprint {
+        let mut footprint = ExpressionFootprint::default();
         let of_rows = self.keys.iter().chain(&self.arguments);
         let of_groups = self.select.iter().chain(self.order.iter().map(|key| &key.expression));
         // The filter is compiled a second time, to prune row groups.
@@ -51,13 +51,13 @@ impl Query {
     }
 }
 
-impl Footprint {
-    fn add<'a>(&mut self, scalar: &'a Scalar, operations: &mut HashSet<&'a Operation>) {
+impl ExpressionFootprint {
+    fn add<'a>(&mut self, scalar: &'a ScalarExpr, operations: &mut HashSet<&'a Operation>) {
         self.expressions += NODE_BYTES;
         match scalar {
-            Scalar::Column(_) => {}
-            Scalar::Literal(literal) => self.expressions += COPIES * literal.bytes(),
-            Scalar::Apply(operation, operands) => {
+            ScalarExpr::Column(_) => {}
+            ScalarExpr::Literal(literal) => self.expressions += COPIES * literal.bytes(),
+            ScalarExpr::Apply(operation, operands) => {
                 operations.insert(operation);
                 if let Operation::Binary(name) | Operation::Call(name) = operation {
                     self.pattern = self.pattern.max(pattern_bytes(name, operands));
@@ -68,9 +68,9 @@ impl Footprint {
     }
 }
 
-fn pattern_bytes(name: &str, operands: &[Scalar]) -> usize {
-    let constant = |operand: &Scalar| match operand {
-        Scalar::Literal(literal) => literal.value().ok(),
+fn pattern_bytes(name: &str, operands: &[ScalarExpr]) -> usize {
+    let constant = |operand: &ScalarExpr| match operand {
+        ScalarExpr::Literal(literal) => literal.value().ok(),
         _ => None,
     };
     if let Some(like) = Like::of(name) {
@@ -94,9 +94,9 @@ pub(crate) struct Temporaries {
 }
 
 impl Temporaries {
-    pub fn of(scalar: &Scalar) -> Self {
-        let Scalar::Apply(operation, operands) = scalar else { return Self::default() };
-        let mut most = Self::default();
+    pub fn of(scalar: &ScalarExpr) -> Self {
+        let ScalarExpr::Apply(operation, operands) = scalar else { return Self::default() };
+        let mut peak = Self::default();
         // The values of earlier operands, which wait for the later ones.
         let mut waiting = 0;
         for (position, operand) in operands.iter().enumerate() {
@@ -106,16 +106,16 @@ impl Temporaries {
                 _ => 0,
             };
             let own = Self::of(operand);
-            most = most
+            peak = peak
                 .max(Self { arrays: waiting + own.arrays, input_copies: input_copies + own.input_copies });
             waiting = match operation {
                 // These fold each operand into the result before they evaluate the next.
                 Operation::Case | Operation::In => 2,
                 // A function may write a constant out, once for each row.
-                _ => waiting + usize::from(!matches!(operand, Scalar::Column(_))),
+                _ => waiting + usize::from(!matches!(operand, ScalarExpr::Column(_))),
             };
         }
-        most.max(Self { arrays: waiting + 1, input_copies: 0 })
+        peak.max(Self { arrays: waiting + 1, input_copies: 0 })
     }
 
     pub fn max(self, other: Self) -> Self {

@@ -19,7 +19,7 @@ macro_rules! functions {
             $($((stringify!($name), |_| $module::$name()),)*)*
             $((stringify!($configured), datetime::$configured),)*
             #[cfg(feature = "fault-injection")]
-            ("misbehave", |_| crate::misbehave::misbehave()),
+            ("misbehave", |_| crate::fault_injection::misbehave()),
         ]
     };
 }

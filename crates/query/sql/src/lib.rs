@@ -1,6 +1,6 @@
 //! SQL: everything in a query but the grouping and the aggregates themselves.
 //!
-//! The client turns text into a [`Query`] with [`plan`]. A query is small plain data, and it is all
+//! The client turns text into a [`AggregateQuery`] with [`plan`]. A query is small plain data, and it is all
 //! that a worker gets: program text counts against the cap, so workers never touch the parser or
 //! the planner. From it they build the two ends of the job:
 //!
@@ -12,10 +12,10 @@
 //! Both are pure functions of the query and their input, so every attempt computes the same values.
 //! `docs/sql.md` describes the dialect.
 
-mod arguments;
-mod blend;
+mod guards;
+mod branchless_case;
 mod casts;
-mod check;
+mod validate;
 mod compile;
 mod evaluate;
 mod footprint;
@@ -23,23 +23,23 @@ mod functions;
 mod kernels;
 mod like;
 #[cfg(feature = "fault-injection")]
-mod misbehave;
+mod fault_injection;
 mod plan;
 mod query;
 mod regex;
-mod room;
+mod budget;
 mod scalar;
 mod selection;
 mod short_circuit;
-mod sieve;
+mod pruning;
 mod string_conditions;
 
-pub use evaluate::{Finished, GroupEvaluator, RowEvaluator, Rows};
-pub use footprint::Footprint;
+pub use evaluate::{ResultRows, GroupEvaluator, RowEvaluator, EvaluatedRows};
+pub use footprint::ExpressionFootprint;
 pub use plan::{
-    CATALOG, PLANNING_STACK_BYTES, Placeholders, Reading, SCHEMA, any_table_name, plan, plan_reading,
+    CATALOG, PLANNING_STACK_BYTES, Placeholders, StatementPlan, SCHEMA, any_table_name, plan, plan_statement,
     table_name,
 };
-pub use query::{Explain, Query, Statement};
+pub use query::{ExplainMode, AggregateQuery, JobStatement};
 pub use selection::Selection;
-pub use sieve::Sieve;
+pub use pruning::PruningPredicate;

@@ -33,7 +33,7 @@ impl Like {
     }
 
     /// Whether Arrow matches this constant pattern.
-    pub fn is_left_to_arrow(pattern: &ScalarValue) -> bool {
+    pub fn uses_arrow_kernel(pattern: &ScalarValue) -> bool {
         pattern.try_as_str().flatten().is_none_or(|pattern| pattern.len() <= MAX_COMPILED_PATTERN_BYTES)
     }
 
@@ -41,7 +41,7 @@ impl Like {
     pub fn memory(self, pattern: &ScalarValue) -> usize {
         let text = pattern.try_as_str().flatten().unwrap_or_default();
         let needs_regex = self.ignores_case || text.contains(['_', '\\']) || text.contains("%%");
-        if needs_regex && Self::is_left_to_arrow(pattern) { COMPILED_BYTES } else { 0 }
+        if needs_regex && Self::uses_arrow_kernel(pattern) { COMPILED_BYTES } else { 0 }
     }
 
     /// A function of a text and a pattern of these types.
@@ -60,17 +60,17 @@ impl Like {
             Ok(cast(&operand.to_array(1)?, &DataType::Utf8)?.as_string::<i32>().clone())
         };
         let operands = [strings(texts)?, strings(patterns)?];
-        let verdicts = (0..rows.unwrap_or(1)).map(|row| {
+        let matches = (0..rows.unwrap_or(1)).map(|row| {
             let [text, pattern] = operands.each_ref().map(|strings| {
                 let row = row.min(strings.len() - 1);
                 strings.is_valid(row).then(|| strings.value(row))
             });
             Some(self.matches(text?, pattern?) != self.is_negated)
         });
-        let verdicts: BooleanArray = verdicts.collect();
+        let matches: BooleanArray = matches.collect();
         Ok(match rows {
-            Some(_) => ColumnarValue::Array(Arc::new(verdicts)),
-            None => ColumnarValue::Scalar(ScalarValue::try_from_array(&verdicts, 0)?),
+            Some(_) => ColumnarValue::Array(Arc::new(matches)),
+            None => ColumnarValue::Scalar(ScalarValue::try_from_array(&matches, 0)?),
         })
     }
 

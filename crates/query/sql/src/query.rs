@@ -6,16 +6,16 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::AggregateExpr;
 
-use crate::scalar::{Scalar, Type};
+use crate::scalar::{ScalarExpr, SerializedType};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Statement {
-    pub explain: Explain,
-    pub query: Query,
+pub struct JobStatement {
+    pub explain: ExplainMode,
+    pub query: AggregateQuery,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Explain {
+pub enum ExplainMode {
     No,
     /// Show the plan, and run nothing.
     Plan,
@@ -28,18 +28,18 @@ pub enum Explain {
 /// `filter`, `keys` and `arguments` read `columns`. `having`, `select` and `order` read
 /// `group_columns`, which are the keys, then the aggregates, then the `groupings`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Query {
+pub struct AggregateQuery {
     pub(crate) columns: Vec<Column>,
-    pub(crate) filter: Option<Expression>,
-    pub(crate) keys: Vec<Expression>,
-    pub(crate) arguments: Vec<Expression>,
+    pub(crate) filter: Option<NamedExpr>,
+    pub(crate) keys: Vec<NamedExpr>,
+    pub(crate) arguments: Vec<NamedExpr>,
     pub(crate) sets: Vec<Vec<usize>>,
     pub(crate) aggregates: Vec<AggregateExpr>,
     /// For each call of GROUPING, its arguments as positions in `keys`.
     pub(crate) groupings: Vec<Vec<usize>>,
     pub(crate) group_columns: Vec<Column>,
-    pub(crate) having: Option<Expression>,
-    pub(crate) select: Vec<Expression>,
+    pub(crate) having: Option<NamedExpr>,
+    pub(crate) select: Vec<NamedExpr>,
     pub(crate) order: Vec<SortKey>,
     pub(crate) limit: Option<u64>,
     pub(crate) offset: u64,
@@ -48,19 +48,19 @@ pub struct Query {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Column {
     pub name: String,
-    pub data_type: Type,
+    pub data_type: SerializedType,
 }
 
 /// A scalar, and the column that it makes. Messages call it by that column's name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Expression {
+pub(crate) struct NamedExpr {
     pub column: Column,
-    pub scalar: Scalar,
+    pub scalar: ScalarExpr,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SortKey {
-    pub expression: Expression,
+    pub expression: NamedExpr,
     pub descending: bool,
     pub nulls_first: bool,
 }
@@ -75,7 +75,7 @@ pub(crate) fn schema_of<'a>(columns: impl IntoIterator<Item = &'a Column>) -> Sc
     Arc::new(Schema::new(columns.into_iter().map(Column::field).collect::<Vec<_>>()))
 }
 
-impl Query {
+impl AggregateQuery {
     /// The table's columns that must be read, in the table's order. There may be none.
     pub fn columns(&self) -> SchemaRef {
         schema_of(&self.columns)
@@ -86,7 +86,7 @@ impl Query {
         self.keys.iter().map(|key| key.column.field()).collect()
     }
 
-    /// The grouping sets, as sorted positions in [`Query::keys`]. A set may repeat.
+    /// The grouping sets, as sorted positions in [`AggregateQuery::keys`]. A set may repeat.
     /// With no GROUP BY there is one, and it is empty.
     pub fn sets(&self) -> &[Vec<usize>] {
         &self.sets
@@ -113,15 +113,15 @@ impl Query {
     }
 
     /// Whether any expression is more than a bare column, so that evaluators run DataFusion's code.
-    pub fn computes(&self) -> bool {
+    pub fn has_computed_expressions(&self) -> bool {
         let rows = self.filter.iter().chain(&self.keys).chain(&self.arguments);
         let groups =
             self.having.iter().chain(&self.select).chain(self.order.iter().map(|key| &key.expression));
-        rows.chain(groups).any(|expression| !matches!(expression.scalar, Scalar::Column(_)))
+        rows.chain(groups).any(|expression| !matches!(expression.scalar, ScalarExpr::Column(_)))
     }
 
     /// Whether WHERE is false whatever the row, which is how tools ask for a table's columns.
-    pub(crate) fn keeps_no_row(&self) -> bool {
+    pub(crate) fn has_false_filter(&self) -> bool {
         self.filter.as_ref().is_some_and(|filter| filter.scalar.is_false())
     }
 

@@ -78,11 +78,11 @@ impl RegexOperation {
             return evaluate(rows, operands);
         }
         let mut results: Vec<ArrayRef> = Vec::new();
-        let mut places = vec![(0, 0); rows];
+        let mut indices = vec![(0, 0); rows];
         for ((pattern, flags), group) in groups {
             self.check_variable(pattern.unwrap_or_default(), flags.unwrap_or_default())?;
             for (position, &row) in group.iter().enumerate() {
-                places[row as usize] = (results.len(), position);
+                indices[row as usize] = (results.len(), position);
             }
             let group = UInt32Array::from(group);
             let taken = operands.iter().map(|operand| match operand {
@@ -92,7 +92,7 @@ impl RegexOperation {
             results.push(evaluate(group.len(), taken.collect::<Result<_>>()?)?.into_array(group.len())?);
         }
         let results: Vec<&dyn Array> = results.iter().map(AsRef::as_ref).collect();
-        Ok(ColumnarValue::Array(interleave(&results, &places)?))
+        Ok(ColumnarValue::Array(interleave(&results, &indices)?))
     }
 
     fn check_variable(self, pattern: &str, flags: &str) -> Result<()> {

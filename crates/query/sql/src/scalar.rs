@@ -1,4 +1,4 @@
-//! Scalar expressions as plain data.
+//! ScalarExpr expressions as plain data.
 //!
 //! Names are resolved, types coerced and constants folded already, and most of SQL's syntax is
 //! reduced to a few forms, so that a worker has little code to run before it can evaluate one.
@@ -11,10 +11,10 @@ use datafusion_common::{Result, ScalarValue};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Scalar {
+pub(crate) enum ScalarExpr {
     Column(usize),
     Literal(Literal),
-    Apply(Operation, Vec<Scalar>),
+    Apply(Operation, Vec<ScalarExpr>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,15 +28,15 @@ pub(crate) enum Operation {
     /// Takes WHEN and THEN in pairs, then ELSE if there is one. Rows see only their own branch.
     Case,
     /// As in Spark: see [`crate::casts`].
-    Cast(Type),
-    TryCast(Type),
+    Cast(SerializedType),
+    TryCast(SerializedType),
     /// A function of [`crate::functions`], by its name.
     Call(String),
     /// Turns -0 into 0 and every NaN into the greatest one, so that floats compare as SQL has it.
     Canonical,
 }
 
-impl Scalar {
+impl ScalarExpr {
     pub fn is_false(&self) -> bool {
         matches!(self, Self::Literal(literal) if matches!(literal.value(), Ok(ScalarValue::Boolean(Some(false)))))
     }
@@ -54,26 +54,26 @@ impl Scalar {
 /// An Arrow type, which travels as its name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
-pub(crate) struct Type(pub DataType);
+pub(crate) struct SerializedType(pub DataType);
 
-impl From<Type> for String {
-    fn from(data_type: Type) -> Self {
+impl From<SerializedType> for String {
+    fn from(data_type: SerializedType) -> Self {
         data_type.0.to_string()
     }
 }
 
-impl TryFrom<String> for Type {
+impl TryFrom<String> for SerializedType {
     type Error = arrow::error::ArrowError;
 
     fn try_from(name: String) -> Result<Self, Self::Error> {
         // The parser recurses, and Arrow's kernels panic on a type that can be named but not held.
-        const LONGEST_NAME: usize = 256;
-        let parsed = if name.len() <= LONGEST_NAME { Some(name.parse()?) } else { None };
-        parsed.filter(can_be_held).map(Self).ok_or(Self::Error::SchemaError(name))
+        const MAX_NAME_BYTES: usize = 256;
+        let parsed = if name.len() <= MAX_NAME_BYTES { Some(name.parse()?) } else { None };
+        parsed.filter(is_supported).map(Self).ok_or(Self::Error::SchemaError(name))
     }
 }
 
-fn can_be_held(data_type: &DataType) -> bool {
+fn is_supported(data_type: &DataType) -> bool {
     use DataType::*;
     match data_type {
         Time32(unit) => matches!(unit, TimeUnit::Second | TimeUnit::Millisecond),
@@ -87,7 +87,7 @@ fn can_be_held(data_type: &DataType) -> bool {
 /// A value of any type that is not nested, as the buffers of an Arrow array of one row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Literal {
-    data_type: Type,
+    data_type: SerializedType,
     /// NULL has none.
     buffers: Option<Vec<Bytes>>,
 }
@@ -97,7 +97,7 @@ impl Literal {
         let data = value.to_array()?.to_data();
         let buffers = (!value.is_null())
             .then(|| data.buffers().iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect());
-        Ok(Self { data_type: Type(value.data_type()), buffers })
+        Ok(Self { data_type: SerializedType(value.data_type()), buffers })
     }
 
     pub fn bytes(&self) -> usize {

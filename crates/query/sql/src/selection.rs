@@ -8,20 +8,20 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_types::Failure;
 
-use crate::{GroupEvaluator, Query, RowEvaluator, Sieve};
+use crate::{GroupEvaluator, AggregateQuery, RowEvaluator, PruningPredicate};
 
 /// Planned as its SELECT DISTINCT would be, and evaluated as if each row were a group.
-pub struct Selection(pub(crate) Query);
+pub struct Selection(pub(crate) AggregateQuery);
 
 impl Selection {
-    /// As [`Query::columns`].
+    /// As [`AggregateQuery::columns`].
     pub fn columns(&self) -> SchemaRef {
         self.0.columns()
     }
 
-    /// As [`Sieve::new`].
-    pub fn sieve(&self) -> Option<Sieve> {
-        Sieve::new(&self.0)
+    /// As [`PruningPredicate::new`].
+    pub fn pruning_predicate(&self) -> Option<PruningPredicate> {
+        PruningPredicate::new(&self.0)
     }
 
     pub fn result_schema(&self) -> SchemaRef {
@@ -39,7 +39,7 @@ impl Selection {
         let wanted = query.offset..query.limit.map_or(u64::MAX, |limit| query.offset + limit);
         let mut seen = 0;
         while seen < wanted.end
-            && !query.keeps_no_row()
+            && !query.has_false_filter()
             && let Some(batch) = batches.next().transpose()?
         {
             for kept in filter.slices(&batch) {

@@ -16,8 +16,8 @@ use datafusion_expr::{ColumnarValue, Operator};
 use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::expressions::BinaryExpr;
 
-use crate::compile::Compiled;
-use crate::room;
+use crate::compile::PhysicalExprRef;
+use crate::budget;
 
 #[derive(Debug)]
 pub(crate) struct ShortCircuit {
@@ -27,7 +27,7 @@ pub(crate) struct ShortCircuit {
 
 impl ShortCircuit {
     /// The operands are Boolean.
-    pub fn compile(left: Compiled, operator: Operator, right: Compiled) -> Compiled {
+    pub fn compile(left: PhysicalExprRef, operator: Operator, right: PhysicalExprRef) -> PhysicalExprRef {
         Arc::new(Self { both: BinaryExpr::new(left, operator, right), has_failed: AtomicBool::new(false) })
     }
 
@@ -48,8 +48,8 @@ impl ShortCircuit {
 impl PhysicalExpr for ShortCircuit {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
         if !self.has_failed.load(Ordering::Relaxed) {
-            match room::borrowing(|| self.both.evaluate(batch)) {
-                Err(error) if !room::has_run_out(&error) || batch.num_rows() == 1 => {
+            match budget::scoped(|| self.both.evaluate(batch)) {
+                Err(error) if !budget::is_exhausted(&error) || batch.num_rows() == 1 => {
                     self.has_failed.store(true, Ordering::Relaxed)
                 }
                 outcome => return outcome,
@@ -62,11 +62,11 @@ impl PhysicalExpr for ShortCircuit {
         Ok(Arc::new(Field::new("", DataType::Boolean, true)))
     }
 
-    fn children(&self) -> Vec<&Compiled> {
+    fn children(&self) -> Vec<&PhysicalExprRef> {
         self.both.children()
     }
 
-    fn with_new_children(self: Arc<Self>, children: Vec<Compiled>) -> Result<Compiled> {
+    fn with_new_children(self: Arc<Self>, children: Vec<PhysicalExprRef>) -> Result<PhysicalExprRef> {
         Ok(Self::compile(children[0].clone(), *self.both.op(), children[1].clone()))
     }
 

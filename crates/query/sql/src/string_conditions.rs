@@ -14,10 +14,10 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Int32Type, Schema, SchemaRef};
 use datafusion_common::{Result, ScalarValue};
 
-use crate::compile::{Compiled, compile_as};
+use crate::compile::{PhysicalExprRef, compile_as};
 use crate::query::Column;
-use crate::room;
-use crate::scalar::{Operation, Scalar};
+use crate::budget;
+use crate::scalar::{Operation, ScalarExpr};
 
 /// Each has a bit for every row and every entry, which nothing else accounts for.
 const MAX_CONDITIONS: usize = 128;
@@ -26,7 +26,7 @@ const MAX_ENTRIES: usize = 8192;
 pub(crate) struct StringConditions {
     /// The results come after this many columns of input.
     first_result: usize,
-    originals: Vec<Scalar>,
+    originals: Vec<ScalarExpr>,
     columns: Vec<ColumnConditions>,
 }
 
@@ -35,7 +35,7 @@ struct ColumnConditions {
     /// Of this column alone.
     schema: SchemaRef,
     /// Each with its number among all the conditions.
-    conditions: Vec<(usize, Compiled)>,
+    conditions: Vec<(usize, PhysicalExprRef)>,
     last_dictionary: Mutex<Option<EntryResults>>,
 }
 
@@ -51,23 +51,23 @@ impl StringConditions {
     }
 
     /// Returns the expression with each such comparison replaced by the column of its result.
-    pub fn extract(&mut self, scalar: &Scalar, input: &[Column]) -> Scalar {
-        let Scalar::Apply(operation, operands) = scalar else { return scalar.clone() };
+    pub fn extract(&mut self, scalar: &ScalarExpr, input: &[Column]) -> ScalarExpr {
+        let ScalarExpr::Apply(operation, operands) = scalar else { return scalar.clone() };
         let known = || self.originals.iter().position(|known| known == scalar);
         let number = compared_column(operation, operands, input).map(|position| (position, known()));
         match number.and_then(|(position, known)| known.or_else(|| self.add(position, operation, operands))) {
-            Some(number) => Scalar::Column(self.first_result + number),
+            Some(number) => ScalarExpr::Column(self.first_result + number),
             None => {
-                Scalar::Apply(operation.clone(), operands.iter().map(|it| self.extract(it, input)).collect())
+                ScalarExpr::Apply(operation.clone(), operands.iter().map(|it| self.extract(it, input)).collect())
             }
         }
     }
 
     /// Returns the condition's number, or `None` if it is to stay in its expression.
-    fn add(&mut self, position: usize, operation: &Operation, operands: &[Scalar]) -> Option<usize> {
+    fn add(&mut self, position: usize, operation: &Operation, operands: &[ScalarExpr]) -> Option<usize> {
         let number = Some(self.originals.len()).filter(|&number| number < MAX_CONDITIONS)?;
         let schema = Arc::new(Schema::new(vec![Field::new("string", DataType::Utf8, true)]));
-        let alone = Scalar::Apply(operation.clone(), [&[Scalar::Column(0)], &operands[1..]].concat());
+        let alone = ScalarExpr::Apply(operation.clone(), [&[ScalarExpr::Column(0)], &operands[1..]].concat());
         let compiled = compile_as(&alone, &schema, &DataType::Boolean).ok()?;
         let at = self.columns.iter().position(|column| column.position == position).unwrap_or_else(|| {
             let last_dictionary = Mutex::default();
@@ -75,7 +75,7 @@ impl StringConditions {
             self.columns.len() - 1
         });
         self.columns[at].conditions.push((number, compiled));
-        self.originals.push(Scalar::Apply(operation.clone(), operands.to_vec()));
+        self.originals.push(ScalarExpr::Apply(operation.clone(), operands.to_vec()));
         Some(number)
     }
 
@@ -88,7 +88,7 @@ impl StringConditions {
         let mut results = Vec::with_capacity(self.originals.len());
         for column in &self.columns {
             let numbers = column.conditions.iter().map(|(number, _)| *number);
-            results.extend(numbers.zip(room::borrowing(|| column.evaluate(&input[column.position]))?));
+            results.extend(numbers.zip(budget::scoped(|| column.evaluate(&input[column.position]))?));
         }
         results.sort_unstable_by_key(|(number, _)| *number);
         Ok(results.into_iter().map(|(_, result)| result).collect())
@@ -96,13 +96,13 @@ impl StringConditions {
 }
 
 /// The string column that this compares with constants. The result is then NULL just where the column is.
-fn compared_column(operation: &Operation, operands: &[Scalar], input: &[Column]) -> Option<usize> {
-    let [Scalar::Column(position), constants @ ..] = operands else { return None };
+fn compared_column(operation: &Operation, operands: &[ScalarExpr], input: &[Column]) -> Option<usize> {
+    let [ScalarExpr::Column(position), constants @ ..] = operands else { return None };
     let is_comparison = match operation {
         Operation::Binary(symbol) => ["=", "!=", "<", "<=", ">", ">="].contains(&symbol.as_str()),
         other => *other == Operation::In && !constants.is_empty(),
     };
-    let is_string = |constant: &Scalar| matches!(constant, Scalar::Literal(literal) if matches!(literal.value(), Ok(ScalarValue::Utf8(Some(_)))));
+    let is_string = |constant: &ScalarExpr| matches!(constant, ScalarExpr::Literal(literal) if matches!(literal.value(), Ok(ScalarValue::Utf8(Some(_)))));
     let is_text = input[*position].data_type.0 == DataType::Utf8;
     (is_comparison && is_text && constants.iter().all(is_string)).then_some(*position)
 }
@@ -112,7 +112,7 @@ impl ColumnConditions {
         let encoded = match column.as_dictionary_opt::<Int32Type>() {
             Some(encoded) if (1..=MAX_ENTRIES).contains(&encoded.values().len()) => encoded,
             Some(_) => {
-                room::take(room::bytes_of(column)?)?;
+                budget::reserve(budget::bytes_of(column)?)?;
                 return self.evaluate_each(cast(column, &DataType::Utf8)?);
             }
             None => return self.evaluate_each(column.clone()),

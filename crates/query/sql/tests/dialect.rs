@@ -6,7 +6,7 @@ use arrow::array::*;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use tidewater_sql::{Explain, GroupEvaluator, Query, RowEvaluator, Rows, table_name};
+use tidewater_sql::{ExplainMode, GroupEvaluator, AggregateQuery, RowEvaluator, EvaluatedRows, table_name};
 use tidewater_types::{Failure, FailureKind};
 
 fn table() -> RecordBatch {
@@ -29,14 +29,14 @@ fn table() -> RecordBatch {
 }
 
 /// The query as a worker gets it.
-fn plan(sql: &str) -> Result<Query, Failure> {
+fn plan(sql: &str) -> Result<AggregateQuery, Failure> {
     let query = tidewater_sql::plan(sql, &table().schema())?.query;
-    let received: Query = postcard::from_bytes(&postcard::to_stdvec(&query).unwrap()).unwrap();
+    let received: AggregateQuery = postcard::from_bytes(&postcard::to_stdvec(&query).unwrap()).unwrap();
     assert_eq!(received, query);
     Ok(received)
 }
 
-fn rows(sql: &str) -> Result<Rows, Failure> {
+fn rows(sql: &str) -> Result<EvaluatedRows, Failure> {
     let (query, table) = (plan(sql)?, table());
     let columns = query.columns();
     let positions: Vec<_> =
@@ -221,7 +221,7 @@ fn rows_that_grow_come_in_slices() {
 }
 
 #[test]
-fn refusals_say_why() {
+fn refusals_explain_the_reason() {
     let deep = format!("SELECT sum(i{}) FROM t", "+1".repeat(100_000));
     let doubling: String = (0..40).map(|n| format!(", a{n} + a{n} AS a{}", n + 1)).collect();
     let from_the_end = format!("SELECT max({}depot{}) FROM t", "substr(".repeat(20), ", -2)".repeat(20));
@@ -321,7 +321,7 @@ fn results_have_unique_names_and_share_their_aggregates() {
     let schema = statement.query.result_schema();
     let names: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
     assert_eq!(names, ["Depot", "Depot_1", "count(*)", "count(1)", "min(i)", "depot_1_1"]);
-    assert_eq!((statement.explain, statement.query.aggregates().len()), (Explain::Analyze, 2));
+    assert_eq!((statement.explain, statement.query.aggregates().len()), (ExplainMode::Analyze, 2));
 }
 
 #[test]

@@ -11,26 +11,26 @@ use tidewater_sql::RowEvaluator;
 const SLICE_BYTES: usize = 3 << 20;
 
 thread_local! {
-    static HELD: Cell<isize> = const { Cell::new(0) };
+    static ALLOCATED: Cell<isize> = const { Cell::new(0) };
     static PEAK: Cell<isize> = const { Cell::new(0) };
 }
 
-struct Counting;
+struct CountingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
+static ALLOCATOR: CountingAllocator = CountingAllocator;
 
 // SAFETY: every call is passed on to the system's allocator unchanged.
-unsafe impl GlobalAlloc for Counting {
+unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        HELD.set(HELD.get() + layout.size() as isize);
-        PEAK.set(PEAK.get().max(HELD.get()));
+        ALLOCATED.set(ALLOCATED.get() + layout.size() as isize);
+        PEAK.set(PEAK.get().max(ALLOCATED.get()));
         // SAFETY: the caller's promises are the ones that this call needs.
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        HELD.set(HELD.get() - layout.size() as isize);
+        ALLOCATED.set(ALLOCATED.get() - layout.size() as isize);
         // SAFETY: as above.
         unsafe { System.dealloc(pointer, layout) }
     }
@@ -58,7 +58,7 @@ fn check(rows: usize, string_length: usize, value: &str) {
         .unwrap()
         .query;
     let footprint = query.footprint();
-    let before = HELD.get();
+    let before = ALLOCATED.get();
     PEAK.set(before);
     RowEvaluator::new(&query).unwrap().slices(&table).for_each(|slice| drop(slice.unwrap()));
     let used = (PEAK.get() - before) as usize;

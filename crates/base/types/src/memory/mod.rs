@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Every fraction that decides *who* gets memory is here. Other crates are handed a number of bytes, and keep within it
-//! by spilling. They also say what their own structures take, as `plan::Overhead` and `sql::Footprint` do.
+//! by spilling. They also say what their own structures take, as `plan::Overhead` and `sql::ExpressionFootprint` do.
 //!
 //! The division is fixed, with three exceptions. Open jobs' plans take from the tasks. A large request from a client
 //! takes one slot's memory. And a task that has run out of memory twice takes that of the other slots and of the runs.

@@ -1,7 +1,7 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
 use tidewater_client::{
-    Client, CostEstimate, Explain, InputState, JobName, Options, PlanOverrides, Planner, Prepared, Query,
+    Client, CostEstimate, ExplainMode, InputState, JobName, Options, PlanOverrides, Planner, Prepared, Query,
     check_table_names,
 };
 use tidewater_types::{Destination, Failure, FailureKind, Speeds};
@@ -42,11 +42,11 @@ impl Running {
         let Some((client, prepared)) = interrupts.guard(self.prepare()).await? else { return Ok(()) };
         let (request_id, due) = (self.args.request_id.clone(), self.follower.deadline().map(Into::into));
         let prepared = prepared.map(|prepared| prepared.labelled(request_id, due));
-        let explained = prepared.as_ref().filter(|prepared| prepared.explain != Explain::No);
+        let explained = prepared.as_ref().filter(|prepared| prepared.explain != ExplainMode::No);
         let analyzing = explained.is_some();
         if let Some(prepared) = explained {
             self.explain(prepared.explanation(), prepared.estimate(), prepared.explain)?;
-            if prepared.explain == Explain::Plan {
+            if prepared.explain == ExplainMode::Plan {
                 return Ok(());
             }
         }
@@ -102,7 +102,7 @@ impl Running {
         let client = Place::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.patience)?;
         match while_doing(PLANNING, async { client.prepare(query?, self.options()).await }).await {
             Ok(prepared) => {
-                if self.name.repeatable && prepared.explain != Explain::Plan {
+                if self.name.repeatable && prepared.explain != ExplainMode::Plan {
                     self.is_retry = client.recognize(self.name.id, prepared.fingerprint).await?;
                     self.follower.bind_to_request(prepared.fingerprint, !self.is_retry)?;
                 }
@@ -147,7 +147,7 @@ impl Running {
             let speeds = Speeds { link_bytes_per_s, ..Speeds::default() };
             let planning = query.plan_for(imagined_members(size), speeds, self.options());
             let planned = while_doing(PLANNING, planning).await?;
-            self.explain(&planned.explanation, planned.estimate, Explain::Plan)?;
+            self.explain(&planned.explanation, planned.estimate, ExplainMode::Plan)?;
             return Ok(None);
         }
         let cluster = self.temporary.insert(Temporary::new()?).start(size).await?;
@@ -159,9 +159,9 @@ impl Running {
         Ok(Some((client, Some(prepared))))
     }
 
-    fn explain(&self, text: &str, estimate: CostEstimate, kind: Explain) -> Result<()> {
+    fn explain(&self, text: &str, estimate: CostEstimate, kind: ExplainMode) -> Result<()> {
         match self.follower.format() {
-            Some(Format::Json) if kind == Explain::Plan => {
+            Some(Format::Json) if kind == ExplainMode::Plan => {
                 Ok(print(serde_json::json!({ "estimate": estimate, "plan": text }))?)
             }
             _ => Ok(print(wrap(text.trim_end(), screen_width(), 2))?),

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 
 use tidewater_client::check_table_names;
-use tidewater_gateway::{Gateway, Listener, Token};
+use tidewater_gateway::{Gateway, GatewayListener, BearerToken};
 use tidewater_rpc::credentials::{self, GATEWAY_FILE, TOKEN_FILE};
 use tidewater_types::Failure;
 use tidewater_worker::QueuedStderr;
@@ -41,7 +41,7 @@ pub async fn serve(args: Serve) -> Result<()> {
         token,
         tables: args.tables,
         allowed,
-        most_queries: args.max_queries,
+        max_queries: args.max_queries,
         planner_limits: args.planning.limits(crate::args::Planning::GATEWAY_MEMORY),
         describe,
     };
@@ -53,11 +53,11 @@ pub async fn serve(args: Serve) -> Result<()> {
     Ok(QueuedStderr.flush()?)
 }
 
-fn read_token(args: &Serve) -> Result<Token, Failure> {
+fn read_token(args: &Serve) -> Result<BearerToken, Failure> {
     let usual = args.door.locks.keys.credentials.as_ref().map(|folder| folder.join(TOKEN_FILE));
     let path = args.token_file.clone().or(usual);
     let path = path.ok_or_else(|| Failure::invalid("give --token-file, or --credentials with a token"))?;
-    let token = Token::read(&path)?;
+    let token = BearerToken::read(&path)?;
     if !is_loopback(args.flight) || !is_loopback(args.http) {
         credentials::read_secret(&path)?;
     }
@@ -65,7 +65,7 @@ fn read_token(args: &Serve) -> Result<Token, Failure> {
 }
 
 /// With TLS if the credentials have a certificate for it. A mere client's serve on loopback.
-async fn listen(args: &Serve, address: SocketAddr) -> Result<Listener, Failure> {
+async fn listen(args: &Serve, address: SocketAddr) -> Result<GatewayListener, Failure> {
     let folder = args.door.locks.keys.credentials.as_deref();
     let tls = folder
         .filter(|folder| folder.join(GATEWAY_FILE).exists())
@@ -74,5 +74,5 @@ async fn listen(args: &Serve, address: SocketAddr) -> Result<Listener, Failure> 
     if tls.is_none() {
         args.door.check_plain(address, GATEWAY_FILE)?;
     }
-    Listener::bind(address, tls).await
+    GatewayListener::bind(address, tls).await
 }

@@ -22,7 +22,7 @@ from queries import Generator
 
 SEEDS_PER_TABLE = 10
 ROWS = 400
-HANG_SECONDS = 180
+TIMEOUT_SECONDS = 180
 FOLDER_TYPES = [pa.int64(), pa.date32(), pa.bool_()]
 
 
@@ -103,7 +103,7 @@ def run_cases(tidewater, folder, seeds, tally):
 def main(binary, scratch, first, count):
     def tidewater(*arguments):
         command = [binary, *arguments, "--cluster", Path(scratch) / "cluster"]
-        return run(command, capture_output=True, text=True, timeout=HANG_SECONDS)
+        return run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
     tally, seeds = Counter(), range(int(first), int(first) + int(count))
     try:

@@ -27,14 +27,14 @@ import queries
 import tables
 
 SEEDS_PER_TABLE = 10
-HANG_SECONDS = 180
+TIMEOUT_SECONDS = 180
 # A record may take a sixteenth of a task's memory, and one here may hold a value some twenty times.
 TASK_MEMORY_FOR_LONGEST_VALUE = {4_096: ["2MiB", "2MiB", "3MiB", "8MiB"], 20_000: ["8MiB"], 66_000: ["22MiB"]}
 # Long values are also tried with too little, where a refusal is right only if they could outgrow a record.
 TIGHT_TASK_MEMORY, TIGHT_RECORD_BYTES = "2MiB", (2 << 20) // 16
 
 
-class Setting:
+class Fixture:
     """A table, in files and in DuckDB, and a cluster to query it on."""
 
     def __init__(self, binary, folder, number):
@@ -58,7 +58,7 @@ class Setting:
 
     def tidewater(self, *arguments):
         command = [self.binary, *arguments, "--cluster", self.folder / "cluster"]
-        return subprocess.run(command, capture_output=True, text=True, timeout=HANG_SECONDS)
+        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
     def start(self):
         for command in [["cluster", "up", *self.size]] + [["table", "put", "t", self.data]] * self.is_stored:
@@ -88,18 +88,18 @@ class Setting:
         mentions = Counter(re.findall(r"\bc\d+\b", carried))
         return sum(longest(column) * mentions[column.name] for column in self.columns) > TIGHT_RECORD_BYTES
 
-    def tight_complaint(self, query, flags, tally):
+    def tight_mismatch(self, query, flags, tally):
         if self.longest_value <= 4_096 or "--task-memory" not in flags:
             return None
         flags[flags.index("--task-memory") + 1] = TIGHT_TASK_MEMORY
-        complaint = self.complaint(query, flags, Counter())
-        is_refusal = complaint and "exit code 1" in complaint and "too large for the memory cap" in complaint
+        mismatch = self.mismatch(query, flags, Counter())
+        is_refusal = mismatch and "exit code 1" in mismatch and "too large for the memory cap" in mismatch
         if is_refusal and self.could_outgrow_a_tight_record(query):
             tally["were rightly refused in too little memory"] += 1
             return None
-        return complaint
+        return mismatch
 
-    def complaint(self, query, flags, tally):
+    def mismatch(self, query, flags, tally):
         output, report = self.folder / "output", self.folder / "report.json"
         shutil.rmtree(output, ignore_errors=True)
         source = [] if self.is_stored else ["--table", f"t={self.data}"]
@@ -124,19 +124,19 @@ class Setting:
 def run_cases(binary, scratch, generator, seeds):
     tally = Counter()
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        setting = Setting(binary, Path(folder), seeds[0] // SEEDS_PER_TABLE)
+        setting = Fixture(binary, Path(folder), seeds[0] // SEEDS_PER_TABLE)
         try:
             setting.start()
             for seed in seeds:
                 random = Random(f"case {seed}")
                 query, flags = generator(random, setting.columns).query(), setting.random_flags(random)
                 try:
-                    complaint = setting.complaint(query, flags, tally) or setting.tight_complaint(query, flags, tally)
+                    mismatch = setting.mismatch(query, flags, tally) or setting.tight_mismatch(query, flags, tally)
                 except (duckdb.Error, pa.ArrowException, subprocess.TimeoutExpired) as error:
-                    complaint = repr(error)
-                tally["failed" if complaint else "passed"] += 1
-                if complaint:
-                    print(f"\nTIDEWATER_SEED={seed}: {complaint}\n  {query.sql()}\n  {' '.join(flags)} {setting}", flush=True)
+                    mismatch = repr(error)
+                tally["failed" if mismatch else "passed"] += 1
+                if mismatch:
+                    print(f"\nTIDEWATER_SEED={seed}: {mismatch}\n  {query.sql()}\n  {' '.join(flags)} {setting}", flush=True)
         finally:
             setting.tidewater("cluster", "down")
     return tally

@@ -11,7 +11,7 @@ from pathlib import Path
 import duckdb
 from adbc_driver_flightsql import dbapi
 from harness import ask, eventually, tidewater
-from rig import GATEWAY_PID, connect, raises, rows, same, write_outside
+from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, write_outside
 
 ENDLESS = "SELECT sum(length(reverse(repeat(CAST(n AS VARCHAR), 20)))) FROM outside"
 # Each group's text is another, so that the result is large as Parquet too.
@@ -24,7 +24,7 @@ def running_job():
 
 
 def is_cancelled(job):
-    same(eventually("the job to end", lambda: ask("job", "show", job)["error"])["kind"], "cancelled")
+    assert_equal(eventually("the job to end", lambda: ask("job", "show", job)["error"])["kind"], "cancelled")
 
 
 def write_endless():
@@ -48,7 +48,7 @@ def cancelling():
         is_cancelled(job)
 
         for ending in [signal.SIGINT, signal.SIGKILL]:
-            script = f"import rig; rig.rows(rig.connect(), {ENDLESS!r})"
+            script = f"import fixture; fixture.rows(fixture.connect(), {ENDLESS!r})"
             with subprocess.Popen([sys.executable, "-B", "-c", script]) as client:
                 job = running_job()
                 client.send_signal(ending)
@@ -58,7 +58,7 @@ def cancelling():
         with other.cursor() as searching:
             searching.execute("SELECT n FROM outside WHERE length(repeat(CAST(n AS VARCHAR), 20)) = 0")
             time.sleep(0.5)
-        same(rows(other, "SELECT 1"), [(1,)])
+        assert_equal(rows(other, "SELECT 1"), [(1,)])
 
         query = thread.submit(cursor.execute, ENDLESS)
         job = running_job()
@@ -101,7 +101,7 @@ def streaming():
         batches = cursor.execute(WIDE.format("outside")).fetch_record_batch()
         result_bytes = stored_bytes() - before
         count, checksum, size = digest(with_a_pause(batches, lambda: time.sleep(3)))
-        same((count, checksum), wanted())
+        assert_equal((count, checksum), wanted())
         status = Path(f"/proc/{GATEWAY_PID}/status").read_text()
         peak = int(status.split("VmHWM:")[1].split()[0]) << 10
         print(f"{size >> 20} MiB passed through a gateway that peaked at {peak >> 20} MiB")
@@ -134,14 +134,14 @@ def faults():
             kill(leader=False)
             kill(leader=True)
 
-        same(digest(with_a_pause(cursor.fetch_record_batch(), kill_two_more))[:2], wanted())
+        assert_equal(digest(with_a_pause(cursor.fetch_record_batch(), kill_two_more))[:2], wanted())
 
 
 def outage():
     """The client leaves while there is no majority, for longer than the gateway's patience."""
     write_endless()
     workers = [worker["pid"] for worker in ask("cluster", "status")["workers"]]
-    with subprocess.Popen([sys.executable, "-B", "-c", f"import rig; rig.rows(rig.connect(), {ENDLESS!r})"]) as client:
+    with subprocess.Popen([sys.executable, "-B", "-c", f"import fixture; fixture.rows(fixture.connect(), {ENDLESS!r})"]) as client:
         job = running_job()
         for worker in workers:
             os.kill(worker, signal.SIGKILL)

@@ -45,7 +45,7 @@ fn a_job_ends_with_its_client_or_its_gateway() {
 }
 
 #[test]
-fn planning_holds_its_place_and_stops_with_its_client() {
+fn planning_holds_its_permit_and_stops_with_its_client() {
     check(1, &["--max-queries", "1", "--planning-timeout", "1h"], "planning", "cancelling");
 }
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from adbc_driver_flightsql import dbapi
 from harness import eventually
-from rig import GATEWAY_PID, connect, raises, rows, same, write_outside
+from fixture import GATEWAY_PID, connect, raises, rows, assert_equal, write_outside
 
 CONSTANT = "SELECT count(*) FROM outside WHERE n < misbehave('loop')"
 SAMPLED = "SELECT sum(misbehave(how)) FROM outside"
@@ -27,17 +27,17 @@ def planners():
 
 def check_recovery(connection):
     eventually("the planner to end", lambda: not planners())
-    same(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
+    assert_equal(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
 
 
 def cancelling():
     write_outside("SELECT 1 AS n, 'loop' AS how")
     # The driver prepares a statement first, unless it is given the text to run directly.
-    prepared = "rig.rows(connection, {!r})"
+    prepared = "fixture.rows(connection, {!r})"
     direct = "c = connection.cursor(); s = c.adbc_statement; s.set_sql_query({!r}); s.execute_query()"
     with connect() as connection:
         for call in [prepared.format(CONSTANT), direct.format(CONSTANT), prepared.format(SAMPLED), prepared.format(SELECTED)]:
-            script = f"import rig; connection = rig.connect(); {call}"
+            script = f"import fixture; connection = fixture.connect(); {call}"
             with subprocess.Popen([sys.executable, "-B", "-c", script]) as client:
                 try:
                     eventually("a planner to spin", lambda: any(ticks > 50 for ticks in planners()))
@@ -85,9 +85,9 @@ def exhausting():
 
 def crowding():
     write_outside("SELECT 1 AS n, 'loop' AS how")
-    script = f"import rig; rig.rows(rig.connect(), {SAMPLED!r})"
+    script = f"import fixture; fixture.rows(fixture.connect(), {SAMPLED!r})"
     with contextlib.ExitStack() as stack, connect() as connection:
         for _ in range(3):
             stack.callback(stack.enter_context(subprocess.Popen([sys.executable, "-B", "-c", script])).kill)
         eventually("three planners to spin", lambda: sum(ticks > 50 for ticks in planners()) == 3)
-        same(rows(connection, "SELECT count(*) FROM outside"), [(1,)])
+        assert_equal(rows(connection, "SELECT count(*) FROM outside"), [(1,)])

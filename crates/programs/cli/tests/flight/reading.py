@@ -15,7 +15,7 @@ import pyarrow.flight
 import pyarrow.parquet
 from adbc_driver_flightsql import dbapi
 from harness import ask, tidewater
-from rig import TOKEN, URI, connect, raises, rows, same, write_outside
+from fixture import TOKEN, URI, connect, raises, rows, assert_equal, write_outside
 
 TRIPS = """
     SELECT i AS id, ['Oslo', 'Oslo', 'Tromsø', 'O''Hare', NULL][1 + i % 5] AS city, i % 997 AS rider,
@@ -40,7 +40,7 @@ def reference(sql, parameters=None):
 def agrees(connection, sql, parameters=None):
     with connection.cursor() as cursor:
         got = cursor.execute(sql, parameters).fetch_arrow_table()
-    same(got.to_pylist(), reference(sql, parameters).to_pylist())
+    assert_equal(got.to_pylist(), reference(sql, parameters).to_pylist())
     return got
 
 
@@ -54,18 +54,18 @@ def frames():
         )
         assert polars.read_database(TOTALS, connection).equals(polars.from_arrow(wanted))
         totals = cursor.execute(TOTALS).fetch_record_batch()
-        same(cursor.rowcount, wanted.num_rows)
-        same(duckdb.from_arrow(totals).to_arrow_table(), wanted)
-        same(cursor.adbc_execute_schema(TOTALS), wanted.schema)
+        assert_equal(cursor.rowcount, wanted.num_rows)
+        assert_equal(duckdb.from_arrow(totals).to_arrow_table(), wanted)
+        assert_equal(cursor.adbc_execute_schema(TOTALS), wanted.schema)
 
         agrees(connection, TOTALS.replace("trips", "outside"))
-        same(agrees(connection, TOTALS.replace("ROLLUP", "").replace("trips", "trips WHERE id < 0")).schema, wanted.schema)
+        assert_equal(agrees(connection, TOTALS.replace("ROLLUP", "").replace("trips", "trips WHERE id < 0")).schema, wanted.schema)
         parameters(connection)
 
         plan = lambda words: "\n".join(line for (line,) in rows(connection, f"{words} {TOTALS}"))
         jobs = len(ask("job", "list"))
         assert "Stage map" in plan("EXPLAIN")
-        same(len(ask("job", "list")), jobs)
+        assert_equal(len(ask("job", "list")), jobs)
         analyzed = plan("EXPLAIN ANALYZE")
         assert "succeeded" in analyzed and "city=Oslo" in analyzed, analyzed
 
@@ -74,63 +74,63 @@ def frames():
             return rows(connection, "SELECT count(*) FROM trips WHERE id < ?", [below])
 
     with ThreadPoolExecutor(8) as clients:
-        same(list(clients.map(count, range(16))), [[(below,)] for below in range(16)])
+        assert_equal(list(clients.map(count, range(16))), [[(below,)] for below in range(16)])
 
 
 def parameters(connection):
     noon = datetime.datetime(2027, 1, 1, 12, tzinfo=datetime.timezone(datetime.timedelta(hours=2)))
     with connection.cursor() as cursor:
         for city, trips in [("Oslo", 20000), ("O'Hare", 10000), ("' OR ''='", 0), (None, 0)]:
-            same(cursor.execute("SELECT count(*) FROM trips WHERE city = ?", [city]).fetchall(), [(trips,)])
+            assert_equal(cursor.execute("SELECT count(*) FROM trips WHERE city = ?", [city]).fetchall(), [(trips,)])
     filtered = "SELECT count(*) AS n FROM trips WHERE day = $1 AND seen < $2 AND fare > $3 AND km > $4 AND paid = $5"
     agrees(connection, filtered, [noon.date(), noon, Decimal("12.125"), 1e3, True])
     values = (-(2**63), 0.1, "a\\'--\n", b"\x00\xff", Decimal("-0.10"), noon, noon.replace(tzinfo=None), noon.time())
-    same(rows(connection, "SELECT " + ", ".join("?" * len(values)), values), [values])
+    assert_equal(rows(connection, "SELECT " + ", ".join("?" * len(values)), values), [values])
 
 
 def tables():
     store_trips()
     columns = pyarrow.parquet.read_schema("outside/0.parquet")
     with connect() as connection:
-        same(connection.adbc_get_info()["vendor_name"], "Tidewater")
-        same(connection.adbc_get_table_types(), ["TABLE"])
-        same(connection.adbc_get_table_schema("trips"), columns)
-        same(connection.adbc_get_table_schema("outside", catalog_filter="tidewater"), columns)
+        assert_equal(connection.adbc_get_info()["vendor_name"], "Tidewater")
+        assert_equal(connection.adbc_get_table_types(), ["TABLE"])
+        assert_equal(connection.adbc_get_table_schema("trips"), columns)
+        assert_equal(connection.adbc_get_table_schema("outside", catalog_filter="tidewater"), columns)
 
         def listed(**filters):
             (catalog,) = connection.adbc_get_objects(**filters).read_all().to_pylist()
             (schema,) = catalog["catalog_db_schemas"]
-            same((catalog["catalog_name"], schema["db_schema_name"]), ("tidewater", "public"))
+            assert_equal((catalog["catalog_name"], schema["db_schema_name"]), ("tidewater", "public"))
             names = lambda table: [column["column_name"] for column in table["table_columns"] or []]
             return {table["table_name"]: names(table) for table in schema["db_schema_tables"]}
 
-        same(listed(), {"outside": columns.names, "trips": columns.names})
-        same(listed(depth="tables", table_name_filter="tr%"), {"trips": []})
+        assert_equal(listed(), {"outside": columns.names, "trips": columns.names})
+        assert_equal(listed(depth="tables", table_name_filter="tr%"), {"trips": []})
 
         for probe in ["SELECT 1 AS one", "select 'a' AS a, 1 + 1 AS b;", "SELECT 1 AS one WHERE 1 = 0"]:
             agrees(connection, probe)
-        same(rows(connection, "SELECT 1"), [(1,)])
-        same(rows(connection, 'SELECT id FROM "tidewater"."public"."trips" LIMIT 1'), [(0,)])
-        same(len(pandas.read_sql_table("trips", connection)), 50000)
+        assert_equal(rows(connection, "SELECT 1"), [(1,)])
+        assert_equal(rows(connection, 'SELECT id FROM "tidewater"."public"."trips" LIMIT 1'), [(0,)])
+        assert_equal(len(pandas.read_sql_table("trips", connection)), 50000)
         for table in ["trips", "outside"]:
             agrees(connection, f"SELECT * FROM {table}")
-            same(agrees(connection, f"SELECT * FROM {table} WHERE 1 = 0").schema, columns)
+            assert_equal(agrees(connection, f"SELECT * FROM {table} WHERE 1 = 0").schema, columns)
             agrees(connection, f"SELECT city, id * 2 AS twice, city AS again FROM {table} WHERE paid LIMIT 5000 OFFSET 3000")
-    same(ask("job", "list"), [])
+    assert_equal(ask("job", "list"), [])
 
 
 def refusals():
     with connect() as connection:
         # The folder of the table `outside` is not there yet.
         (catalog,) = connection.adbc_get_objects().read_all().to_pylist()
-        same(catalog["catalog_db_schemas"][0]["db_schema_tables"], [])
+        assert_equal(catalog["catalog_db_schemas"][0]["db_schema_tables"], [])
     store_trips()
     with connect(TOKEN + "x") as wrong, dbapi.connect(URI, autocommit=True) as none:
-        for stranger in [wrong, none]:
+        for unauthorized in [wrong, none]:
             with raises(dbapi.ProgrammingError, "UNAUTHENTICATED"):
-                rows(stranger, "SELECT 1")
+                rows(unauthorized, "SELECT 1")
             with raises(dbapi.ProgrammingError, "UNAUTHENTICATED"):
-                stranger.adbc_get_table_types()
+                unauthorized.adbc_get_table_types()
     login = lambda password: dbapi.connect(URI, {"username": "ann", "password": password}, autocommit=True)
     with raises(dbapi.Error, "token"):
         login("guess")
@@ -158,7 +158,7 @@ def refusals():
 
         (partition,), _ = cursor.adbc_execute_partitions("SELECT count(*) FROM trips")
         cursor.adbc_read_partition(partition)
-        same(cursor.fetchall(), [(50000,)])
+        assert_equal(cursor.fetchall(), [(50000,)])
         with raises(dbapi.Error, "good once"):
             cursor.adbc_read_partition(partition)
             cursor.fetchall()
@@ -168,7 +168,7 @@ def refusals():
             for garbage, words in [(b"\xff" * 100, "not a Flight SQL"), (b"\0" * (2 << 20), "too large")]:
                 with raises(pyarrow.ArrowException, words):
                     raw.do_get(pyarrow.flight.Ticket(garbage), bearer).read_all()
-        same(rows(connection, "SELECT 1"), [(1,)])
+        assert_equal(rows(connection, "SELECT 1"), [(1,)])
 
 
 def example():

@@ -20,7 +20,7 @@ import duckdb
 
 import generate
 import known
-from watch import Watch, is_alive
+from memory_monitor import MemoryMonitor, is_alive
 
 # Far longer than any case takes, even on a loaded machine.
 TIMEOUT_S = 300
@@ -87,7 +87,7 @@ def check(case, cluster, folder):
     query.write_text(case.sql)
     earlier_retries = cluster.memory_retries()
     started = time.monotonic()
-    with Watch(cluster.pids) as watch:
+    with MemoryMonitor(cluster.pids) as watch:
         try:
             done = cluster.run("run", "-f", query, "--table", f"t={table}", "--output", output, "--patience", "10s")
             code, message = done.returncode, done.stderr.strip()

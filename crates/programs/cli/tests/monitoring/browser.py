@@ -41,7 +41,7 @@ class Browser(webdriver.Chrome):
         options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
         super().__init__(options, webdriver.ChromeService(program("chromedriver")))
 
-    def imitate(self, width, height, scheme, scale=1):
+    def emulate(self, width, height, scheme, scale=1):
         screen = {"width": width, "height": height, "deviceScaleFactor": scale, "mobile": False}
         self.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
         self.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": [{"name": "prefers-color-scheme", "value": scheme}]})
@@ -49,22 +49,22 @@ class Browser(webdriver.Chrome):
     def texts(self, selector):
         return self.execute_script("return [...document.querySelectorAll(arguments[0])].map(it => it.innerText)", selector)
 
-    def see(self, selector, words=""):
+    def wait_for(self, selector, words=""):
         """Waits for an element with these words in it."""
         deadline = time.monotonic() + HANG_S
         while not any(words in (text or "") for text in self.texts(selector)):
-            assert time.monotonic() < deadline, f"no {selector} with {words!r} in:\n{self.texts('body')[0]}\n{self.complaints()}"
+            assert time.monotonic() < deadline, f"no {selector} with {words!r} in:\n{self.texts('body')[0]}\n{self.console_messages()}"
             time.sleep(0.05)
 
     def click(self, selector):
-        self.see(selector)
+        self.wait_for(selector)
         self.find_element("css selector", selector).click()
 
     def sign_in(self, token):
-        self.see("input[type=password]")
+        self.wait_for("input[type=password]")
         self.find_element("css selector", "input[type=password]").send_keys(token + "\n")
 
-    def complaints(self):
+    def console_messages(self):
         """The console's lines since the last call."""
         return [entry["message"] for entry in self.get_log("browser")]
 

@@ -8,7 +8,7 @@ mod worker;
 use common::{Cluster, Gateway, TOKEN, tidewater};
 
 /// Its network is so slow that the rollup cannot end before a test has seen all that it wants of it.
-fn crawling_cluster(mut environment: Vec<(&'static str, String)>) -> Cluster {
+fn throttled_cluster(mut environment: Vec<(&'static str, String)>) -> Cluster {
     environment.push(("TIDEWATER_NETWORK_RATE", "32KiB".into()));
     Cluster::with_environment(5, "64MiB", environment)
 }
@@ -25,17 +25,17 @@ fn drive_encrypted(module: &str) {
     let folder = common::scratch();
     let keys = folder.path().join("keys").to_str().unwrap().to_owned();
     tidewater(&["credentials", "new", &keys]).succeeded();
-    drive(module, &crawling_cluster(vec![("TIDEWATER_CREDENTIALS", keys)]));
+    drive(module, &throttled_cluster(vec![("TIDEWATER_CREDENTIALS", keys)]));
 }
 
 #[test]
 fn the_page_follows_a_bad_night() {
-    drive("night", &crawling_cluster(Vec::new()));
+    drive("night", &throttled_cluster(Vec::new()));
 }
 
 #[test]
 fn every_route_but_the_probes_needs_the_token() {
-    drive_encrypted("door");
+    drive_encrypted("auth");
 }
 
 #[test]

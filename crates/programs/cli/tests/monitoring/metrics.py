@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 from harness import eventually, tidewater
-from rig import KEYS, SCRATCH, TOKEN, URL, fetch, kill_workers, start_rollup, trips
+from fixture import KEYS, SCRATCH, TOKEN, URL, fetch, kill_workers, start_rollup, trips
 
 ROOT = Path(__file__).parents[5]
 PROGRAMS = ROOT / "target/prometheus/usr/bin"

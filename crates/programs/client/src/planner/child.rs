@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_datasource::{Allowed, Open, Paths, ReadAt, Source, decode_schema, encode_schema, pin_for};
 use tidewater_plan::PlannedJob;
-use tidewater_sql::{PLANNING_STACK_BYTES, Reading, Sieve};
+use tidewater_sql::{PLANNING_STACK_BYTES, StatementPlan, PruningPredicate};
 use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, Folders, Format, InputFile, TaskError};
 
@@ -72,7 +72,7 @@ struct Session {
     parent: Arc<Parent>,
     memory: ByteCount,
     input: Option<(Source, Arc<dyn Open>)>,
-    reading: Option<Reading>,
+    reading: Option<StatementPlan>,
     /// A selection's encoded batches.
     rows: Option<mpsc::Receiver<Result<Bytes, Failure>>>,
 }
@@ -126,11 +126,11 @@ impl Session {
 
     fn describe(&mut self, sql: &str, schema: &[u8]) -> Result<(StatementKind, Bytes), Failure> {
         let schema = decode_schema(schema)?;
-        let reading = self.with_sql_stack(|| tidewater_sql::plan_reading(sql, &schema))?;
+        let reading = self.with_sql_stack(|| tidewater_sql::plan_statement(sql, &schema))?;
         Ok(match reading {
             // A job's statement is planned again when it is bound.
-            Reading::Job(job) => (StatementKind::Job(job.explain), encode_schema(&job.query.result_schema())),
-            Reading::Selection(ref selection) => {
+            StatementPlan::Job(job) => (StatementKind::Job(job.explain), encode_schema(&job.query.result_schema())),
+            StatementPlan::Selection(ref selection) => {
                 let result = encode_schema(&selection.result_schema());
                 self.reading = Some(reading);
                 (StatementKind::Selection, result)
@@ -139,7 +139,7 @@ impl Session {
     }
 
     fn start_selection(&mut self) -> Result<(), Failure> {
-        let Some(Reading::Selection(selection)) = self.reading.take() else { return Err(out_of_order()) };
+        let Some(StatementPlan::Selection(selection)) = self.reading.take() else { return Err(out_of_order()) };
         let input = self.input.take();
         let (sender, rows) = mpsc::sync_channel(BATCHES_AHEAD);
         let select = move || {
@@ -150,9 +150,9 @@ impl Session {
             let columns = selection.columns();
             let outcome = match input {
                 Some((mut source, open)) => {
-                    let sieve = selection.sieve();
+                    let sieve = selection.pruning_predicate();
                     if let Some(sieve) = &sieve {
-                        source.prune(&columns, &|extents| sieve.may_pass(extents));
+                        source.prune(&columns, &|extents| sieve.may_match(extents));
                     }
                     selection
                         .apply(crate::fetch::read(Source { schema: columns, ..source }, sieve, open), emit)
@@ -177,11 +177,11 @@ impl Session {
         self.rows.as_ref().ok_or_else(out_of_order)?.recv().ok().transpose()
     }
 
-    fn bind(&mut self, sql: &str) -> Result<tidewater_sql::Explain, Failure> {
+    fn bind(&mut self, sql: &str) -> Result<tidewater_sql::ExplainMode, Failure> {
         let (source, _) = self.input.as_ref().ok_or_else(out_of_order)?;
         let statement = self.with_sql_stack(|| tidewater_sql::plan(sql, &source.schema))?;
         let explain = statement.explain;
-        self.reading = Some(Reading::Job(statement));
+        self.reading = Some(StatementPlan::Job(statement));
         Ok(explain)
     }
 
@@ -191,8 +191,8 @@ impl Session {
         let (source, (statement, listed)) = pin_for(path, &*open, |source| {
             let listed = digest_files(&source.files);
             let statement = self.with_sql_stack(|| tidewater_sql::plan(sql, &source.schema))?;
-            if let Some(sieve) = Sieve::new(&statement.query) {
-                source.prune(&statement.query.columns(), &|extents| sieve.may_pass(extents));
+            if let Some(sieve) = PruningPredicate::new(&statement.query) {
+                source.prune(&statement.query.columns(), &|extents| sieve.may_match(extents));
             }
             let used = statement.query.columns();
             Ok(((statement, listed), used))
@@ -204,12 +204,12 @@ impl Session {
         let csv_size = if source.format == Format::Csv { size_of_files(&source.files) } else { ByteCount(0) };
         let binding = Binding { explain: statement.explain, state, csv_size };
         self.input = Some((source, open));
-        self.reading = Some(Reading::Job(statement));
+        self.reading = Some(StatementPlan::Job(statement));
         Ok(binding)
     }
 
     fn plan_job(&mut self, request: JobRequest) -> Result<PlannedJob, Failure> {
-        let (Some(Reading::Job(statement)), Some((source, open))) = (self.reading.take(), self.input.take())
+        let (Some(StatementPlan::Job(statement)), Some((source, open))) = (self.reading.take(), self.input.take())
         else {
             return Err(out_of_order());
         };

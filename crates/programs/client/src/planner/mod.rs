@@ -110,7 +110,7 @@ impl Planner {
     }
 
     /// Checks a job's statement against the input that was opened.
-    pub(crate) async fn bind(&self, sql: &str) -> Result<tidewater_sql::Explain> {
+    pub(crate) async fn bind(&self, sql: &str) -> Result<tidewater_sql::ExplainMode> {
         self.run(Step::Bind { sql: sql.into() }).await
     }
 

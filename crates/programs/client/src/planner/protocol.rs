@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_datasource::Allowed;
 use tidewater_plan::PlanOverrides;
-use tidewater_sql::Explain;
+use tidewater_sql::ExplainMode;
 use tidewater_types::{ByteCount, Destination, Failure, InputFile, Member, Speeds, TaskError};
 
 use crate::InputState;
@@ -53,7 +53,7 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StatementKind {
-    Job(Explain),
+    Job(ExplainMode),
     /// It only picks rows, so the planner process answers it without a job.
     Selection,
 }
@@ -61,7 +61,7 @@ pub enum StatementKind {
 /// What the parent learns of a statement over a path.
 #[derive(Serialize, Deserialize)]
 pub struct Binding {
-    pub explain: Explain,
+    pub explain: ExplainMode,
     pub state: InputState,
     pub csv_size: ByteCount,
 }

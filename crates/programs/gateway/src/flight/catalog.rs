@@ -19,7 +19,7 @@ use crate::Gateway;
 const TABLE_TYPE: &str = "TABLE";
 
 /// The JDBC driver throws when it is asked about a feature that is in neither list.
-const OFFERED: [SqlInfo; 9] = [
+const SUPPORTED: [SqlInfo; 9] = [
     SqlInfo::FlightSqlServerReadOnly,
     SqlInfo::FlightSqlServerSql,
     SqlInfo::SqlAllTablesAreSelectable,
@@ -30,7 +30,7 @@ const OFFERED: [SqlInfo; 9] = [
     SqlInfo::SqlSupportsLikeEscapeClause,
     SqlInfo::SqlSupportsTableCorrelationNames,
 ];
-const NOT_OFFERED: [SqlInfo; 8] = [
+const UNSUPPORTED: [SqlInfo; 8] = [
     SqlInfo::FlightSqlServerSubstrait,
     SqlInfo::SqlBatchUpdatesSupported,
     SqlInfo::SqlCorrelatedSubqueriesSupported,
@@ -41,28 +41,28 @@ const NOT_OFFERED: [SqlInfo; 8] = [
     SqlInfo::SqlTransactionsSupported,
 ];
 
-pub fn schema(question: Command) -> Result<SchemaRef, Status> {
-    Ok(batch(question, &[])?.schema())
+pub fn schema(command: Command) -> Result<SchemaRef, Status> {
+    Ok(batch(command, &[])?.schema())
 }
 
-pub async fn answer(gateway: &Gateway, question: Command) -> Result<RecordBatch, Status> {
-    let tables = match &question {
-        Command::CommandGetTables(asked) => tables(gateway, asked).await?,
+pub async fn answer(gateway: &Gateway, command: Command) -> Result<RecordBatch, Status> {
+    let tables = match &command {
+        Command::CommandGetTables(request) => tables(gateway, request).await?,
         _ => Vec::new(),
     };
-    batch(question, &tables)
+    batch(command, &tables)
 }
 
 /// The tables whose names match, with their columns if those were asked for.
-async fn tables(gateway: &Gateway, asked: &CommandGetTables) -> Result<Vec<(String, SchemaRef)>, Status> {
+async fn tables(gateway: &Gateway, request: &CommandGetTables) -> Result<Vec<(String, SchemaRef)>, Status> {
     let stored = gateway.client.tables().await.map_err(status)?.into_iter().map(|table| table.name);
     let names: BTreeSet<_> = stored.chain(gateway.tables.iter().map(|(name, _)| name.clone())).collect();
     let mut tables = Vec::new();
     for name in names {
         let mut entry = (name, Arc::new(Schema::empty()));
         // Finding an outside table's columns means opening all its files, so the filters go first.
-        if asked.include_schema
-            && list(asked.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
+        if request.include_schema
+            && list(request.clone(), std::slice::from_ref(&entry)).map_err(internal)?.num_rows() > 0
         {
             let planner = Planner::new(gateway.planner_limits);
             match gateway.client.table(&entry.0, &gateway.tables, &gateway.allowed, &planner).await {
@@ -83,25 +83,25 @@ async fn tables(gateway: &Gateway, asked: &CommandGetTables) -> Result<Vec<(Stri
     Ok(tables)
 }
 
-fn batch(question: Command, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, Status> {
-    let built = match question {
-        Command::CommandGetCatalogs(asked) => {
-            let mut builder = asked.into_builder();
+fn batch(command: Command, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, Status> {
+    let built = match command {
+        Command::CommandGetCatalogs(request) => {
+            let mut builder = request.into_builder();
             builder.append(CATALOG);
             builder.build()
         }
-        Command::CommandGetDbSchemas(asked) => {
-            let mut builder = asked.into_builder();
+        Command::CommandGetDbSchemas(request) => {
+            let mut builder = request.into_builder();
             builder.append(CATALOG, SCHEMA);
             builder.build()
         }
-        Command::CommandGetTableTypes(asked) => {
-            let mut builder = asked.into_builder();
+        Command::CommandGetTableTypes(request) => {
+            let mut builder = request.into_builder();
             builder.append(TABLE_TYPE);
             builder.build()
         }
-        Command::CommandGetTables(asked) => list(asked, tables),
-        Command::CommandGetSqlInfo(asked) => server().and_then(|server| asked.into_builder(&server).build()),
+        Command::CommandGetTables(request) => list(request, tables),
+        Command::CommandGetSqlInfo(request) => server().and_then(|server| request.into_builder(&server).build()),
         Command::CommandGetPrimaryKeys(_) => Ok(no_primary_keys()),
         Command::CommandGetImportedKeys(_)
         | Command::CommandGetExportedKeys(_)
@@ -111,8 +111,8 @@ fn batch(question: Command, tables: &[(String, SchemaRef)]) -> Result<RecordBatc
     built.map_err(internal)
 }
 
-fn list(asked: CommandGetTables, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, FlightError> {
-    let mut builder = asked.into_builder();
+fn list(request: CommandGetTables, tables: &[(String, SchemaRef)]) -> Result<RecordBatch, FlightError> {
+    let mut builder = request.into_builder();
     for (name, schema) in tables {
         builder.append(CATALOG, SCHEMA, name, TABLE_TYPE, schema)?;
     }
@@ -129,8 +129,8 @@ fn server() -> Result<SqlInfoData, FlightError> {
     info.append(SqlInfo::SqlSearchStringEscape, "\\");
     info.append(SqlInfo::SqlCatalogTerm, "catalog");
     info.append(SqlInfo::SqlSchemaTerm, "schema");
-    OFFERED.into_iter().for_each(|feature| info.append(feature, true));
-    NOT_OFFERED.into_iter().for_each(|feature| info.append(feature, false));
+    SUPPORTED.into_iter().for_each(|feature| info.append(feature, true));
+    UNSUPPORTED.into_iter().for_each(|feature| info.append(feature, false));
     info.build()
 }
 

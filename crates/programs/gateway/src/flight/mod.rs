@@ -9,7 +9,7 @@
 //!
 //! Left out: writing, transactions, sessions and Substrait.
 
-mod answer;
+mod execution;
 mod catalog;
 mod prepared;
 mod queries;
@@ -38,12 +38,12 @@ use tonic::service::Routes;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
-pub use self::queries::Queries;
-use self::status::{garbled, internal, unsupported};
+pub use self::queries::QueryRegistry;
+use self::status::{malformed, internal, unsupported};
 use crate::Gateway;
 
 /// Room for the longest SQL twice over, which is what a prepared statement's handle may hold.
-const MOST_REQUEST_BYTES: usize = 1 << 20;
+const MAX_REQUEST_BYTES: usize = 1 << 20;
 const PREPARE: &str = "CreatePreparedStatement";
 const CLOSE_PREPARED: &str = "ClosePreparedStatement";
 
@@ -52,20 +52,20 @@ type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 struct Service {
     gateway: Arc<Gateway>,
-    queries: Arc<Queries>,
+    queries: Arc<QueryRegistry>,
 }
 
 /// Every call needs the token, and is refused before its body is read.
-pub fn router(gateway: Arc<Gateway>, queries: Arc<Queries>) -> Router {
+pub fn router(gateway: Arc<Gateway>, queries: Arc<QueryRegistry>) -> Router {
     let token = gateway.token.clone();
-    let guard = move |request: Request<()>| match token.admits(request.metadata().as_ref()) {
+    let guard = move |request: Request<()>| match token.authenticates(request.metadata().as_ref()) {
         true => Ok(request),
         false => Err(Status::unauthenticated(
             "give the gateway's token, as the header `authorization: Bearer TOKEN` or as the password",
         )),
     };
     let server = FlightServiceServer::new(Service { gateway, queries });
-    Routes::new(InterceptedService::new(server.max_decoding_message_size(MOST_REQUEST_BYTES), guard))
+    Routes::new(InterceptedService::new(server.max_decoding_message_size(MAX_REQUEST_BYTES), guard))
         .into_axum_router()
 }
 
@@ -88,7 +88,7 @@ impl FlightService for Service {
 
     async fn get_flight_info(&self, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
         let descriptor = request.into_inner();
-        let command = command_in(&descriptor.cmd)?;
+        let command = decode_command(&descriptor.cmd)?;
         let (schema, ticket, rows) = match sql_in(&command)? {
             Some(sql) => {
                 let offer = self.queries.run(sql).await?;
@@ -105,7 +105,7 @@ impl FlightService for Service {
     }
 
     async fn get_schema(&self, request: Request<FlightDescriptor>) -> Reply<SchemaResult> {
-        let command = command_in(&request.get_ref().cmd)?;
+        let command = decode_command(&request.get_ref().cmd)?;
         let schema = match sql_in(&command)? {
             Some(sql) => self.queries.describe(sql).await?,
             None => catalog::schema(command)?,
@@ -114,15 +114,15 @@ impl FlightService for Service {
     }
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        Ok(match command_in(&request.get_ref().ticket)? {
+        Ok(match decode_command(&request.get_ref().ticket)? {
             Command::TicketStatementQuery(ticket) => {
                 let (schema, batches) = self.queries.fetch(&ticket.statement_handle)?;
-                flight_of(schema, batches)
+                flight_stream(schema, batches)
             }
-            question => {
-                let _place = self.queries.place().await?;
-                let batch = catalog::answer(&self.gateway, question).await?;
-                flight_of(batch.schema(), stream::iter([Ok(batch)]))
+            command => {
+                let _permit = self.queries.admit().await?;
+                let batch = catalog::answer(&self.gateway, command).await?;
+                flight_stream(batch.schema(), stream::iter([Ok(batch)]))
             }
         })
     }
@@ -164,8 +164,8 @@ impl FlightService for Service {
     }
 }
 
-fn command_in(bytes: &[u8]) -> Result<Command, Status> {
-    Command::try_from(Any::decode(bytes).map_err(garbled)?).map_err(garbled)
+fn decode_command(bytes: &[u8]) -> Result<Command, Status> {
+    Command::try_from(Any::decode(bytes).map_err(malformed)?).map_err(malformed)
 }
 
 fn sql_in(command: &Command) -> Result<Option<String>, Status> {
@@ -191,7 +191,7 @@ fn replies<T: Send + 'static, const N: usize>(all: [T; N]) -> Response<Replies<T
 }
 
 /// The schema goes first, so that a result of no rows has columns too.
-fn flight_of(
+fn flight_stream(
     schema: SchemaRef,
     batches: impl Stream<Item = Result<RecordBatch, Status>> + Send + 'static,
 ) -> Response<Replies<FlightData>> {

@@ -17,12 +17,12 @@ use tidewater_sql::Placeholders;
 use tokio::time::timeout;
 use tonic::Status;
 
-use super::status::{garbled, status, unsupported};
-use super::{Queries, command_in, encoded};
+use super::status::{malformed, status, unsupported};
+use super::{QueryRegistry, decode_command, encoded};
 
 /// One row of parameters comes as a schema and a batch. The rest are read only to refuse more rows.
-const MOST_MESSAGES: usize = 8;
-const BINDING_PATIENCE: Duration = Duration::from_secs(20);
+const MAX_MESSAGES: usize = 8;
+const BIND_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Message)]
 struct Handle {
@@ -35,12 +35,12 @@ struct Handle {
 
 /// Refuses bad SQL, unless it has placeholders: the types of their values decide what it means.
 pub async fn create(
-    queries: &Queries,
+    queries: &QueryRegistry,
     request: &[u8],
 ) -> Result<ActionCreatePreparedStatementResult, Status> {
-    let request = Any::decode(request).map_err(garbled)?.unpack().map_err(garbled)?;
+    let request = Any::decode(request).map_err(malformed)?.unpack().map_err(malformed)?;
     let ActionCreatePreparedStatementRequest { query: sql, .. } =
-        request.ok_or_else(|| garbled("it names no statement to prepare"))?;
+        request.ok_or_else(|| malformed("it names no statement to prepare"))?;
     let values = Placeholders::find(&sql).map_err(status)?.values();
     let parameter = |number| Field::new(format!("${number}"), DataType::Null, true);
     Ok(ActionCreatePreparedStatementResult {
@@ -56,11 +56,11 @@ pub async fn create(
 pub async fn bind(
     messages: impl Stream<Item = Result<FlightData, Status>>,
 ) -> Result<DoPutPreparedStatementResult, Status> {
-    let messages: Vec<_> = timeout(BINDING_PATIENCE, messages.take(MOST_MESSAGES).try_collect())
+    let messages: Vec<_> = timeout(BIND_TIMEOUT, messages.take(MAX_MESSAGES).try_collect())
         .await
         .map_err(|_| Status::deadline_exceeded("the parameters did not arrive"))??;
     let descriptor = messages.first().and_then(|first: &FlightData| first.flight_descriptor.as_ref());
-    let command = command_in(&descriptor.ok_or_else(|| garbled("it has no command"))?.cmd)?;
+    let command = decode_command(&descriptor.ok_or_else(|| malformed("it has no command"))?.cmd)?;
     let Command::CommandPreparedStatementQuery(statement) = command else {
         return Err(unsupported("updates. To store a table, use `tidewater table put` or `run --save`"));
     };
@@ -69,14 +69,14 @@ pub async fn bind(
     let batches: Vec<_> = FlightRecordBatchStream::new_from_flight_data(stream::iter(data))
         .try_collect()
         .await
-        .map_err(garbled)?;
+        .map_err(malformed)?;
     let values = match batches.as_slice() {
         [] => &[],
         [row] => row.columns(),
         _ => return Err(Status::invalid_argument("a query takes one row of parameters")),
     };
     handle.bound =
-        Some(Placeholders::find(&handle.written).and_then(|places| places.bind(values)).map_err(status)?);
+        Some(Placeholders::find(&handle.written).and_then(|placeholders| placeholders.bind(values)).map_err(status)?);
     Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle.encode_to_vec().into()) })
 }
 
@@ -84,13 +84,13 @@ pub fn sql_of(statement: &CommandPreparedStatementQuery) -> Result<String, Statu
     match handle_of(statement)? {
         Handle { bound: Some(sql), .. } => Ok(sql),
         Handle { written, .. } => {
-            Placeholders::find(&written).and_then(|places| places.bind(&[])).map_err(status)
+            Placeholders::find(&written).and_then(|placeholders| placeholders.bind(&[])).map_err(status)
         }
     }
 }
 
 fn handle_of(statement: &CommandPreparedStatementQuery) -> Result<Handle, Status> {
-    Handle::decode(&*statement.prepared_statement_handle).map_err(garbled)
+    Handle::decode(&*statement.prepared_statement_handle).map_err(malformed)
 }
 
 #[cfg(test)]
@@ -113,18 +113,18 @@ mod tests {
             Arc::new(TimestampMicrosecondArray::from(vec![1]).with_timezone("+01:00")),
         ];
         let row = RecordBatch::try_from_iter(values.map(|value| ("", value))).unwrap();
-        let mut sound = batches_to_flight_data(&row.schema(), [&row]).unwrap();
+        let mut valid = batches_to_flight_data(&row.schema(), [&row]).unwrap();
         let handle = Handle { written: "SELECT ?, ?, ?, ?".into(), bound: None }.encode_to_vec();
         let command = CommandPreparedStatementQuery { prepared_statement_handle: handle.into() };
-        sound[0].flight_descriptor = Some(FlightDescriptor::new_cmd(crate::flight::packed(&command)));
-        assert!(bind(stream::iter(sound.clone()).map(Ok)).await.is_ok());
+        valid[0].flight_descriptor = Some(FlightDescriptor::new_cmd(crate::flight::packed(&command)));
+        assert!(bind(stream::iter(valid.clone()).map(Ok)).await.is_ok());
         for (message, in_header) in [(0, true), (1, true), (1, false)] {
             let part = |data: &FlightData| {
                 if in_header { data.data_header.to_vec() } else { data.data_body.to_vec() }
             };
-            for at in 0..part(&sound[message]).len() {
+            for at in 0..part(&valid[message]).len() {
                 for byte in (0..32).chain([0x7f, 0x80, 0xff]) {
-                    let (mut damaged, mut bytes) = (sound.clone(), part(&sound[message]));
+                    let (mut damaged, mut bytes) = (valid.clone(), part(&valid[message]));
                     bytes[at] = byte;
                     let FlightData { data_header, data_body, .. } = &mut damaged[message];
                     *(if in_header { data_header } else { data_body }) = bytes.into();

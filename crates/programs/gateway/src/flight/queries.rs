@@ -23,33 +23,33 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::answer::{Answer, Checked, Job, gone, unless};
+use super::execution::{QueryResult, CheckedStatement, JobGuard, client_gone, cancellable};
 use super::status::{internal, status};
 use crate::Gateway;
 
 /// How long a query waits for a place. Their number is bounded by that of the connections' requests.
-const PLACE_PATIENCE: Duration = Duration::from_secs(10);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Drivers fetch at once.
-const TICKET_LIFE: Duration = Duration::from_secs(60);
+const TICKET_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a client may take no rows, as a cursor that was left open in a notebook does.
-const READER_PATIENCE: Duration = Duration::from_secs(600);
+const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a gateway that is stopping waits for its jobs to be cancelled.
-const TIDYING_PATIENCE: Duration = Duration::from_secs(10);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 /// So many jobs may wait, without a place, for a majority to be ended by. Any more are left to expire.
-const MOST_UNSETTLED: usize = 64;
-const SETTLING_PATIENCE: Duration = Duration::from_secs(600);
-const BETWEEN_SETTLINGS: Duration = Duration::from_secs(1);
+const MAX_PENDING_CLEANUPS: usize = 64;
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(600);
+const CLEANUP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-pub struct Queries {
+pub struct QueryRegistry {
     gateway: Arc<Gateway>,
-    places: Arc<Semaphore>,
-    unsettled: Semaphore,
+    permits: Arc<Semaphore>,
+    pending_cleanups: Semaphore,
     /// By ticket. Each holds a place.
     unfetched: Mutex<HashMap<Bytes, (SchemaRef, oneshot::Sender<Download>)>>,
 }
 
 /// An answer that waits to be fetched.
-pub struct Offer {
+pub struct ReadyResult {
     pub ticket: Bytes,
     pub schema: SchemaRef,
     pub rows: Option<u64>,
@@ -62,41 +62,41 @@ struct Download {
     outcome: oneshot::Sender<Result<()>>,
 }
 
-impl Queries {
+impl QueryRegistry {
     pub fn new(gateway: Arc<Gateway>) -> Arc<Self> {
         Arc::new(Self {
-            places: Arc::new(Semaphore::new(gateway.most_queries.into())),
-            unsettled: Semaphore::new(MOST_UNSETTLED),
+            permits: Arc::new(Semaphore::new(gateway.max_queries.into())),
+            pending_cleanups: Semaphore::new(MAX_PENDING_CLEANUPS),
             unfetched: Mutex::default(),
             gateway,
         })
     }
 
-    pub async fn place(&self) -> Result<OwnedSemaphorePermit, Status> {
-        let place = timeout(PLACE_PATIENCE, self.places.clone().acquire_owned()).await;
-        place.ok().and_then(Result::ok).ok_or_else(|| {
+    pub async fn admit(&self) -> Result<OwnedSemaphorePermit, Status> {
+        let permit = timeout(ADMISSION_TIMEOUT, self.permits.clone().acquire_owned()).await;
+        permit.ok().and_then(Result::ok).ok_or_else(|| {
             Status::resource_exhausted(format!(
                 "the gateway is busy with {} queries: try again later, or raise `serve --max-queries`",
-                self.gateway.most_queries
+                self.gateway.max_queries
             ))
         })
     }
 
     pub async fn describe(&self, sql: String) -> Result<SchemaRef, Status> {
-        let _place = self.place().await?;
-        Ok(Checked::new(&self.gateway, sql).await.map_err(status)?.describe().await)
+        let _permit = self.admit().await?;
+        Ok(CheckedStatement::new(&self.gateway, sql).await.map_err(status)?.describe().await)
     }
 
     /// Ends when the rows are ready. Dropping it cancels the query.
-    pub async fn run(self: &Arc<Self>, sql: String) -> Result<Offer, Status> {
-        let (place, queries) = (self.place().await?, self.clone());
+    pub async fn run(self: &Arc<Self>, sql: String) -> Result<ReadyResult, Status> {
+        let (permit, queries) = (self.admit().await?, self.clone());
         let (caller, offered) = oneshot::channel();
         tokio::spawn(async move {
-            let mut job = queries.see_through(sql, caller).await;
-            let is_settled = job.end(&queries.gateway.client).await;
-            drop(place);
-            if !is_settled {
-                queries.settle(job).await;
+            let mut job = queries.execute(sql, caller).await;
+            let is_cleaned_up = job.end(&queries.gateway.client).await;
+            drop(permit);
+            if !is_cleaned_up {
+                queries.retry_cleanup(job).await;
             }
         });
         offered.await.map_err(internal)?.map_err(status)
@@ -107,14 +107,14 @@ impl Queries {
         &self,
         ticket: &[u8],
     ) -> Result<(SchemaRef, impl Stream<Item = Result<RecordBatch, Status>> + use<>), Status> {
-        let spent = || {
+        let ticket_not_found = || {
             Status::not_found(format!(
-                "a ticket is good once, for {TICKET_LIFE:?}, at one gateway: run the query again"
+                "a ticket is good once, for {TICKET_LIFETIME:?}, at one gateway: run the query again"
             ))
         };
-        let (schema, task) = self.unfetched.lock().remove(ticket).ok_or_else(spent)?;
+        let (schema, task) = self.unfetched.lock().remove(ticket).ok_or_else(ticket_not_found)?;
         let ((rows, batches), (outcome, ending)) = (mpsc::channel(1), oneshot::channel());
-        task.send(Download { rows, outcome }).map_err(|_| spent())?;
+        task.send(Download { rows, outcome }).map_err(|_| ticket_not_found())?;
         let batches = stream::try_unfold((batches, ending), |(mut batches, ending)| async {
             match batches.recv().await {
                 Some(batch) => Ok(Some((batch, (batches, ending)))),
@@ -127,14 +127,14 @@ impl Queries {
     /// Call it once the connections are closed. It ends when every query has tidied up after itself.
     pub async fn stop(&self) {
         self.unfetched.lock().clear();
-        let _ = timeout(TIDYING_PATIENCE, self.places.acquire_many(self.gateway.most_queries.into())).await;
+        let _ = timeout(SHUTDOWN_TIMEOUT, self.permits.acquire_many(self.gateway.max_queries.into())).await;
     }
 
-    async fn see_through(&self, sql: String, mut caller: oneshot::Sender<Result<Offer>>) -> Job {
-        let mut job = Job::new();
+    async fn execute(&self, sql: String, mut caller: oneshot::Sender<Result<ReadyResult>>) -> JobGuard {
+        let mut job = JobGuard::new();
         let answering = async {
-            let checked = unless(caller.closed(), Checked::new(&self.gateway, sql)).await?;
-            checked.answer(&self.gateway, &mut job, caller.closed()).await
+            let checked = cancellable(caller.closed(), CheckedStatement::new(&self.gateway, sql)).await?;
+            checked.execute(&self.gateway, &mut job, caller.closed()).await
         };
         let outcome = match answering.await {
             Ok(answer) => self.offer(answer, caller).await,
@@ -149,28 +149,28 @@ impl Queries {
         job
     }
 
-    async fn settle(&self, mut job: Job) {
-        let Ok(_turn) = self.unsettled.try_acquire() else { return };
+    async fn retry_cleanup(&self, mut job: JobGuard) {
+        let Ok(_permit) = self.pending_cleanups.try_acquire() else { return };
         let trying = async {
             while !job.end(&self.gateway.client).await {
-                sleep(BETWEEN_SETTLINGS).await;
+                sleep(CLEANUP_RETRY_INTERVAL).await;
             }
         };
-        let _ = timeout(SETTLING_PATIENCE, trying).await;
+        let _ = timeout(CLEANUP_TIMEOUT, trying).await;
     }
 
-    async fn offer(&self, answer: Answer, caller: oneshot::Sender<Result<Offer>>) -> Result<()> {
+    async fn offer(&self, answer: QueryResult, caller: oneshot::Sender<Result<ReadyResult>>) -> Result<()> {
         let (ticket, schema) = (Bytes::from_owner(rand::random::<[u8; 16]>()), answer.schema());
         let (task, fetched) = oneshot::channel();
         self.unfetched.lock().insert(ticket.clone(), (schema.clone(), task));
-        let download = match caller.send(Ok(Offer { ticket: ticket.clone(), schema, rows: answer.rows() })) {
-            Ok(()) => timeout(TICKET_LIFE, fetched).await.ok().and_then(Result::ok),
+        let download = match caller.send(Ok(ReadyResult { ticket: ticket.clone(), schema, rows: answer.rows() })) {
+            Ok(()) => timeout(TICKET_LIFETIME, fetched).await.ok().and_then(Result::ok),
             Err(_) => None,
         };
         self.unfetched.lock().remove(&ticket);
         let Some(Download { rows, outcome }) = download else {
             answer.close().await;
-            return Err(gone());
+            return Err(client_gone());
         };
         let (sent, answer) =
             blocking(move || Ok((answer.read(rows.closed(), |batch| send(&rows, batch)), answer))).await?;
@@ -185,10 +185,10 @@ fn send(rows: &mpsc::Sender<RecordBatch>, batch: RecordBatch) -> Result<()> {
     if batch.num_rows() == 0 {
         return Ok(());
     }
-    Handle::current().block_on(rows.send_timeout(batch, READER_PATIENCE)).map_err(|error| match error {
-        SendTimeoutError::Closed(_) => gone(),
+    Handle::current().block_on(rows.send_timeout(batch, READER_IDLE_TIMEOUT)).map_err(|error| match error {
+        SendTimeoutError::Closed(_) => client_gone(),
         SendTimeoutError::Timeout(_) => {
-            Failure::new(FailureKind::Cancelled, format!("the client took no rows for {READER_PATIENCE:?}"))
+            Failure::new(FailureKind::Cancelled, format!("the client took no rows for {READER_IDLE_TIMEOUT:?}"))
                 .into()
         }
     })

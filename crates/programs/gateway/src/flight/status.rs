@@ -8,7 +8,7 @@ use tonic::{Code, Status};
 
 /// The message travels in a header, escaped to up to three times its size, and many clients drop the
 /// connection over 8 KiB of headers.
-const MOST_MESSAGE_BYTES: usize = 2000;
+const MAX_MESSAGE_BYTES: usize = 2000;
 
 pub fn status(error: impl Into<Error>) -> Status {
     let error = error.into();
@@ -23,24 +23,24 @@ pub fn status(error: impl Into<Error>) -> Status {
             FailureKind::Internal => Code::Internal,
         },
     };
-    clipped(code, error.to_string())
+    truncated(code, error.to_string())
 }
 
-pub fn garbled(error: impl Display) -> Status {
-    clipped(Code::InvalidArgument, format!("this is not a Flight SQL request: {error}"))
+pub fn malformed(error: impl Display) -> Status {
+    truncated(Code::InvalidArgument, format!("this is not a Flight SQL request: {error}"))
 }
 
 pub fn unsupported(what: &str) -> Status {
-    clipped(Code::Unimplemented, format!("the gateway only answers queries, and does not offer {what}"))
+    truncated(Code::Unimplemented, format!("the gateway only answers queries, and does not offer {what}"))
 }
 
 pub fn internal(error: impl Display) -> Status {
-    clipped(Code::Internal, error.to_string())
+    truncated(Code::Internal, error.to_string())
 }
 
-fn clipped(code: Code, mut message: String) -> Status {
-    if message.len() > MOST_MESSAGE_BYTES {
-        message.replace_range(message.floor_char_boundary(MOST_MESSAGE_BYTES).., "…");
+fn truncated(code: Code, mut message: String) -> Status {
+    if message.len() > MAX_MESSAGE_BYTES {
+        message.replace_range(message.floor_char_boundary(MAX_MESSAGE_BYTES).., "…");
     }
     Status::new(code, message)
 }

@@ -16,56 +16,56 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidewater_client::{JobSummary, TableSummary, WorkerStatus, unix_ms};
 
-use super::door::has;
-use super::view::{Health, Job, STALE_AFTER, View};
-use super::watch::Watch;
+use super::auth::header_contains;
+use super::view::{WorkerHealth, JobView, STALE_AFTER, ClusterView};
+use super::poller::ClusterPoller;
 
 /// Pages that ask within this time share one answer, so that they do not take the threads from queries.
-const SHARED_FOR: Duration = Duration::from_millis(250);
+const CACHE_LIFETIME: Duration = Duration::from_millis(250);
 
 /// The latest overview, and when it was made.
 #[derive(Default)]
-pub struct Latest(Mutex<Option<(Instant, Json)>>);
+pub struct OverviewCache(Mutex<Option<(Instant, Json)>>);
 
-pub async fn overview(State(watch): State<Arc<Watch>>, headers: HeaderMap) -> Response {
-    let mut latest = watch.overview.0.lock();
-    latest.take_if(|(made, _)| made.elapsed() > SHARED_FOR);
-    let (_, json) = latest.get_or_insert_with(|| (Instant::now(), Json::new(&describe(&watch.view()))));
-    json.clone().answer(&headers)
+pub async fn overview(State(poller): State<Arc<ClusterPoller>>, headers: HeaderMap) -> Response {
+    let mut latest = poller.overview.0.lock();
+    latest.take_if(|(made, _)| made.elapsed() > CACHE_LIFETIME);
+    let (_, json) = latest.get_or_insert_with(|| (Instant::now(), Json::new(&describe(&poller.view()))));
+    json.clone().respond(&headers)
 }
 
 /// The report that `job show --json` gives, or null while the job is queued.
-pub async fn job(State(watch): State<Arc<Watch>>, Path(id): Path<String>, headers: HeaderMap) -> Response {
-    let view = watch.view();
+pub async fn job(State(poller): State<Arc<ClusterPoller>>, Path(id): Path<String>, headers: HeaderMap) -> Response {
+    let view = poller.view();
     match id.parse().ok().and_then(|id| view.job(id)) {
-        Some(job) => Json::new(&json!(job.report)).answer(&headers),
+        Some(job) => Json::new(&json!(job.report)).respond(&headers),
         None => {
             (StatusCode::NOT_FOUND, "no such job: it was never accepted, or ended long ago\n").into_response()
         }
     }
 }
 
-fn describe(view: &View) -> Value {
-    let with_stages = |job: &Job| {
-        let mut brief = brief(job);
-        brief["stages"] = json!(job.report.as_ref().map_or(&[][..], |report| &report.stages));
-        brief
+fn describe(view: &ClusterView) -> Value {
+    let with_stages = |job: &JobView| {
+        let mut job_summary = job_summary(job);
+        job_summary["stages"] = json!(job.report.as_ref().map_or(&[][..], |report| &report.stages));
+        job_summary
     };
     json!({
         "now_ms": unix_ms(SystemTime::now()),
         "age_s": view.age().map(|age| age.as_secs_f64()),
         "stale_after_s": STALE_AFTER.as_secs(),
-        "trouble": view.trouble,
+        "error": view.error,
         "leader": view.cluster().map(|cluster| cluster.leader.to_string()),
         "term": view.cluster().map(|cluster| cluster.term),
         "workers": Value::from_iter(view.workers().iter().map(|it| worker(it, view))),
         "open": Value::from_iter(view.open.iter().map(|job| with_stages(job))),
-        "ended": Value::from_iter(view.ended.iter().rev().map(|job| brief(job))),
+        "ended": Value::from_iter(view.ended.iter().rev().map(|job| job_summary(job))),
         "tables": Value::from_iter(view.tables.iter().map(table)),
     })
 }
 
-fn brief(job: &Job) -> Value {
+fn job_summary(job: &JobView) -> Value {
     let JobSummary { id, state, progress, seconds, sql, table, label } = &job.summary;
     let report = job.report.as_ref();
     json!({
@@ -85,17 +85,17 @@ fn brief(job: &Job) -> Value {
     })
 }
 
-fn worker(worker: &WorkerStatus, view: &View) -> Value {
+fn worker(worker: &WorkerStatus, view: &ClusterView) -> Value {
     let member = &worker.member;
     json!({
         "id": member.id.to_string(),
         "address": member.address,
         "label": member.label,
-        "health": Health::of(worker),
+        "health": WorkerHealth::of(worker),
         "slow": worker.slowness.map(|it| json!({"resource": it.measure.resource(), "relative_rate": it.relative_rate()})),
         "excluded": worker.exclusion.as_ref().map(|it| json!({"job": it.job.to_string(), "reason": it.reason, "ended_s_ago": it.ago.as_secs()})),
         "down_for_s": worker.down_for.map(|time| time.as_secs()),
-        "answers": view.answering.as_ref().map(|answering| answering.contains(&member.id)),
+        "answers": view.reachable.as_ref().map(|reachable| reachable.contains(&member.id)),
         "attempts": worker.attempts,
         "slots": member.slots(),
         "memory_bytes": member.memory,
@@ -124,9 +124,9 @@ impl Json {
         Self { text: text.into(), compressed: compressed.ok().map(Bytes::from) }
     }
 
-    fn answer(self, request: &HeaderMap) -> Response {
+    fn respond(self, request: &HeaderMap) -> Response {
         let kind = [(CONTENT_TYPE, "application/json")];
-        match self.compressed.filter(|_| has(request, ACCEPT_ENCODING, "gzip")) {
+        match self.compressed.filter(|_| header_contains(request, ACCEPT_ENCODING, "gzip")) {
             Some(compressed) => (kind, [(CONTENT_ENCODING, "gzip")], compressed).into_response(),
             None => (kind, self.text).into_response(),
         }

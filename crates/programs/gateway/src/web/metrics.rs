@@ -21,14 +21,14 @@ use serde::Serialize;
 use tidewater_client::{TableSummary, WorkerState, WorkerStatus};
 use tidewater_types::{FailureKind, JobReport, JobState};
 
-use super::view::{Health, Job, View};
-use super::watch::Watch;
+use super::view::{WorkerHealth, JobView, ClusterView};
+use super::poller::ClusterPoller;
 
 type Labels = Vec<(&'static str, String)>;
 /// A metric's name, its help, and its value for one thing, if it has one.
-type Figure<T, Value = Option<f64>> = (&'static str, &'static str, fn(&T) -> Value);
+type Metric<T, Value = Option<f64>> = (&'static str, &'static str, fn(&T) -> Value);
 
-const OF_WORKERS: [Figure<WorkerStatus>; 7] = [
+const WORKER_METRICS: [Metric<WorkerStatus>; 7] = [
     ("worker_up", "Whether the worker votes and takes work", |it| Some((it.state == WorkerState::Up).into())),
     ("worker_attempts", "Attempts that it runs or has waiting", |it| Some(it.attempts.into())),
     ("worker_memory_cap_bytes", "The cap on its whole process", |it| Some(it.member.memory.0 as f64)),
@@ -38,30 +38,30 @@ const OF_WORKERS: [Figure<WorkerStatus>; 7] = [
     ("worker_disk_free_bytes", "The room left on its file system", |it| measured(it, it.free_disk.0)),
 ];
 
-const OF_OPEN_JOBS: [Figure<Job>; 5] = [
+const OPEN_JOB_METRICS: [Metric<JobView>; 5] = [
     ("job_progress_ratio", "How far an open job is, from 0 to 1", |it| Some(it.summary.progress)),
     ("job_age_seconds", "The time since it was accepted", |it| Some(it.summary.seconds)),
-    ("job_remaining_seconds", "An estimate of the time that it still needs", Job::seconds_left),
+    ("job_remaining_seconds", "An estimate of the time that it still needs", JobView::seconds_left),
     ("job_deadline_timestamp_seconds", "When it is due", |it| Some(it.summary.label.due_ms? as f64 / 1e3)),
     ("job_lost_workers", "Workers it has lost", |it| {
         Some(it.report.as_ref()?.redone.lost_workers.len() as f64)
     }),
 ];
 
-const OF_TABLES: [Figure<TableSummary>; 3] = [
+const TABLE_METRICS: [Metric<TableSummary>; 3] = [
     ("table_rows", "The rows of a table", |it| Some(it.rows as f64)),
     ("table_size_bytes", "The size of one copy of it", |it| Some(it.bytes.0 as f64)),
     ("table_copies", "The fewest live copies that any of its files has", |it| Some(it.copies.into())),
 ];
 
-const OF_LAST_SAVES: [Figure<Job>; 2] = [
+const LAST_SAVE_METRICS: [Metric<JobView>; 2] = [
     ("table_saved_timestamp_seconds", "When a job last saved the table", |it| {
         Some(it.ended_ms() as f64 / 1e3)
     }),
     ("table_save_duration_seconds", "How long that job took", |it| Some(it.summary.seconds)),
 ];
 
-const OF_ENDED_JOBS: [Figure<JobReport, u64>; 6] = [
+const ENDED_JOB_METRICS: [Metric<JobReport, u64>; 6] = [
     ("input_rows", "Rows that ended jobs read", |it| it.input.rows),
     ("input_bytes", "The size of their input", |it| it.input.bytes.0),
     ("shuffle_bytes", "What they moved between workers", |it| it.shuffle.bytes.0),
@@ -71,14 +71,14 @@ const OF_ENDED_JOBS: [Figure<JobReport, u64>; 6] = [
 ];
 
 /// What has ended since this gateway started.
-pub struct Totals {
+pub struct JobCounters {
     ended: Family<Labels, Counter>,
     late: Counter,
     seconds: Histogram,
-    sums: [Counter; OF_ENDED_JOBS.len()],
+    sums: [Counter; ENDED_JOB_METRICS.len()],
 }
 
-impl Default for Totals {
+impl Default for JobCounters {
     fn default() -> Self {
         use FailureKind::*;
         // A series that begins at 1 shows no increase, so an alert would miss the first failure.
@@ -92,14 +92,14 @@ impl Default for Totals {
     }
 }
 
-impl Totals {
-    pub fn count(&self, job: &Job) {
+impl JobCounters {
+    pub fn count(&self, job: &JobView) {
         let Some(report) = &job.report else { return };
         self.ended.get_or_create(&outcome(report.error.as_ref().map(|failure| failure.kind))).inc();
         self.late.inc_by(job.summary.label.due_ms.is_some_and(|due_ms| job.ended_ms() > due_ms).into());
         self.seconds.observe(job.summary.seconds);
-        for (sum, (.., figure)) in self.sums.iter().zip(OF_ENDED_JOBS) {
-            sum.inc_by(figure(report));
+        for (sum, (.., metric)) in self.sums.iter().zip(ENDED_JOB_METRICS) {
+            sum.inc_by(metric(report));
         }
     }
 
@@ -107,17 +107,17 @@ impl Totals {
         registry.register("jobs_ended", "Jobs that have ended, by how", self.ended.clone());
         registry.register("jobs_late", "Jobs that have ended after their deadline", self.late.clone());
         registry.register("job_duration_seconds", "From a job's acceptance to its end", self.seconds.clone());
-        for (sum, (name, help, _)) in self.sums.iter().zip(OF_ENDED_JOBS) {
+        for (sum, (name, help, _)) in self.sums.iter().zip(ENDED_JOB_METRICS) {
             registry.register(name, help, sum.clone());
         }
     }
 }
 
-pub async fn scrape(State(watch): State<Arc<Watch>>) -> Result<impl IntoResponse, StatusCode> {
-    let (view, mut registry, mut text) = (watch.view(), Registry::with_prefix("tidewater"), String::new());
+pub async fn scrape(State(poller): State<Arc<ClusterPoller>>) -> Result<impl IntoResponse, StatusCode> {
+    let (view, mut registry, mut text) = (poller.view(), Registry::with_prefix("tidewater"), String::new());
     let answers = [(vec![], view.is_current().into())];
     gauge(&mut registry, "leader_answers", "Whether a leader, and so a majority, has just answered", answers);
-    watch.totals.register(&mut registry);
+    poller.counters.register(&mut registry);
     if view.is_current() {
         register_view(&mut registry, &view);
     }
@@ -125,21 +125,21 @@ pub async fn scrape(State(watch): State<Arc<Watch>>) -> Result<impl IntoResponse
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], text))
 }
 
-fn register_view(registry: &mut Registry, view: &View) {
+fn register_view(registry: &mut Registry, view: &ClusterView) {
     let term = view.cluster().map(|cluster| (vec![], cluster.term as f64));
     gauge(registry, "leader_term", "It grows with each election", term);
-    let workers = |health| view.workers().iter().filter(|it| Health::of(it) == health).count() as f64;
+    let workers = |health| view.workers().iter().filter(|it| WorkerHealth::of(it) == health).count() as f64;
     gauge(
         registry,
         "workers",
         "Workers by state",
-        Health::ALL.map(|it| (vec![("state", word(it))], workers(it))),
+        WorkerHealth::ALL.map(|it| (vec![("state", variant_name(it))], workers(it))),
     );
     let jobs = |state| view.open.iter().filter(|job| job.summary.state == state).count() as f64;
-    let open = [JobState::Queued, JobState::Running].map(|it| (vec![("state", word(it))], jobs(it)));
+    let open = [JobState::Queued, JobState::Running].map(|it| (vec![("state", variant_name(it))], jobs(it)));
     gauge(registry, "jobs", "Open jobs by state", open);
 
-    gauges(registry, &OF_WORKERS, view.workers(), worker_labels);
+    gauges(registry, &WORKER_METRICS, view.workers(), worker_labels);
     let slow = view.workers().iter().filter_map(|it| {
         let slowness = it.slowness?;
         let mut labels = worker_labels(it);
@@ -147,16 +147,16 @@ fn register_view(registry: &mut Registry, view: &View) {
         Some((labels, slowness.relative_rate()))
     });
     gauge(registry, "worker_slow_ratio", "A slow resource's rate over that of the other workers", slow);
-    let table = |job: &Job| ("table", job.summary.table.clone().unwrap_or_default());
+    let table = |job: &JobView| ("table", job.summary.table.clone().unwrap_or_default());
     // Prometheus keeps the label `job` for itself.
     let open = view.open.iter().map(|job| &**job);
-    gauges(registry, &OF_OPEN_JOBS, open, |job| vec![("job_id", job.summary.id.to_string()), table(job)]);
-    gauges(registry, &OF_TABLES, &*view.tables, |it| vec![("table", it.name.clone())]);
+    gauges(registry, &OPEN_JOB_METRICS, open, |job| vec![("job_id", job.summary.id.to_string()), table(job)]);
+    gauges(registry, &TABLE_METRICS, &*view.tables, |it| vec![("table", it.name.clone())]);
     let succeeded = view.ended.iter().filter(|job| job.summary.state == JobState::Succeeded);
     let saves: HashMap<_, _> =
         succeeded.filter_map(|job| Some((job.summary.table.as_ref()?, &**job))).collect();
     let last_saves = view.tables.iter().filter_map(|table| saves.get(&table.name).copied());
-    gauges(registry, &OF_LAST_SAVES, last_saves, |job| vec![table(job)]);
+    gauges(registry, &LAST_SAVE_METRICS, last_saves, |job| vec![table(job)]);
 }
 
 fn worker_labels(worker: &WorkerStatus) -> Labels {
@@ -165,16 +165,16 @@ fn worker_labels(worker: &WorkerStatus) -> Labels {
 
 fn gauges<'a, T: 'a>(
     registry: &mut Registry,
-    figures: &[Figure<T>],
-    things: impl IntoIterator<Item = &'a T> + Clone,
+    metrics: &[Metric<T>],
+    items: impl IntoIterator<Item = &'a T> + Clone,
     labels: impl Fn(&T) -> Labels,
 ) {
-    for (name, help, figure) in figures {
+    for (name, help, metric) in metrics {
         gauge(
             registry,
             name,
             help,
-            things.clone().into_iter().filter_map(|it| Some((labels(it), figure(it)?))),
+            items.clone().into_iter().filter_map(|it| Some((labels(it), metric(it)?))),
         );
     }
 }
@@ -193,10 +193,10 @@ fn measured(worker: &WorkerStatus, bytes: u64) -> Option<f64> {
 }
 
 fn outcome(failure: Option<FailureKind>) -> Labels {
-    vec![("outcome", failure.map_or_else(|| word(JobState::Succeeded), word))]
+    vec![("outcome", failure.map_or_else(|| variant_name(JobState::Succeeded), variant_name))]
 }
 
 /// A variant's name, as JSON has it.
-fn word(variant: impl Serialize) -> String {
+fn variant_name(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().into()
 }

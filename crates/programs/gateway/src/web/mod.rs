@@ -1,16 +1,16 @@
 //! The HTTP port: the page for whoever is on call, its data, metrics and probes.
 //!
-//! No request here reaches the cluster. One task (`watch`) asks the leader once a second, and every route
+//! No request here reaches the cluster. One task (`poller`) asks the leader once a second, and every route
 //! answers from what it last heard, and says how old that is. So a hundred open pages cost the leader no
 //! more than none, and the page still works when it is most needed: while there is no leader.
 //!
 //! The page only reads. It is plain files in `page/`, compiled in, and may load nothing from elsewhere.
 
 mod api;
-mod door;
+mod auth;
 mod metrics;
 mod view;
-mod watch;
+mod poller;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,12 +26,12 @@ use tower_http::limit::RequestBodyLimitLayer;
 use tower_http::set_header::SetResponseHeaderLayer;
 use tower_http::timeout::TimeoutLayer;
 
-use self::watch::Watch;
+use self::poller::ClusterPoller;
 use crate::Gateway;
 
 /// The only body is the sign-in form's.
-const MOST_BODY_BYTES: usize = 8 << 10;
-const PATIENCE: Duration = Duration::from_secs(10);
+const MAX_BODY_BYTES: usize = 8 << 10;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Trusted types make the browser itself refuse any string as markup, so user data can only ever be text.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -47,11 +47,11 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/icon.svg", "image/svg+xml", include_str!("page/icon.svg")),
     ("/theme.css", CSS, include_str!("page/theme.css")),
     ("/page.css", CSS, include_str!("page/page.css")),
-    ("/pictures.css", CSS, include_str!("page/pictures.css")),
+    ("/charts.css", CSS, include_str!("page/charts.css")),
     ("/main.js", SCRIPT, include_str!("page/main.js")),
     ("/dom.js", SCRIPT, include_str!("page/dom.js")),
-    ("/words.js", SCRIPT, include_str!("page/words.js")),
-    ("/verdict.js", SCRIPT, include_str!("page/verdict.js")),
+    ("/format.js", SCRIPT, include_str!("page/format.js")),
+    ("/alerts.js", SCRIPT, include_str!("page/alerts.js")),
     ("/overview.js", SCRIPT, include_str!("page/overview.js")),
     ("/job.js", SCRIPT, include_str!("page/job.js")),
     ("/stages.js", SCRIPT, include_str!("page/stages.js")),
@@ -68,24 +68,24 @@ pub fn router(gateway: Arc<Gateway>) -> Router {
         .route("/api/overview", get(api::overview))
         .route("/api/jobs/{id}", get(api::job))
         .route("/metrics", get(metrics::scrape))
-        .route(door::SIGN_OUT, post(door::sign_out))
+        .route(auth::SIGN_OUT, post(auth::sign_out))
         .fallback((StatusCode::NOT_FOUND, "there is nothing here: the page is at /\n"))
         // Whatever is routed above this line needs the token, and only the probes are below it.
-        .layer(middleware::from_fn_with_state(gateway.token.clone(), door::guard))
+        .layer(middleware::from_fn_with_state(gateway.token.clone(), auth::authenticate))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(readiness))
-        .layer(RequestBodyLimitLayer::new(MOST_BODY_BYTES))
-        .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, PATIENCE))
+        .layer(RequestBodyLimitLayer::new(MAX_BODY_BYTES))
+        .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, REQUEST_TIMEOUT))
         .layer(header(CONTENT_SECURITY_POLICY, POLICY))
         .layer(header(X_CONTENT_TYPE_OPTIONS, "nosniff"))
         .layer(header(REFERRER_POLICY, "same-origin"))
         .layer(header(CACHE_CONTROL, "no-store"))
-        .with_state(Watch::start(gateway.client.clone()))
+        .with_state(ClusterPoller::start(gateway.client.clone()))
 }
 
 /// Anyone may ask, so the answer names no address.
-async fn readiness(State(watch): State<Arc<Watch>>) -> (StatusCode, &'static str) {
-    match watch.view().is_current() {
+async fn readiness(State(poller): State<Arc<ClusterPoller>>) -> (StatusCode, &'static str) {
+    match poller.view().is_current() {
         true => (StatusCode::OK, "ok\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "no leader answers\n"),
     }

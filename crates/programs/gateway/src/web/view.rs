@@ -11,22 +11,22 @@ use tidewater_types::{JobId, JobReport, WorkerId};
 /// An election takes about 3 s, and should not pass for an outage.
 pub const STALE_AFTER: Duration = Duration::from_secs(5);
 /// Twice as many as the cluster remembers.
-const MOST_ENDED: usize = 512;
+const MAX_ENDED_JOBS: usize = 512;
 
 #[derive(Clone, Default)]
-pub struct View {
+pub struct ClusterView {
     /// When a leader last answered, and what it said.
-    pub heard: Option<(Instant, Arc<Cluster>)>,
+    pub last_response: Option<(Instant, Arc<Cluster>)>,
     /// Oldest first, as is `ended`.
-    pub open: Vec<Arc<Job>>,
-    pub ended: Vec<Arc<Job>>,
+    pub open: Vec<Arc<JobView>>,
+    pub ended: Vec<Arc<JobView>>,
     pub tables: Arc<[TableSummary]>,
     /// While no leader answers: why not, and which of the workers do.
-    pub trouble: Option<String>,
-    pub answering: Option<BTreeSet<WorkerId>>,
+    pub error: Option<String>,
+    pub reachable: Option<BTreeSet<WorkerId>>,
 }
 
-pub struct Job {
+pub struct JobView {
     pub summary: JobSummary,
     /// None while it is queued.
     pub report: Option<JobReport>,
@@ -35,7 +35,7 @@ pub struct Job {
 /// A worker's state in one word: the worst that is true of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Health {
+pub enum WorkerHealth {
     Down,
     Silent,
     Draining,
@@ -45,7 +45,7 @@ pub enum Health {
     Up,
 }
 
-impl Health {
+impl WorkerHealth {
     pub const ALL: [Self; 7] =
         [Self::Down, Self::Silent, Self::Draining, Self::Excluded, Self::Slow, Self::Joining, Self::Up];
 
@@ -62,9 +62,9 @@ impl Health {
     }
 }
 
-impl View {
+impl ClusterView {
     pub fn age(&self) -> Option<Duration> {
-        self.heard.as_ref().map(|(at, _)| at.elapsed())
+        self.last_response.as_ref().map(|(at, _)| at.elapsed())
     }
 
     pub fn is_current(&self) -> bool {
@@ -72,30 +72,30 @@ impl View {
     }
 
     pub fn cluster(&self) -> Option<&Cluster> {
-        self.heard.as_ref().map(|(_, cluster)| &**cluster)
+        self.last_response.as_ref().map(|(_, cluster)| &**cluster)
     }
 
     pub fn workers(&self) -> &[WorkerStatus] {
         self.cluster().map_or(&[], |cluster| &cluster.workers)
     }
 
-    pub fn job(&self, id: JobId) -> Option<&Job> {
+    pub fn job(&self, id: JobId) -> Option<&JobView> {
         self.open.iter().chain(&self.ended).map(|job| &**job).find(|job| job.summary.id == id)
     }
 
     /// Forgets what the cluster has, except that a morning of small queries must not push out the night's job.
-    pub fn forget_all_but(&mut self, listed: &HashSet<JobId>) {
+    pub fn evict_unlisted(&mut self, listed: &HashSet<JobId>) {
         self.ended.retain(|job| listed.contains(&job.summary.id) || job.is_notable());
-        let mut excess = self.ended.len().saturating_sub(MOST_ENDED);
+        let mut excess = self.ended.len().saturating_sub(MAX_ENDED_JOBS);
         self.ended.retain(|job| {
-            let goes = excess > 0 && !listed.contains(&job.summary.id);
-            excess -= usize::from(goes);
-            !goes
+            let is_evicted = excess > 0 && !listed.contains(&job.summary.id);
+            excess -= usize::from(is_evicted);
+            !is_evicted
         });
     }
 }
 
-impl Job {
+impl JobView {
     /// The report is the newer of the two, unless the cluster has forgotten all but the job's outcome.
     pub fn new(mut summary: JobSummary, report: Option<JobReport>) -> Self {
         if let Some(report) = &report {
@@ -131,21 +131,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn saves_outlast_small_queries_but_not_for_ever() {
+    fn saves_are_kept_longer_than_small_queries_up_to_a_limit() {
         let job = |id, table: Option<&str>| {
             let (sql, table, label) = (String::new(), table.map(String::from), Default::default());
             let state = JobState::Succeeded;
             let summary = JobSummary { id: JobId(id), state, progress: 1.0, seconds: 1.0, sql, table, label };
-            Arc::new(Job::new(summary, None))
+            Arc::new(JobView::new(summary, None))
         };
         let mut view =
-            View { ended: vec![job(0, Some("totals")), job(1, None), job(2, None)], ..View::default() };
+            ClusterView { ended: vec![job(0, Some("totals")), job(1, None), job(2, None)], ..ClusterView::default() };
         let listed = HashSet::from([JobId(2)]);
-        view.forget_all_but(&listed);
+        view.evict_unlisted(&listed);
         assert_eq!(view.ended.iter().map(|job| job.summary.id.0).collect::<Vec<_>>(), [0, 2]);
         view.ended.extend((3..1000).map(|id| job(id, Some("totals"))));
-        view.forget_all_but(&listed);
-        assert_eq!(view.ended.len(), MOST_ENDED);
+        view.evict_unlisted(&listed);
+        assert_eq!(view.ended.len(), MAX_ENDED_JOBS);
         assert!(
             view.job(JobId(0)).is_none() && view.job(JobId(2)).is_some() && view.job(JobId(999)).is_some()
         );

@@ -1,7 +1,7 @@
 //! The reduce that adds up each group's partials, and makes the result's rows of them.
 
 use tidewater_aggregate::RecordKind;
-use tidewater_sql::{Finished, GroupEvaluator};
+use tidewater_sql::{ResultRows, GroupEvaluator};
 use tidewater_types::{TaskError, TaskStats};
 
 use super::ReduceContext;
@@ -29,7 +29,7 @@ pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError
 fn finish_groups(
     reduce: ReduceContext,
     stats: &mut TaskStats,
-    mut emit: impl FnMut(Finished) -> Result<(), TaskError>,
+    mut emit: impl FnMut(ResultRows) -> Result<(), TaskError>,
 ) -> Result<(), TaskError> {
     let job = reduce.attempt.job;
     let spans = reduce.spans((reduce.budget.table / UNPACKED_GROWTH).min(MAX_SPAN_BYTES));

@@ -5,7 +5,7 @@
 use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{ColumnarBatch, ColumnVector, RecordKindId};
 use tidewater_sort::ExternalSorter;
-use tidewater_sql::Finished;
+use tidewater_sql::ResultRows;
 use tidewater_types::{Failure, TaskError};
 
 use super::ReduceContext;
@@ -53,7 +53,7 @@ impl<'a> SortWriter<'a> {
         Ok(Self { reduce, top_k, partition_writer })
     }
 
-    pub fn add(&mut self, finished: &Finished) -> Result<(), TaskError> {
+    pub fn add(&mut self, finished: &ResultRows) -> Result<(), TaskError> {
         let keys = finished
             .sort_keys
             .as_ref()

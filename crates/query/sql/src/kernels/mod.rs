@@ -1,4 +1,4 @@
-//! Scalar functions of our own, for where DataFusion's give what neither Spark nor DuckDB gives.
+//! ScalarExpr functions of our own, for where DataFusion's give what neither Spark nor DuckDB gives.
 //!
 //! A query can call those in [`PUBLIC`] by name. The planner inserts the others.
 //! A plan comes from a client, so every kernel converts its operands and trusts none of their types.

@@ -10,40 +10,40 @@ use datafusion_expr::expr::AggregateFunction;
 use datafusion_expr::{Expr, cast, when};
 use tidewater_aggregate::{AggregateExpr, DistinctEffect, AggregateFunctionRef};
 
-use super::lower::{Lowerer, text_of};
+use super::lower::{ExprLowerer, display_name};
 use super::scope::{Item, Scope, column, item_named, unique};
 use super::select::Clauses;
 use super::types;
-use crate::Query;
-use crate::query::{Column, Expression, SortKey, schema_of};
-use crate::scalar::Type;
+use crate::AggregateQuery;
+use crate::query::{Column, NamedExpr, SortKey, schema_of};
+use crate::scalar::SerializedType;
 
 /// GROUPING gives a bit for each argument, in a signed 64-bit integer.
-const MOST_GROUPING_ARGUMENTS: usize = 63;
+const MAX_GROUPING_ARGUMENTS: usize = 63;
 
-pub fn cut(scope: &Scope, clauses: Clauses) -> Result<Query> {
-    let mut cut = Cut::new(scope);
-    let sets = clauses.sets.into_iter().map(|keys| cut.set(keys)).collect::<Result<_>>()?;
+pub fn split(scope: &Scope, clauses: Clauses) -> Result<AggregateQuery> {
+    let mut splitter = AggregateSplitter::new(scope);
+    let sets = clauses.sets.into_iter().map(|keys| splitter.set(keys)).collect::<Result<_>>()?;
     let items = &clauses.items;
-    let select = items.iter().map(|item| cut.lift(&item.expr, &[])).collect::<Result<Vec<_>>>()?;
-    let having = clauses.having.as_ref().map(|having| cut.lift(having, items)).transpose()?;
-    let order = clauses.order.iter().map(|sort| cut.lift(&sort.expr, items)).collect::<Result<Vec<_>>>()?;
+    let select = items.iter().map(|item| splitter.rewrite_over_groups(&item.expr, &[])).collect::<Result<Vec<_>>>()?;
+    let having = clauses.having.as_ref().map(|having| splitter.rewrite_over_groups(having, items)).transpose()?;
+    let order = clauses.order.iter().map(|sort| splitter.rewrite_over_groups(&sort.expr, items)).collect::<Result<Vec<_>>>()?;
 
-    let columns = cut.columns();
-    let rows = Lowerer::new(scope.context, schema_of(&columns));
-    let lower_all = |parts: &[Part]| -> Result<(Vec<_>, Vec<_>)> {
-        parts.iter().map(|part| rows.value(&part.expr, part.text.clone())).collect()
+    let columns = splitter.columns();
+    let rows = ExprLowerer::new(scope.context, schema_of(&columns));
+    let lower_all = |row_exprs: &[RowExpr]| -> Result<(Vec<_>, Vec<_>)> {
+        row_exprs.iter().map(|row_expr| rows.value(&row_expr.expr, row_expr.text.clone())).collect()
     };
-    let (keys, nominal_keys) = lower_all(&cut.keys)?;
-    let (arguments, nominal_arguments) = lower_all(&cut.arguments)?;
-    let nominal_aggregates = cut.aggregates.iter().map(|(aggregate, _)| {
+    let (keys, nominal_keys) = lower_all(&splitter.keys)?;
+    let (arguments, nominal_arguments) = lower_all(&splitter.arguments)?;
+    let nominal_aggregates = splitter.aggregates.iter().map(|(aggregate, _)| {
         aggregate.function.nominal_type(&Vec::from_iter(
             aggregate.arguments.iter().map(|&at| nominal_arguments[at].clone()),
         ))
     });
     let nominal_types = nominal_keys.into_iter().map(Some).chain(nominal_aggregates).collect();
-    let group_columns = cut.group_columns(&keys, &arguments)?;
-    let groups = Lowerer::new(scope.context, schema_of(&group_columns)).with_nominal_types(nominal_types);
+    let group_columns = splitter.group_columns(&keys, &arguments)?;
+    let groups = ExprLowerer::new(scope.context, schema_of(&group_columns)).with_nominal_types(nominal_types);
     let select = select.into_iter().zip(items).map(|(expr, item)| groups.result(&expr, item.name.clone()));
     let order = order.into_iter().zip(&clauses.order).map(|(expr, sort)| {
         Ok(SortKey {
@@ -52,13 +52,13 @@ pub fn cut(scope: &Scope, clauses: Clauses) -> Result<Query> {
             nulls_first: sort.nulls_first,
         })
     });
-    Ok(Query {
+    Ok(AggregateQuery {
         filter: scope.filter.as_ref().map(|filter| rows.condition(filter, "WHERE")).transpose()?,
         having: having.map(|having| groups.condition(&having, "HAVING")).transpose()?,
         select: select.collect::<Result<_>>()?,
         order: order.collect::<Result<_>>()?,
-        aggregates: cut.aggregates.into_iter().map(|(aggregate, _)| aggregate).collect(),
-        groupings: cut.groupings.into_iter().map(|(keys, _)| keys).collect(),
+        aggregates: splitter.aggregates.into_iter().map(|(aggregate, _)| aggregate).collect(),
+        groupings: splitter.groupings.into_iter().map(|(keys, _)| keys).collect(),
         limit: clauses.limit,
         offset: clauses.offset,
         columns,
@@ -70,7 +70,7 @@ pub fn cut(scope: &Scope, clauses: Clauses) -> Result<Query> {
 }
 
 /// A key or an argument.
-struct Part {
+struct RowExpr {
     /// Over the table.
     expr: Expr,
     text: String,
@@ -78,18 +78,18 @@ struct Part {
 
 /// What has been found so far. Each key, aggregate and grouping has a name of its own, by which
 /// the expressions over groups read it.
-struct Cut<'a> {
+struct AggregateSplitter<'a> {
     scope: &'a Scope<'a>,
     /// The keys as they were written, over the scope.
     written_keys: Vec<Expr>,
-    keys: Vec<Part>,
-    arguments: Vec<Part>,
+    keys: Vec<RowExpr>,
+    arguments: Vec<RowExpr>,
     aggregates: Vec<(AggregateExpr, String)>,
     groupings: Vec<(Vec<usize>, String)>,
     names: HashSet<String>,
 }
 
-impl<'a> Cut<'a> {
+impl<'a> AggregateSplitter<'a> {
     fn new(scope: &'a Scope<'a>) -> Self {
         Self {
             scope,
@@ -107,8 +107,8 @@ impl<'a> Cut<'a> {
         for key in keys {
             set.push(self.key_position(&key).unwrap_or(self.keys.len()));
             if self.key_position(&key).is_none() {
-                let text = unique(text_of(&key), &mut self.names);
-                self.keys.push(Part { expr: self.scope.over_table(key.clone(), "GROUP BY")?, text });
+                let text = unique(display_name(&key), &mut self.names);
+                self.keys.push(RowExpr { expr: self.scope.over_table(key.clone(), "GROUP BY")?, text });
                 self.written_keys.push(key);
             }
         }
@@ -123,27 +123,27 @@ impl<'a> Cut<'a> {
 
     /// Restates an expression over the groups. A column that is not grouped by gives way to the
     /// alias of its name, as in `sum(charge) AS charge ... HAVING charge > 0`.
-    fn lift(&mut self, whole: &Expr, aliases: &[Item]) -> Result<Expr> {
-        let lifted = whole.clone().transform_down(|expr| {
+    fn rewrite_over_groups(&mut self, whole: &Expr, aliases: &[Item]) -> Result<Expr> {
+        let rewritten = whole.clone().transform_down(|expr| {
             // A constant inside a larger expression is just a constant, even if it is also a key.
             let key = self.key_position(&expr).filter(|_| expr.any_column_refs() || expr == *whole);
-            let lifted = match (key, &expr) {
+            let rewritten = match (key, &expr) {
                 (Some(key), _) => column(&self.keys[key].text),
                 (None, Expr::AggregateFunction(call)) => match AggregateFunctionRef::named(call.func.name()) {
                     Some(function) => column(&self.aggregate(function, call)?),
                     None => column(&self.grouping(call)?),
                 },
-                (None, Expr::Column(loose)) => match item_named(aliases, &loose.name) {
-                    Some(item) => self.lift(&item.expr, &[])?,
+                (None, Expr::Column(ungrouped)) => match item_named(aliases, &ungrouped.name) {
+                    Some(item) => self.rewrite_over_groups(&item.expr, &[])?,
                     None => {
-                        return plan_err!("column \"{loose}\" must be in GROUP BY or inside an aggregate");
+                        return plan_err!("column \"{ungrouped}\" must be in GROUP BY or inside an aggregate");
                     }
                 },
                 _ => return Ok(Transformed::no(expr)),
             };
-            Ok(Transformed::new(lifted, true, TreeNodeRecursion::Jump))
+            Ok(Transformed::new(rewritten, true, TreeNodeRecursion::Jump))
         });
-        lifted.data()
+        rewritten.data()
     }
 
     fn aggregate(&mut self, function: AggregateFunctionRef, call: &AggregateFunction) -> Result<String> {
@@ -156,15 +156,15 @@ impl<'a> Cut<'a> {
             && !params.distinct
             && matches!(&params.args[..], [Expr::Literal(value, _)] if !value.is_null());
         let operands =
-            if counts_rows { vec!["*".into()] } else { Vec::from_iter(params.args.iter().map(text_of)) };
-        let held = types::arguments_of(function, &format!("{name}({})", operands.join(", ")), &given)?;
+            if counts_rows { vec!["*".into()] } else { Vec::from_iter(params.args.iter().map(display_name)) };
+        let storage = types::arguments_of(function, &format!("{name}({})", operands.join(", ")), &given)?;
         let distinct = params.distinct
-            && match function.distinct_effect(&held) {
+            && match function.distinct_effect(&storage) {
                 DistinctEffect::None => false,
                 DistinctEffect::Deduplicates => true,
                 DistinctEffect::Unsupported => return not_impl_err!("{name} with DISTINCT"),
             };
-        let filter_text = params.filter.as_ref().map(|filter| format!(" FILTER (WHERE {})", text_of(filter)));
+        let filter_text = params.filter.as_ref().map(|filter| format!(" FILTER (WHERE {})", display_name(filter)));
         let filter_text = filter_text.unwrap_or_default();
         let text = format!(
             "{name}({}{}){filter_text}",
@@ -174,8 +174,8 @@ impl<'a> Cut<'a> {
 
         let mut aggregate = AggregateExpr { function, arguments: Vec::new(), distinct, name: text };
         for (at, mut expr) in exprs.into_iter().enumerate() {
-            if given[at] == DataType::Boolean && held[at] != given[at] {
-                expr = cast(expr, held[at].clone());
+            if given[at] == DataType::Boolean && storage[at] != given[at] {
+                expr = cast(expr, storage[at].clone());
             }
             if let Some(filter) = &params.filter {
                 expr = when(self.scope.over_table(*filter.clone(), "FILTER")?, expr).end()?;
@@ -205,7 +205,7 @@ impl<'a> Cut<'a> {
 
     fn argument(&mut self, expr: Expr, text: String) -> usize {
         self.arguments.iter().position(|argument| argument.expr == expr).unwrap_or_else(|| {
-            self.arguments.push(Part { expr, text });
+            self.arguments.push(RowExpr { expr, text });
             self.arguments.len() - 1
         })
     }
@@ -214,21 +214,21 @@ impl<'a> Cut<'a> {
         let params = &call.params;
         if params.distinct
             || params.filter.is_some()
-            || !(1..=MOST_GROUPING_ARGUMENTS).contains(&params.args.len())
+            || !(1..=MAX_GROUPING_ARGUMENTS).contains(&params.args.len())
         {
             return not_impl_err!(
-                "GROUPING with DISTINCT, FILTER, no keys or more than {MOST_GROUPING_ARGUMENTS}"
+                "GROUPING with DISTINCT, FILTER, no keys or more than {MAX_GROUPING_ARGUMENTS}"
             );
         }
         let keys = params.args.iter().map(|key| {
             self.key_position(key)
-                .ok_or_else(|| plan_datafusion_err!("GROUPING of {}, which is not in GROUP BY", text_of(key)))
+                .ok_or_else(|| plan_datafusion_err!("GROUPING of {}, which is not in GROUP BY", display_name(key)))
         });
         let keys = keys.collect::<Result<Vec<_>>>()?;
         if let Some((_, name)) = self.groupings.iter().find(|(known, _)| *known == keys) {
             return Ok(name.clone());
         }
-        let texts: Vec<_> = params.args.iter().map(text_of).collect();
+        let texts: Vec<_> = params.args.iter().map(display_name).collect();
         let name = unique(format!("GROUPING({})", texts.join(", ")), &mut self.names);
         self.groupings.push((keys, name.clone()));
         Ok(name)
@@ -236,16 +236,16 @@ impl<'a> Cut<'a> {
 
     /// The table's columns that are read.
     fn columns(&self) -> Vec<Column> {
-        let exprs = self.keys.iter().chain(&self.arguments).map(|part| &part.expr).chain(&self.scope.filter);
+        let exprs = self.keys.iter().chain(&self.arguments).map(|row_expr| &row_expr.expr).chain(&self.scope.filter);
         let used: HashSet<_> = exprs.flat_map(Expr::column_refs).map(|column| &column.name).collect();
         let table: &Schema = self.scope.table.as_arrow();
         let fields = table.fields().iter().filter(|field| used.contains(field.name()));
         fields
-            .map(|field| Column { name: field.name().clone(), data_type: Type(field.data_type().clone()) })
+            .map(|field| Column { name: field.name().clone(), data_type: SerializedType(field.data_type().clone()) })
             .collect()
     }
 
-    fn group_columns(&self, keys: &[Expression], arguments: &[Expression]) -> Result<Vec<Column>> {
+    fn group_columns(&self, keys: &[NamedExpr], arguments: &[NamedExpr]) -> Result<Vec<Column>> {
         let mut columns: Vec<_> = keys.iter().map(|key| key.column.clone()).collect();
         for (aggregate, name) in &self.aggregates {
             let given = Vec::from_iter(
@@ -253,11 +253,11 @@ impl<'a> Cut<'a> {
             );
             columns.push(Column {
                 name: name.clone(),
-                data_type: Type(types::result_of(aggregate.function, &given)?),
+                data_type: SerializedType(types::result_of(aggregate.function, &given)?),
             });
         }
         let groupings = self.groupings.iter().map(|(_, name)| name.clone());
-        columns.extend(groupings.map(|name| Column { name, data_type: Type(DataType::Int64) }));
+        columns.extend(groupings.map(|name| Column { name, data_type: SerializedType(DataType::Int64) }));
         Ok(columns)
     }
 }

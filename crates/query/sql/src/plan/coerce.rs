@@ -5,9 +5,9 @@ use datafusion_common::{Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion_expr::Operator;
 
 use super::rules::{self, Digits};
-use super::typed::{DURATION, Typed, instant};
+use super::typed::{DURATION, TypedExpr, instant};
 use crate::kernels;
-use crate::scalar::{Operation, Type};
+use crate::scalar::{Operation, SerializedType};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
@@ -19,12 +19,12 @@ pub enum OnFailure {
 }
 
 /// Casts to a type as Spark names it. A timestamp with no zone stands for its TIMESTAMP, not its TIMESTAMP_NTZ.
-pub fn cast(operand: Typed, to: &DataType, on_failure: OnFailure) -> Result<Typed> {
+pub fn cast(operand: TypedExpr, to: &DataType, on_failure: OnFailure) -> Result<TypedExpr> {
     let DataType::Timestamp(unit, None) = to else { return cast_exactly(operand, to, on_failure) };
     Ok(cast_exactly(operand, &instant(*unit), on_failure)?.cast(to)?.with_nominal(instant(*unit)))
 }
 
-pub fn cast_exactly(operand: Typed, to: &DataType, on_failure: OnFailure) -> Result<Typed> {
+pub fn cast_exactly(operand: TypedExpr, to: &DataType, on_failure: OnFailure) -> Result<TypedExpr> {
     let operand = operand.days_as_number();
     let from = &operand.nominal;
     let is_instant = |it: &DataType| matches!(it, DataType::Timestamp(_, Some(_)));
@@ -41,8 +41,8 @@ pub fn cast_exactly(operand: Typed, to: &DataType, on_failure: OnFailure) -> Res
         return plan_err!("a duration has no standard text: extract its epoch or its fields");
     }
     match on_failure {
-        OnFailure::Null if operand.held != *to => {
-            Typed::apply(Operation::TryCast(Type(to.clone())), vec![operand])
+        OnFailure::Null if operand.storage != *to => {
+            TypedExpr::apply(Operation::TryCast(SerializedType(to.clone())), vec![operand])
         }
         _ => operand.cast(to),
     }
@@ -53,19 +53,19 @@ pub fn is_length_of_time(data_type: &DataType) -> bool {
 }
 
 /// Whether this is a duration, or an interval that certainly has no months.
-pub fn has_fixed_length(length: &Typed) -> bool {
+pub fn has_fixed_length(length: &TypedExpr) -> bool {
     match length.value() {
         Some(ScalarValue::IntervalMonthDayNano(Some(interval))) => interval.months == 0,
-        _ => matches!(length.held, DataType::Duration(_)),
+        _ => matches!(length.storage, DataType::Duration(_)),
     }
 }
 
 /// Turns days, or an interval of a fixed length, into a duration. All else is left as it is.
-pub fn as_duration(value: Typed) -> Result<Typed> {
-    match value.held {
+pub fn as_duration(value: TypedExpr) -> Result<TypedExpr> {
+    match value.storage {
         DataType::Interval(_) if has_fixed_length(&value) => value.through(kernels::INTERVAL_LENGTH),
         _ if value.is_days() => {
-            let per_day = Typed::constant(MICROSECONDS_PER_DAY)?;
+            let per_day = TypedExpr::constant(MICROSECONDS_PER_DAY)?;
             duration_of(super::operators::binary(value.days_as_number(), Operator::Multiply, per_day)?)
         }
         _ => Ok(value),
@@ -73,9 +73,9 @@ pub fn as_duration(value: Typed) -> Result<Typed> {
 }
 
 /// Rounds a number of microseconds.
-pub fn duration_of(microseconds: Typed) -> Result<Typed> {
-    let whole = match microseconds.held {
-        DataType::Float64 => Typed::call("round", vec![microseconds])?,
+pub fn duration_of(microseconds: TypedExpr) -> Result<TypedExpr> {
+    let whole = match microseconds.storage {
+        DataType::Float64 => TypedExpr::call("round", vec![microseconds])?,
         DataType::Decimal128(..) => microseconds.cast(&DataType::Decimal128(38, 0))?,
         _ => microseconds,
     };
@@ -83,7 +83,7 @@ pub fn duration_of(microseconds: Typed) -> Result<Typed> {
 }
 
 /// An operand of AND, OR, NOT or WHEN.
-pub fn condition(value: Typed) -> Result<Typed> {
+pub fn condition(value: TypedExpr) -> Result<TypedExpr> {
     match &value.nominal {
         DataType::Boolean | DataType::Null | DataType::Utf8 => value.cast(&DataType::Boolean),
         other => plan_err!("a condition must be true or false, but is {other}"),
@@ -91,7 +91,7 @@ pub fn condition(value: Typed) -> Result<Typed> {
 }
 
 /// Beside a decimal, an integer literal is a decimal of just its own digits.
-pub fn narrow_literal(operand: Typed, other: &Typed) -> Result<Typed> {
+pub fn narrow_literal(operand: TypedExpr, other: &TypedExpr) -> Result<TypedExpr> {
     match operand.literal_digits {
         Some(digits) if other.nominal.is_decimal() => operand.cast(&DataType::Decimal128(digits, 0)),
         _ => Ok(operand),
@@ -99,37 +99,37 @@ pub fn narrow_literal(operand: Typed, other: &Typed) -> Result<Typed> {
 }
 
 /// Casts values of which one is chosen to their common type.
-pub fn unify(mut values: Vec<Typed>) -> Result<Vec<Typed>> {
+pub fn unify(mut values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
     let are_days =
-        values.iter().any(Typed::is_days) && values.iter().all(|it| it.is_days() || it.held.is_null());
-    values = match values.iter().any(|value| is_length_of_time(&value.held)) {
+        values.iter().any(TypedExpr::is_days) && values.iter().all(|it| it.is_days() || it.storage.is_null());
+    values = match values.iter().any(|value| is_length_of_time(&value.storage)) {
         true => values.into_iter().map(as_duration).collect::<Result<_>>()?,
-        false => values.into_iter().map(Typed::days_as_number).collect(),
+        false => values.into_iter().map(TypedExpr::days_as_number).collect(),
     };
     let nominal = widest(values.iter().map(|value| value.nominal.clone()))?;
-    let held = held_type(&nominal, &values)?;
-    let convert = |value: Typed| {
-        let value = match (&value.held, &held) {
+    let storage = storage_type(&nominal, &values)?;
+    let convert = |value: TypedExpr| {
+        let value = match (&value.storage, &storage) {
             (DataType::Interval(_) | DataType::Utf8, DataType::Duration(_)) => {
                 value.through(kernels::INTERVAL_LENGTH)?
             }
             (DataType::Utf8, _) => value.cast(&nominal)?,
             _ => value,
         };
-        Ok(value.cast(&held)?.with_nominal(if are_days { DURATION } else { nominal.clone() }))
+        Ok(value.cast(&storage)?.with_nominal(if are_days { DURATION } else { nominal.clone() }))
     };
     values.into_iter().map(convert).collect()
 }
 
-pub fn unify_pair(left: Typed, right: Typed) -> Result<[Typed; 2]> {
+pub fn unify_pair(left: TypedExpr, right: TypedExpr) -> Result<[TypedExpr; 2]> {
     Ok(unify(vec![left, right])?.try_into().ok().expect("there is one for each operand"))
 }
 
 /// Casts values that are compared with each other to their common type.
-pub fn unify_compared(values: Vec<Typed>) -> Result<Vec<Typed>> {
-    let prepare = |value: Typed| match value.held {
+pub fn unify_compared(values: Vec<TypedExpr>) -> Result<Vec<TypedExpr>> {
+    let prepare = |value: TypedExpr| match value.storage {
         DataType::Interval(_) => value.through(kernels::INTERVAL_LENGTH),
-        DataType::Null => Typed::constant(ScalarValue::Boolean(None)),
+        DataType::Null => TypedExpr::constant(ScalarValue::Boolean(None)),
         _ => value.comparable(),
     };
     unify(values)?.into_iter().map(prepare).collect()
@@ -151,26 +151,26 @@ fn widest(mut types: impl Iterator<Item = DataType>) -> Result<DataType> {
 }
 
 /// The type that has the decimal places of the nominal type, and room for all of the values as they are held.
-fn held_type(nominal: &DataType, values: &[Typed]) -> Result<DataType> {
-    let known = || values.iter().filter(|value| !value.held.is_null());
+fn storage_type(nominal: &DataType, values: &[TypedExpr]) -> Result<DataType> {
+    let known = || values.iter().filter(|value| !value.storage.is_null());
     if let Some(first) = known().next()
-        && known().all(|value| value.held == first.held)
+        && known().all(|value| value.storage == first.storage)
     {
-        return Ok(first.held.clone());
+        return Ok(first.storage.clone());
     }
     match nominal {
         DataType::Decimal128(..) => {
             let digits = Digits::of(nominal).expect("it is a decimal");
             let wider = known().filter(|value| value.literal_digits.is_none());
-            let whole = wider.filter_map(|value| Digits::of(&value.held)).map(|it| it.whole);
+            let whole = wider.filter_map(|value| Digits::of(&value.storage)).map(|it| it.whole);
             Ok(Digits { whole: whole.fold(digits.whole, i32::max), ..digits }.data_type())
         }
         _ if nominal.is_integer() => {
-            let numbers = known().filter(|value| value.held.is_numeric());
-            widest(numbers.map(|value| rules::nominal_type(&value.held)).chain([nominal.clone()]))
+            let numbers = known().filter(|value| value.storage.is_numeric());
+            widest(numbers.map(|value| rules::nominal_type(&value.storage)).chain([nominal.clone()]))
         }
         DataType::Timestamp(unit, _) => {
-            let zone = known().find_map(|value| match &value.held {
+            let zone = known().find_map(|value| match &value.storage {
                 DataType::Timestamp(_, zone) => zone.clone(),
                 _ => None,
             });
@@ -181,7 +181,7 @@ fn held_type(nominal: &DataType, values: &[Typed]) -> Result<DataType> {
 }
 
 /// Spark computes with microseconds. Nanoseconds are kept.
-pub fn at_least_microseconds(time: Typed) -> Result<Typed> {
+pub fn at_least_microseconds(time: TypedExpr) -> Result<TypedExpr> {
     let fine = |data_type: &DataType| match data_type {
         DataType::Timestamp(unit, zone) => {
             DataType::Timestamp(TimeUnit::Microsecond.max(*unit), zone.clone())
@@ -190,6 +190,6 @@ pub fn at_least_microseconds(time: Typed) -> Result<Typed> {
         other => other.clone(),
     };
     let nominal = fine(&time.nominal);
-    let held = fine(&time.held);
-    Ok(time.cast(&held)?.with_nominal(nominal))
+    let storage = fine(&time.storage);
+    Ok(time.cast(&storage)?.with_nominal(nominal))
 }

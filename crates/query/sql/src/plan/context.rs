@@ -35,7 +35,7 @@ const UNARY_OPERATORS: [&str; 4] = ["not", "negative", "positive", "long_literal
 /// The name of the field that stands for TIMESTAMP_NTZ. A TIMESTAMP is held in the same type.
 pub const WITHOUT_ZONE: &str = "without zone";
 
-fn own_name(name: &str) -> &str {
+fn canonical_name(name: &str) -> &str {
     SYNONYMS.iter().find(|(synonym, _)| *synonym == name).map_or(name, |(_, own)| own)
 }
 
@@ -95,18 +95,18 @@ impl ContextProvider for Context {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        let name = own_name(name);
-        let is_it = |function: &&Arc<ScalarUDF>| {
+        let name = canonical_name(name);
+        let has_name = |function: &&Arc<ScalarUDF>| {
             function.name() == name || function.aliases().iter().any(|alias| alias == name)
         };
-        self.functions.iter().find(is_it).cloned()
+        self.functions.iter().find(has_name).cloned()
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
         let function = AggregateFunctionRef::named(name).filter(is_callable);
-        let name = function.map(AggregateFunctionRef::name).or((own_name(name) == GROUPING).then_some(GROUPING))?;
+        let name = function.map(AggregateFunctionRef::name).or((canonical_name(name) == GROUPING).then_some(GROUPING))?;
         let signature = Signature::variadic_any(Volatility::Immutable);
-        Some(Arc::new(Declared { name, function, signature }.into()))
+        Some(Arc::new(DeclaredAggregate { name, function, signature }.into()))
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -144,13 +144,13 @@ impl ContextProvider for Context {
 
 /// An aggregate's name and type. The engine computes it.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Declared {
+struct DeclaredAggregate {
     name: &'static str,
     function: Option<AggregateFunctionRef>,
     signature: Signature,
 }
 
-impl AggregateUDFImpl for Declared {
+impl AggregateUDFImpl for DeclaredAggregate {
     fn name(&self) -> &str {
         self.name
     }

@@ -17,62 +17,62 @@ use datafusion_expr::{Operator, ScalarUDF};
 use super::coerce::{self, OnFailure};
 use super::operators::{self, binary};
 use super::rules::{self, Digits, Parameter};
-use super::typed::{TIMESTAMP, Typed, instant};
+use super::typed::{TIMESTAMP, TypedExpr, instant};
 use crate::kernels::{self, Kernel};
 use crate::scalar::Operation;
 
-pub fn call(function: &ScalarUDF, args: Vec<Typed>) -> Result<Typed> {
+pub fn call(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
     let name = function.name();
     let parameters = rules::parameters(name);
     let is_calendar_field = name == "date_part" && args.first().is_some_and(is_field_of_date);
-    let cast_argument = |(position, value): (usize, Typed)| match value.held {
+    let cast_argument = |(position, value): (usize, TypedExpr)| match value.storage {
         // The date is the one that is written, whatever offset follows it.
         DataType::Utf8 if is_calendar_field && position == 1 => value.cast(&DataType::Date32),
         _ => argument(value, parameters[position.min(parameters.len() - 1)]),
     };
     let args = args.into_iter().enumerate().map(cast_argument).collect::<Result<Vec<_>>>()?;
-    let types: Vec<_> = args.iter().map(|value| value.held.clone()).collect();
+    let types: Vec<_> = args.iter().map(|value| value.storage.clone()).collect();
     check_call(name, &args, &types)?;
     match (name, args.as_slice()) {
         ("not", [value]) => coerce::condition(value.clone())?.negated_if(true),
         ("negative", [value]) => operators::negative(value.clone()),
         ("positive", [value]) => Ok(value.clone().with_nominal(value.nominal.clone())),
         ("long_literal", [value]) if value.literal_digits.is_some() => {
-            Ok(Typed { nominal: DataType::Int64, ..value.clone() })
+            Ok(TypedExpr { nominal: DataType::Int64, ..value.clone() })
         }
         ("div", [left, right]) => binary(left.clone(), Operator::IntegerDivide, right.clone()),
         ("nullif", [value, other]) => {
             let is_equal = binary(value.clone(), Operator::Eq, other.clone())?;
-            let operands = vec![is_equal, Typed::null(&value.held)?, value.clone()];
-            Ok(Typed::apply(Operation::Case, operands)?.with_nominal(value.nominal.clone()))
+            let operands = vec![is_equal, TypedExpr::null(&value.storage)?, value.clone()];
+            Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(value.nominal.clone()))
         }
         ("coalesce", [_, ..]) | ("nvl", [_, _]) => coalesce(args),
         ("greatest" | "least", [_, ..]) => {
             let args = coerce::unify_compared(args)?;
             let nominal = args[0].nominal.clone();
-            Ok(Typed::call(name, args)?.with_nominal(nominal))
+            Ok(TypedExpr::call(name, args)?.with_nominal(nominal))
         }
         ("abs", [value]) => {
-            Ok(as_in_datafusion(function, vec![value.clone()])?.with_nominal(value.nominal.clone()))
+            Ok(with_datafusion_coercion(function, vec![value.clone()])?.with_nominal(value.nominal.clone()))
         }
         ("nanvl", [_, _]) if types != [DataType::Float32, DataType::Float32] => {
             let doubles = args.into_iter().map(|value| argument(value, Parameter::Double));
-            as_in_datafusion(function, doubles.collect::<Result<_>>()?)
+            with_datafusion_coercion(function, doubles.collect::<Result<_>>()?)
         }
-        ("round" | "ceil" | "floor" | "trunc", [value, ..]) if value.held.is_numeric() => {
-            round(function, args.into_iter().map(Typed::days_as_number).collect())
+        ("round" | "ceil" | "floor" | "trunc", [value, ..]) if value.storage.is_numeric() => {
+            round(function, args.into_iter().map(TypedExpr::days_as_number).collect())
         }
         ("to_date", [time]) => coerce::cast(time.clone(), &DataType::Date32, OnFailure::Error),
-        ("to_timestamp", [time]) if !has_nanoseconds(&time.held) => {
+        ("to_timestamp", [time]) if !has_nanoseconds(&time.storage) => {
             coerce::cast(time.clone(), &TIMESTAMP, OnFailure::Error)
         }
-        _ => corrected(function, args),
+        _ => call_with_corrections(function, args),
     }
 }
 
 /// Gives an argument its implicit cast.
-pub fn argument(value: Typed, parameter: Parameter) -> Result<Typed> {
-    match parameter.target(&value.held) {
+pub fn argument(value: TypedExpr, parameter: Parameter) -> Result<TypedExpr> {
+    match parameter.target(&value.storage) {
         Some(to) => coerce::cast(value, &to, OnFailure::Error),
         None if parameter == Parameter::Time => coerce::as_duration(value),
         None => Ok(value),
@@ -80,23 +80,23 @@ pub fn argument(value: Typed, parameter: Parameter) -> Result<Typed> {
 }
 
 /// Adds the casts that the function's own signature asks for.
-fn as_in_datafusion(function: &ScalarUDF, args: Vec<Typed>) -> Result<Typed> {
+fn with_datafusion_coercion(function: &ScalarUDF, args: Vec<TypedExpr>) -> Result<TypedExpr> {
     let name = function.name();
-    let fields: Vec<_> = args.iter().map(|it| Arc::new(Field::new("", it.held.clone(), true))).collect();
+    let fields: Vec<_> = args.iter().map(|it| Arc::new(Field::new("", it.storage.clone(), true))).collect();
     let Ok(wanted) = fields_with_udf(&fields, function) else {
-        let types: Vec<_> = args.iter().map(|it| it.held.to_string()).collect();
+        let types: Vec<_> = args.iter().map(|it| it.storage.to_string()).collect();
         return plan_err!("{name} cannot take the arguments ({})", types.join(", "));
     };
-    let keeps_nanoseconds = name == "to_timestamp_nanos" || args.iter().any(|it| has_nanoseconds(&it.held));
+    let keeps_nanoseconds = name == "to_timestamp_nanos" || args.iter().any(|it| has_nanoseconds(&it.storage));
     let args = args.into_iter().zip(wanted).map(|(value, field)| value.cast(field.data_type()));
-    let result = Typed::call(name, args.collect::<Result<_>>()?)?;
-    match result.held.clone() {
+    let result = TypedExpr::call(name, args.collect::<Result<_>>()?)?;
+    match result.storage.clone() {
         DataType::Utf8View | DataType::LargeUtf8 => result.cast(&DataType::Utf8),
         DataType::Timestamp(unit, zone) => {
             // Nanoseconds end in 2262, and Spark cannot read them.
             let unit = if keeps_nanoseconds { unit } else { unit.min(TimeUnit::Microsecond) };
-            let held = if zone.is_some() { instant(unit) } else { DataType::Timestamp(unit, None) };
-            Ok(result.cast(&held)?.with_nominal(instant(unit)))
+            let storage = if zone.is_some() { instant(unit) } else { DataType::Timestamp(unit, None) };
+            Ok(result.cast(&storage)?.with_nominal(instant(unit)))
         }
         _ => Ok(result),
     }
@@ -107,7 +107,7 @@ fn has_nanoseconds(data_type: &DataType) -> bool {
 }
 
 /// A later value is computed only for the rows where those before it are NULL.
-fn coalesce(values: Vec<Typed>) -> Result<Typed> {
+fn coalesce(values: Vec<TypedExpr>) -> Result<TypedExpr> {
     let mut values = coerce::unify(values)?;
     let last = values.pop().expect("there is an argument");
     if values.is_empty() {
@@ -116,44 +116,44 @@ fn coalesce(values: Vec<Typed>) -> Result<Typed> {
     let nominal = last.nominal.clone();
     let mut operands = Vec::new();
     for value in values {
-        operands.extend([Typed::apply(Operation::IsNull, vec![value.clone()])?.negated_if(true)?, value]);
+        operands.extend([TypedExpr::apply(Operation::IsNull, vec![value.clone()])?.negated_if(true)?, value]);
     }
     operands.push(last);
-    Ok(Typed::apply(Operation::Case, operands)?.with_nominal(nominal))
+    Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
 }
 
 /// `round`, `ceil`, `floor` or `trunc` of a number.
-fn round(function: &ScalarUDF, mut args: Vec<Typed>) -> Result<Typed> {
+fn round(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
     let name = function.name();
-    let Typed { held, nominal, .. } = args[0].clone();
-    let places = match args.get(1).map(Typed::value) {
+    let TypedExpr { storage, nominal, .. } = args[0].clone();
+    let places = match args.get(1).map(TypedExpr::value) {
         None => Some(0),
         Some(Some(ScalarValue::Int64(Some(places)))) => i32::try_from(places).ok(),
         Some(_) => None,
     };
     let rounded = match (name, args.len()) {
-        ("round", 1 | 2) if held.is_floating() => {
-            args.resize(2, Typed::constant(0i64)?);
-            return Typed::call(kernels::ROUND_FLOAT.name(), args)?.cast(&held);
+        ("round", 1 | 2) if storage.is_floating() => {
+            args.resize(2, TypedExpr::constant(0i64)?);
+            return TypedExpr::call(kernels::ROUND_FLOAT.name(), args)?.cast(&storage);
         }
-        ("ceil" | "floor", 1) if held.is_floating() => {
-            return as_in_datafusion(function, args)?.through(kernels::SATURATE);
+        ("ceil" | "floor", 1) if storage.is_floating() => {
+            return with_datafusion_coercion(function, args)?.through(kernels::SATURATE);
         }
         // DataFusion goes through a double, which changes integers above 2^53.
         ("ceil" | "floor", 1) if nominal.is_integer() => {
-            let held =
-                rules::wider_type(&rules::nominal_type(&held), &DataType::Int64).expect("both are numbers");
-            return Ok(args.remove(0).cast(&held)?.with_nominal(DataType::Int64));
+            let storage =
+                rules::wider_type(&rules::nominal_type(&storage), &DataType::Int64).expect("both are numbers");
+            return Ok(args.remove(0).cast(&storage)?.with_nominal(DataType::Int64));
         }
         (_, 1) if nominal.is_integer() => args.remove(0),
-        _ if Digits::of(&held).is_none() => return as_in_datafusion(function, args),
+        _ if Digits::of(&storage).is_none() => return with_datafusion_coercion(function, args),
         _ => {
-            let digits = Digits::of(&held).expect("it is an integer or a decimal");
+            let digits = Digits::of(&storage).expect("it is an integer or a decimal");
             // The extra digit is for a carry.
             args[0] = args[0].clone().cast(&digits.rounded(digits.scale).data_type())?;
             match (name, places) {
                 ("round", Some(0..)) if args.len() <= 2 => args.remove(0),
-                _ => as_in_datafusion(function, args)?,
+                _ => with_datafusion_coercion(function, args)?,
             }
         }
     };
@@ -165,13 +165,13 @@ fn round(function: &ScalarUDF, mut args: Vec<Typed>) -> Result<Typed> {
         }
         _ => operand.clone(),
     };
-    Ok(rounded.cast(&result_type(&rules::nominal_type(&held)))?.with_nominal(result_type(&nominal)))
+    Ok(rounded.cast(&result_type(&rules::nominal_type(&storage)))?.with_nominal(result_type(&nominal)))
 }
 
 /// Calls DataFusion's function, with its arguments or its result corrected.
-fn corrected(function: &ScalarUDF, mut args: Vec<Typed>) -> Result<Typed> {
+fn call_with_corrections(function: &ScalarUDF, mut args: Vec<TypedExpr>) -> Result<TypedExpr> {
     let name = function.name();
-    let types: Vec<_> = args.iter().map(|value| value.held.clone()).collect();
+    let types: Vec<_> = args.iter().map(|value| value.storage.clone()).collect();
     match (name, types.as_slice()) {
         ("substr", [DataType::Utf8, DataType::Int64, ..]) => args[1] = substring_start(&args[0], &args[1])?,
         ("date_part", [_, DataType::Date32 | DataType::Timestamp(..) | DataType::Time64(_)])
@@ -184,27 +184,27 @@ fn corrected(function: &ScalarUDF, mut args: Vec<Typed>) -> Result<Typed> {
             let per_larger_unit = match date_part_of(&args[0]) {
                 Some(DatePart::Hour) => 24,
                 Some(DatePart::Minute | DatePart::Second) => 60,
-                Some(DatePart::Day) | None => return as_in_datafusion(function, args),
+                Some(DatePart::Day) | None => return with_datafusion_coercion(function, args),
                 Some(_) => {
                     return plan_err!("of a duration, extract only epoch, day, hour, minute or second");
                 }
             };
             return binary(
-                as_in_datafusion(function, args)?,
+                with_datafusion_coercion(function, args)?,
                 Operator::Modulo,
-                Typed::constant(per_larger_unit)?,
+                TypedExpr::constant(per_larger_unit)?,
             );
         }
-        ("power", [DataType::Float64, DataType::Float64]) => return Typed::call(kernels::POWER.name(), args),
-        ("sqrt", [DataType::Float64]) => return Typed::call(kernels::SQUARE_ROOT.name(), args),
+        ("power", [DataType::Float64, DataType::Float64]) => return TypedExpr::call(kernels::POWER.name(), args),
+        ("sqrt", [DataType::Float64]) => return TypedExpr::call(kernels::SQUARE_ROOT.name(), args),
         ("ln" | "log" | "log2" | "log10", _) if types.iter().all(DataType::is_floating) => {
             args = args.into_iter().map(|value| value.through(kernels::IF_POSITIVE)).collect::<Result<_>>()?
         }
         ("isnan", _) => {
-            return as_in_datafusion(function, args)?
-                .binary(Operator::IsNotDistinctFrom, Typed::constant(true)?);
+            return with_datafusion_coercion(function, args)?
+                .binary(Operator::IsNotDistinctFrom, TypedExpr::constant(true)?);
         }
-        ("to_hex", _) => return Typed::call("upper", vec![as_in_datafusion(function, args)?]),
+        ("to_hex", _) => return TypedExpr::call("upper", vec![with_datafusion_coercion(function, args)?]),
         ("to_char", [_, _]) => args[1] = rewrite_text(kernels::FORMAT_PATTERN, args[1].clone())?,
         ("to_date", [_, _, ..]) => translate_patterns(kernels::PARSE_DATE_PATTERN, &mut args)?,
         (_, [_, _, ..]) if name.starts_with("to_time") || name == "to_unixtime" => {
@@ -215,18 +215,18 @@ fn corrected(function: &ScalarUDF, mut args: Vec<Typed>) -> Result<Typed> {
             if name == "regexp_replace" && args.len() > 2 {
                 args[2] = rewrite_text(kernels::REPLACEMENT_PATTERN, args[2].clone())?;
                 // DataFusion rejects an empty string of flags.
-                if args.get(3).and_then(Typed::text).is_some_and(|flags| flags.is_empty()) {
+                if args.get(3).and_then(TypedExpr::text).is_some_and(|flags| flags.is_empty()) {
                     args.truncate(3);
                 }
             }
         }
         _ => {}
     }
-    as_in_datafusion(function, args)
+    with_datafusion_coercion(function, args)
 }
 
 /// Refuses the calls that would silently give a Spark user or a DuckDB user something else than was meant.
-fn check_call(name: &str, args: &[Typed], types: &[DataType]) -> Result<()> {
+fn check_call(name: &str, args: &[TypedExpr], types: &[DataType]) -> Result<()> {
     let refusal = match (name, types) {
         ("log", [_]) => {
             "log(x) is the natural logarithm in Spark and has base 10 in DuckDB: write ln(x) or log10(x)"
@@ -289,8 +289,8 @@ fn is_date_pattern(text: &str) -> bool {
 }
 
 /// Takes the text to parse, and then its patterns.
-fn translate_patterns(kernel: Kernel, args: &mut [Typed]) -> Result<()> {
-    if args[0].held.is_numeric() {
+fn translate_patterns(kernel: Kernel, args: &mut [TypedExpr]) -> Result<()> {
+    if args[0].storage.is_numeric() {
         args[0] = argument(args[0].clone(), Parameter::Text)?;
     }
     for pattern in &mut args[1..] {
@@ -300,13 +300,13 @@ fn translate_patterns(kernel: Kernel, args: &mut [Typed]) -> Result<()> {
 }
 
 /// A negative start counts from the end. A start of 0 is the first character, as in Spark.
-fn substring_start(text: &Typed, start: &Typed) -> Result<Typed> {
+fn substring_start(text: &TypedExpr, start: &TypedExpr) -> Result<TypedExpr> {
     if matches!(start.value(), Some(ScalarValue::Int64(Some(1..)))) {
         return Ok(start.clone());
     }
-    let zero = Typed::constant(0i64)?;
-    let one = Typed::constant(1i64)?;
-    let length = Typed::call("character_length", vec![text.clone()])?.cast(&DataType::Int64)?;
+    let zero = TypedExpr::constant(0i64)?;
+    let one = TypedExpr::constant(1i64)?;
+    let length = TypedExpr::call("character_length", vec![text.clone()])?.cast(&DataType::Int64)?;
     let operands = vec![
         start.clone().binary(Operator::Lt, zero.clone())?,
         length.binary(Operator::Plus, start.clone())?.binary(Operator::Plus, one.clone())?,
@@ -314,24 +314,24 @@ fn substring_start(text: &Typed, start: &Typed) -> Result<Typed> {
         one,
         start.clone(),
     ];
-    Typed::apply(Operation::Case, operands)
+    TypedExpr::apply(Operation::Case, operands)
 }
 
 /// Applies a kernel to an operand if that is a string. A bad constant is refused before anything runs.
-pub fn rewrite_text(kernel: Kernel, operand: Typed) -> Result<Typed> {
+pub fn rewrite_text(kernel: Kernel, operand: TypedExpr) -> Result<TypedExpr> {
     match operand.value() {
-        _ if !operand.held.is_string() => Ok(operand),
-        Some(value) => Typed::constant(kernel.of_constants(&[value])?),
+        _ if !operand.storage.is_string() => Ok(operand),
+        Some(value) => TypedExpr::constant(kernel.of_constants(&[value])?),
         None => operand.through(kernel),
     }
 }
 
 /// None for `epoch`, which is DataFusion's own. `EXTRACT('hour' FROM x)` leaves the quotes in the name.
-fn date_part_of(name: &Typed) -> Option<DatePart> {
+fn date_part_of(name: &TypedExpr) -> Option<DatePart> {
     DatePart::from_str(name.text()?.trim_matches(['\'', '"'])).ok()
 }
 
-fn is_field_of_date(name: &Typed) -> bool {
+fn is_field_of_date(name: &TypedExpr) -> bool {
     use DatePart::*;
     date_part_of(name)
         .is_some_and(|part| !matches!(part, Hour | Minute | Second | Millisecond | Microsecond | Nanosecond))

@@ -1,4 +1,4 @@
-//! From DataFusion's logical expressions to [`Scalar`](crate::scalar::Scalar)s, typed from the leaves up.
+//! From DataFusion's logical expressions to [`ScalarExpr`](crate::scalar::ScalarExpr)s, typed from the leaves up.
 //!
 //! Only constants are folded. DataFusion's simplifier is left out, because its algebra can change
 //! which rows fail and what NaN does, and a query's few expressions gain little from it.
@@ -17,18 +17,18 @@ use super::coerce::{self, OnFailure};
 use super::context::{Context, WITHOUT_ZONE};
 use super::operators::{binary, negative};
 use super::scope::column;
-use super::syntax::MOST_DEPTH;
-use super::typed::{MAX_NODES, Typed, instant};
+use super::syntax::MAX_EXPRESSION_DEPTH;
+use super::typed::{MAX_NODES, TypedExpr, instant};
 use super::{dialect, types};
-use crate::compile::cause;
-use crate::query::{Column, Expression};
-use crate::scalar::{Operation, Type};
+use crate::compile::root_cause;
+use crate::query::{Column, NamedExpr};
+use crate::scalar::{Operation, SerializedType};
 
 /// Functions that read the query's clock.
 const CLOCKS: [&str; 3] = ["now", "current_date", "current_time"];
 
 /// Lowers expressions over one set of columns.
-pub struct Lowerer<'a> {
+pub struct ExprLowerer<'a> {
     context: &'a Context,
     input: SchemaRef,
     /// For each column, its nominal type if that does not follow from the type that it is held in.
@@ -38,7 +38,7 @@ pub struct Lowerer<'a> {
     lowered_nodes: Cell<usize>,
 }
 
-impl<'a> Lowerer<'a> {
+impl<'a> ExprLowerer<'a> {
     pub fn new(context: &'a Context, input: SchemaRef) -> Self {
         Self { context, input, nominal: Vec::new(), written_nodes: Cell::new(0), lowered_nodes: Cell::new(0) }
     }
@@ -49,11 +49,11 @@ impl<'a> Lowerer<'a> {
 
     /// The type that an expression is held in.
     pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
-        self.lower(expr).map(|value| value.held).map_err(|error| within(&text_of(expr), &error))
+        self.lower(expr).map(|value| value.storage).map_err(|error| within(&display_name(expr), &error))
     }
 
     /// A key or an argument, in a type that the engine holds, and its nominal type.
-    pub fn value(&self, expr: &Expr, name: String) -> Result<(Expression, DataType)> {
+    pub fn value(&self, expr: &Expr, name: String) -> Result<(NamedExpr, DataType)> {
         self.expression(
             expr,
             name,
@@ -61,42 +61,42 @@ impl<'a> Lowerer<'a> {
         )
     }
 
-    pub fn result(&self, expr: &Expr, name: String) -> Result<Expression> {
+    pub fn result(&self, expr: &Expr, name: String) -> Result<NamedExpr> {
         Ok(self.expression(expr, name, coerce::as_duration)?.0)
     }
 
-    pub fn sort_key(&self, expr: &Expr) -> Result<Expression> {
-        Ok(self.expression(expr, text_of(expr), Typed::comparable)?.0)
+    pub fn sort_key(&self, expr: &Expr) -> Result<NamedExpr> {
+        Ok(self.expression(expr, display_name(expr), TypedExpr::comparable)?.0)
     }
 
-    pub fn condition(&self, expr: &Expr, clause: &str) -> Result<Expression> {
-        Ok(self.expression(expr, format!("{clause} {}", text_of(expr)), coerce::condition)?.0)
+    pub fn condition(&self, expr: &Expr, clause: &str) -> Result<NamedExpr> {
+        Ok(self.expression(expr, format!("{clause} {}", display_name(expr)), coerce::condition)?.0)
     }
 
     fn expression(
         &self,
         expr: &Expr,
         name: String,
-        finish: fn(Typed) -> Result<Typed>,
-    ) -> Result<(Expression, DataType)> {
+        finish: fn(TypedExpr) -> Result<TypedExpr>,
+    ) -> Result<(NamedExpr, DataType)> {
         let value = self.lower(expr).and_then(finish).map_err(|error| within(&name, &error))?;
         count_nodes(&self.lowered_nodes, value.nodes)?;
-        let Some(held) = types::logical(&value.held) else {
-            let found = value.held;
+        let Some(storage) = types::logical(&value.storage) else {
+            let found = value.storage;
             return not_impl_err!(
                 "{name} is of type {found}, which cannot be grouped, aggregated or returned"
             );
         };
-        let nominal = if held == value.held { value.nominal.clone() } else { held.clone() };
-        let scalar = value.cast(&held)?.scalar;
-        Ok((Expression { column: Column { name, data_type: Type(held) }, scalar }, nominal))
+        let nominal = if storage == value.storage { value.nominal.clone() } else { storage.clone() };
+        let scalar = value.cast(&storage)?.scalar;
+        Ok((NamedExpr { column: Column { name, data_type: SerializedType(storage) }, scalar }, nominal))
     }
 
-    fn lower(&self, expr: &Expr) -> Result<Typed> {
+    fn lower(&self, expr: &Expr) -> Result<TypedExpr> {
         count_nodes(&self.written_nodes, 1)?;
-        let is_null = |value: &Expr| Typed::apply(Operation::IsNull, vec![self.lower(value)?]);
+        let is_null = |value: &Expr| TypedExpr::apply(Operation::IsNull, vec![self.lower(value)?]);
         let is = |value: &Expr, operator, truth: bool| {
-            binary(self.lower(value)?, operator, Typed::constant(truth)?)
+            binary(self.lower(value)?, operator, TypedExpr::constant(truth)?)
         };
         match expr {
             Expr::Column(column) => self.column(&column.name),
@@ -123,35 +123,35 @@ impl<'a> Lowerer<'a> {
             }
             Expr::InList(InList { expr, list, negated }) => {
                 let operands = self.lower_all([&**expr].into_iter().chain(list))?;
-                Typed::apply(Operation::In, coerce::unify_compared(operands)?)?.negated_if(*negated)
+                TypedExpr::apply(Operation::In, coerce::unify_compared(operands)?)?.negated_if(*negated)
             }
             Expr::Like(like) => self.like(like),
             Expr::Case(case) => self.case(case),
             Expr::ScalarFunction(call) => self.call(call),
-            _ => not_impl_err!("{}", text_of(expr)),
+            _ => not_impl_err!("{}", display_name(expr)),
         }
     }
 
-    fn lower_all<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<Typed>> {
+    fn lower_all<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<TypedExpr>> {
         exprs.into_iter().map(|expr| self.lower(expr)).collect()
     }
 
-    fn column(&self, name: &str) -> Result<Typed> {
+    fn column(&self, name: &str) -> Result<TypedExpr> {
         let position = self.input.index_of(name)?;
-        let held = self.input.field(position).data_type();
-        if held.is_nested() {
+        let storage = self.input.field(position).data_type();
+        if storage.is_nested() {
             return not_impl_err!(
-                "{name} is of type {held}, which cannot be read, grouped, aggregated or returned"
+                "{name} is of type {storage}, which cannot be read, grouped, aggregated or returned"
             );
         }
-        let column = Typed::column(position, held);
+        let column = TypedExpr::column(position, storage);
         Ok(match self.nominal.get(position) {
             Some(Some(nominal)) => column.with_nominal(nominal.clone()),
             _ => column,
         })
     }
 
-    fn like(&self, like: &Like) -> Result<Typed> {
+    fn like(&self, like: &Like) -> Result<TypedExpr> {
         if like.escape_char.is_some_and(|escape| escape != '\\') {
             return not_impl_err!("LIKE with an escape other than the backslash");
         }
@@ -160,7 +160,7 @@ impl<'a> Lowerer<'a> {
         text(&like.expr)?.binary(operator, text(&like.pattern)?)?.negated_if(like.negated)
     }
 
-    fn case(&self, case: &Case) -> Result<Typed> {
+    fn case(&self, case: &Case) -> Result<TypedExpr> {
         let subject = case.expr.as_deref().map(|subject| self.lower(subject)).transpose()?;
         let thens = case.when_then_expr.iter().map(|(_, then)| &**then);
         let branches = coerce::unify(self.lower_all(thens.chain(case.else_expr.as_deref()))?)?;
@@ -174,17 +174,17 @@ impl<'a> Lowerer<'a> {
                     binary(subject.clone(), Operator::Eq, self.lower(when)?)?
                 }
                 None => match self.lower(when)? {
-                    number if number.held.is_numeric() => number.cast(&DataType::Boolean)?,
+                    number if number.storage.is_numeric() => number.cast(&DataType::Boolean)?,
                     condition => coerce::condition(condition)?,
                 },
             });
             operands.extend(branches.next());
         }
         operands.extend(branches);
-        Ok(Typed::apply(Operation::Case, operands)?.with_nominal(nominal))
+        Ok(TypedExpr::apply(Operation::Case, operands)?.with_nominal(nominal))
     }
 
-    fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<Typed> {
+    fn call(&self, ScalarFunction { func, args }: &ScalarFunction) -> Result<TypedExpr> {
         let name = func.name();
         if func.signature().volatility == Volatility::Volatile {
             return plan_err!(
@@ -208,15 +208,15 @@ fn count_nodes(count: &Cell<usize>, more: usize) -> Result<()> {
 }
 
 fn within(name: &str, error: &datafusion_common::DataFusionError) -> datafusion_common::DataFusionError {
-    plan_datafusion_err!("in {name}: {}", cause(error))
+    plan_datafusion_err!("in {name}: {}", root_cause(error))
 }
 
 /// In Spark, an integer is an INT if it fits one, then a BIGINT, and then a decimal.
-fn literal(value: &ScalarValue) -> Result<Typed> {
+fn literal(value: &ScalarValue) -> Result<TypedExpr> {
     let digits = |magnitude: u64| magnitude.max(1).ilog10() as u8 + 1;
-    let constant = Typed::constant(value.clone())?;
+    let constant = TypedExpr::constant(value.clone())?;
     Ok(match *value {
-        ScalarValue::Int64(Some(integer)) => Typed {
+        ScalarValue::Int64(Some(integer)) => TypedExpr {
             nominal: if i32::try_from(integer).is_ok() { DataType::Int32 } else { DataType::Int64 },
             literal_digits: Some(digits(integer.unsigned_abs())),
             ..constant
@@ -226,7 +226,7 @@ fn literal(value: &ScalarValue) -> Result<Typed> {
     })
 }
 
-fn cast(operand: Typed, to: &FieldRef, on_failure: OnFailure) -> Result<Typed> {
+fn cast(operand: TypedExpr, to: &FieldRef, on_failure: OnFailure) -> Result<TypedExpr> {
     match to.name() == WITHOUT_ZONE {
         true => coerce::cast_exactly(operand, to.data_type(), on_failure),
         false => coerce::cast(operand, to.data_type(), on_failure),
@@ -234,16 +234,16 @@ fn cast(operand: Typed, to: &FieldRef, on_failure: OnFailure) -> Result<Typed> {
 }
 
 /// The value of a constant.
-pub fn whole_number(expr: &Expr, context: &Context) -> Result<Option<i64>> {
-    let number = Lowerer::new(context, Arc::new(Schema::empty())).lower(expr)?;
+pub fn constant_integer(expr: &Expr, context: &Context) -> Result<Option<i64>> {
+    let number = ExprLowerer::new(context, Arc::new(Schema::empty())).lower(expr)?;
     match coerce::cast(number, &DataType::Int64, OnFailure::Error)?.value() {
         Some(ScalarValue::Int64(number)) => Ok(number),
-        _ => plan_err!("{} is not a whole number", text_of(expr)),
+        _ => plan_err!("{} is not a whole number", display_name(expr)),
     }
 }
 
 /// An expression much as it was written. DataFusion would show each literal with its type.
-pub fn text_of(expr: &Expr) -> String {
+pub fn display_name(expr: &Expr) -> String {
     let plain = expr.clone().transform_up(|expr| {
         Ok(match &expr {
             Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
@@ -263,7 +263,7 @@ pub fn check_size(expr: Expr) -> Result<Expr> {
     let mut pending = vec![(&expr, 1)];
     while let Some((node, depth)) = pending.pop() {
         nodes += 1;
-        if nodes > MAX_NODES || depth > MOST_DEPTH {
+        if nodes > MAX_NODES || depth > MAX_EXPRESSION_DEPTH {
             return plan_err!("an expression is too large once its aliases are written out");
         }
         node.apply_children(|child| {

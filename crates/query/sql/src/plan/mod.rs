@@ -1,4 +1,4 @@
-//! From text to a [`Query`](crate::Query). This runs in the client only.
+//! From text to a [`AggregateQuery`](crate::AggregateQuery). This runs in the client only.
 //!
 //! DataFusion parses the statement, and plans each scalar expression. The clauses are put
 //! together here, since a query has only one shape:
@@ -25,7 +25,7 @@ mod syntax;
 mod typed;
 pub(crate) mod types;
 
-pub(crate) use select::MOST_SETS;
+pub(crate) use select::MAX_GROUPING_SETS;
 
 use std::panic::resume_unwind;
 use std::thread;
@@ -36,8 +36,8 @@ use tidewater_types::Failure;
 
 pub use self::parameters::Placeholders;
 pub use self::syntax::{CATALOG, SCHEMA};
-use crate::compile::cause;
-use crate::{Explain, Selection, Statement};
+use crate::compile::root_cause;
+use crate::{ExplainMode, Selection, JobStatement};
 
 /// Enough to copy and drop the deepest tree that the longest query can make.
 pub const PLANNING_STACK_BYTES: usize = 256 << 20;
@@ -45,8 +45,8 @@ const NO_TABLE: &str = "the query names no table: add FROM";
 const NO_AGGREGATE: &str = "a query that does not aggregate; add GROUP BY, an aggregate or DISTINCT";
 
 /// What it takes to answer a statement.
-pub enum Reading {
-    Job(Statement),
+pub enum StatementPlan {
+    Job(JobStatement),
     Selection(Selection),
 }
 
@@ -57,23 +57,23 @@ pub fn table_name(sql: &str) -> Result<String, Failure> {
 
 /// As [`table_name`], for a statement that may have no FROM.
 pub fn any_table_name(sql: &str) -> Result<Option<String>, Failure> {
-    on_deep_stack(|| Ok(syntax::parse(sql)?.table))
+    with_planning_stack(|| Ok(syntax::parse(sql)?.table))
 }
 
 /// Plans a job's statement over a table with this schema.
-pub fn plan(sql: &str, schema: &Schema) -> Result<Statement, Failure> {
-    on_deep_stack(|| match read(sql, schema)? {
-        Reading::Job(statement) => Ok(statement),
-        Reading::Selection(_) => not_impl_err!("{NO_AGGREGATE}"),
+pub fn plan(sql: &str, schema: &Schema) -> Result<JobStatement, Failure> {
+    with_planning_stack(|| match read(sql, schema)? {
+        StatementPlan::Job(statement) => Ok(statement),
+        StatementPlan::Selection(_) => not_impl_err!("{NO_AGGREGATE}"),
     })
 }
 
 /// As [`plan`], for a statement that may only pick rows.
-pub fn plan_reading(sql: &str, schema: &Schema) -> Result<Reading, Failure> {
-    on_deep_stack(|| read(sql, schema))
+pub fn plan_statement(sql: &str, schema: &Schema) -> Result<StatementPlan, Failure> {
+    with_planning_stack(|| read(sql, schema))
 }
 
-fn read(sql: &str, schema: &Schema) -> Result<Reading> {
+fn read(sql: &str, schema: &Schema) -> Result<StatementPlan> {
     let syntax = syntax::parse(sql)?;
     let context = context::Context::new();
     let mut scope = scope::Scope::of_table(&context, schema)?;
@@ -84,19 +84,19 @@ fn read(sql: &str, schema: &Schema) -> Result<Reading> {
     let clauses = select::Clauses::read(&scope, &syntax)?;
     match (clauses.aggregates, syntax.explain) {
         (true, _) if syntax.table.is_none() => Err(plan_datafusion_err!("{NO_TABLE}")),
-        (true, explain) => Ok(Reading::Job(Statement { explain, query: aggregation::cut(&scope, clauses)? })),
+        (true, explain) => Ok(StatementPlan::Job(JobStatement { explain, query: aggregation::split(&scope, clauses)? })),
         (false, _) if !clauses.order.is_empty() => not_impl_err!("ORDER BY in {NO_AGGREGATE}"),
-        (false, Explain::No) => Ok(Reading::Selection(Selection(aggregation::cut(&scope, clauses)?))),
+        (false, ExplainMode::No) => Ok(StatementPlan::Selection(Selection(aggregation::split(&scope, clauses)?))),
         (false, _) => not_impl_err!("EXPLAIN of {NO_AGGREGATE}"),
     }
 }
 
-fn on_deep_stack<T: Send>(planning: impl FnOnce() -> Result<T> + Send) -> Result<T, Failure> {
+fn with_planning_stack<T: Send>(planning: impl FnOnce() -> Result<T> + Send) -> Result<T, Failure> {
     thread::scope(|scope| {
         let planner = thread::Builder::new().stack_size(PLANNING_STACK_BYTES).spawn_scoped(scope, planning);
         let planner =
             planner.map_err(|error| Failure::internal(format!("cannot start the planner: {error}")))?;
         let planned = planner.join().unwrap_or_else(|panic| resume_unwind(panic));
-        planned.map_err(|error| Failure::invalid(cause(&error)))
+        planned.map_err(|error| Failure::invalid(root_cause(&error)))
     })
 }

@@ -12,15 +12,15 @@ use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::tokenizer::{Token, Tokenizer};
 use tidewater_types::Failure;
 
-use super::syntax::MOST_TEXT_BYTES;
+use super::syntax::MAX_SQL_BYTES;
 
 /// As in PostgreSQL.
-const MOST_PARAMETERS: usize = 65_535;
+const MAX_PARAMETERS: usize = 65_535;
 
 pub struct Placeholders<'a> {
     sql: &'a str,
     /// Where each is in the text, and which value it takes.
-    places: Vec<(Range<usize>, usize)>,
+    positions: Vec<(Range<usize>, usize)>,
 }
 
 impl<'a> Placeholders<'a> {
@@ -33,22 +33,22 @@ impl<'a> Placeholders<'a> {
             *next = if character == '\n' { (line + 1, 1) } else { (line, column + 1) };
             Some(((line, column), offset))
         });
-        let mut places = Vec::new();
+        let mut positions = Vec::new();
         for token in &tokens {
             let Token::Placeholder(text) = &token.token else { continue };
-            let number = if text == "?" { Some(places.len() + 1) } else { text[1..].parse().ok() };
+            let number = if text == "?" { Some(positions.len() + 1) } else { text[1..].parse().ok() };
             let start = characters.find(|(at, _)| *at == (token.span.start.line, token.span.start.column));
-            let (Some(number @ 1..=MOST_PARAMETERS), Some((_, start))) = (number, start) else {
+            let (Some(number @ 1..=MAX_PARAMETERS), Some((_, start))) = (number, start) else {
                 return Err(Failure::invalid(format!("{text} is not a parameter: write ? or $1")));
             };
-            places.push((start..start + text.len(), number - 1));
+            positions.push((start..start + text.len(), number - 1));
         }
-        Ok(Self { sql, places })
+        Ok(Self { sql, positions })
     }
 
     /// How many values the statement takes.
     pub fn values(&self) -> usize {
-        self.places.iter().map(|(_, value)| value + 1).max().unwrap_or(0)
+        self.positions.iter().map(|(_, value)| value + 1).max().unwrap_or(0)
     }
 
     /// Each value is an array of one row.
@@ -60,12 +60,12 @@ impl<'a> Placeholders<'a> {
             )));
         }
         let (mut bound, mut copied) = (String::new(), 0);
-        for (place, value) in &self.places {
-            bound += &format!("{}({})", &self.sql[copied..place.start], literal(&values[*value])?);
-            copied = place.end;
-            if bound.len() > MOST_TEXT_BYTES {
+        for (span, value) in &self.positions {
+            bound += &format!("{}({})", &self.sql[copied..span.start], literal(&values[*value])?);
+            copied = span.end;
+            if bound.len() > MAX_SQL_BYTES {
                 return Err(Failure::invalid(format!(
-                    "with its parameters, the query is over {MOST_TEXT_BYTES} bytes"
+                    "with its parameters, the query is over {MAX_SQL_BYTES} bytes"
                 )));
             }
         }

@@ -12,14 +12,14 @@ const MAX_PRECISION: i32 = DECIMAL128_MAX_PRECISION as i32;
 const MIN_REDUCED_SCALE: i32 = 6;
 
 /// The type in which Spark reads a column of this type.
-pub fn nominal_type(held: &DataType) -> DataType {
-    match held {
+pub fn nominal_type(storage: &DataType) -> DataType {
+    match storage {
         UInt8 => Int16,
         UInt16 => Int32,
         UInt32 => Int64,
         UInt64 => Decimal128(20, 0),
-        Null | Decimal256(..) => held.clone(),
-        _ => super::types::logical(held).unwrap_or_else(|| held.clone()),
+        Null | Decimal256(..) => storage.clone(),
+        _ => super::types::logical(storage).unwrap_or_else(|| storage.clone()),
     }
 }
 

@@ -15,7 +15,7 @@ use datafusion_sql::sqlparser::ast::{
 };
 
 use super::context::Context;
-use super::lower::{Lowerer, check_size};
+use super::lower::{ExprLowerer, check_size};
 use super::syntax::{Layer, number};
 
 const AMBIGUOUS_TRIM: &str = "Spark and DuckDB take the two arguments of trim, ltrim and rtrim in opposite orders: \
@@ -76,13 +76,13 @@ impl<'a> Scope<'a> {
     }
 
     /// Restates an expression that is computed for each row in terms of the table's own columns.
-    pub fn over_table(&self, expr: Expr, place: &str) -> Result<Expr> {
+    pub fn over_table(&self, expr: Expr, clause: &str) -> Result<Expr> {
         let restated = expr.transform_up(|expr| match &expr {
             Expr::Column(column) => {
                 Ok(Transformed::yes(self.definitions[self.schema.index_of_column(column)?].clone()))
             }
             Expr::AggregateFunction(call) => {
-                not_impl_err!("the aggregate {} inside {place}", call.func.name())
+                not_impl_err!("the aggregate {} inside {clause}", call.func.name())
             }
             _ => Ok(Transformed::no(expr)),
         });
@@ -91,7 +91,7 @@ impl<'a> Scope<'a> {
 
     /// The type of an expression over the table.
     pub fn type_of(&self, expr: &Expr) -> Result<DataType> {
-        Lowerer::new(self.context, self.table.inner().clone()).type_of(expr)
+        ExprLowerer::new(self.context, self.table.inner().clone()).type_of(expr)
     }
 
     pub fn items(&self, select: &Select) -> Result<Vec<Item>> {
@@ -133,13 +133,13 @@ impl<'a> Scope<'a> {
             SelectItem::Wildcard(options) => options.to_string().is_empty(),
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
                 options.to_string().is_empty()
-                    && matches!(name.0.as_slice(), [part] if part.as_ident().is_some_and(|name| self.is_called(name)))
+                    && matches!(name.0.as_slice(), [part] if part.as_ident().is_some_and(|name| self.is_named(name)))
             }
             _ => false,
         }
     }
 
-    fn is_called(&self, name: &Ident) -> bool {
+    fn is_named(&self, name: &Ident) -> bool {
         self.name.as_ref().is_some_and(|own| own.value.eq_ignore_ascii_case(&name.value))
     }
 
@@ -151,7 +151,7 @@ impl<'a> Scope<'a> {
         }
     }
 
-    fn meaning_of(&self, name: &str, aliases: &[Item]) -> Result<ast::Expr> {
+    fn resolve_name(&self, name: &str, aliases: &[Item]) -> Result<ast::Expr> {
         let columns = || self.schema.fields().iter().map(|field| field.name().as_str());
         let mut matches: Vec<_> = columns().filter(|column| *column == name).collect();
         if matches.is_empty() {
@@ -204,11 +204,11 @@ impl VisitorMut for Resolver<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
-        flow(not_impl_err!("subqueries in expressions"))
+        control_flow(not_impl_err!("subqueries in expressions"))
     }
 
     fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
-        flow(match expr {
+        control_flow(match expr {
             ast::Expr::Function(call) if call.over.is_some() => {
                 not_impl_err!("window functions, as in {call}")
             }
@@ -223,17 +223,17 @@ impl VisitorMut for Resolver<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
-        flow(self.respell(expr))
+        control_flow(self.rewrite(expr))
     }
 }
 
 impl Resolver<'_> {
-    fn respell(&self, expr: &mut ast::Expr) -> Result<()> {
+    fn rewrite(&self, expr: &mut ast::Expr) -> Result<()> {
         match expr {
-            ast::Expr::Identifier(name) => *expr = self.scope.meaning_of(&name.value, self.aliases)?,
+            ast::Expr::Identifier(name) => *expr = self.scope.resolve_name(&name.value, self.aliases)?,
             ast::Expr::CompoundIdentifier(parts) => match parts.as_slice() {
-                [table, name] if self.scope.is_called(table) => {
-                    *expr = self.scope.meaning_of(&name.value, &[])?
+                [table, name] if self.scope.is_named(table) => {
+                    *expr = self.scope.resolve_name(&name.value, &[])?
                 }
                 _ => return plan_err!("unknown column {expr}"),
             },
@@ -267,7 +267,7 @@ impl Resolver<'_> {
             },
             ast::Expr::Function(call) => match as_operator(call) {
                 Some(operation) => *expr = operation,
-                None => respell_call(call)?,
+                None => rewrite_call(call)?,
             },
             _ => {}
         }
@@ -310,7 +310,7 @@ fn as_operator(call: &ast::Function) -> Option<ast::Expr> {
     Some(ast::Expr::BinaryOp { left: operand(left)?, op, right: operand(right)? })
 }
 
-fn respell_call(call: &mut ast::Function) -> Result<()> {
+fn rewrite_call(call: &mut ast::Function) -> Result<()> {
     let name = call.name.to_string().to_lowercase();
     let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
     let unnamed = |expr| FunctionArg::Unnamed(FunctionArgExpr::Expr(expr));
@@ -338,6 +338,6 @@ fn respell_call(call: &mut ast::Function) -> Result<()> {
     Ok(())
 }
 
-fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
+fn control_flow(result: Result<()>) -> ControlFlow<DataFusionError> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }

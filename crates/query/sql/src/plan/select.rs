@@ -7,12 +7,12 @@ use datafusion_sql::sqlparser::ast::{
     self, GroupByExpr, GroupByWithModifier, OrderBy, OrderByKind, OrderByOptions, OrderBySort,
 };
 
-use super::lower::whole_number;
+use super::lower::constant_integer;
 use super::scope::{Item, Scope, item_named};
 use super::syntax::{Syntax, has_group_by, is_distinct};
 
 /// A CUBE of 12 keys.
-pub(crate) const MOST_SETS: usize = 4096;
+pub(crate) const MAX_GROUPING_SETS: usize = 4096;
 
 /// Sets of keys, in which a key may repeat.
 type Sets = Vec<Vec<Expr>>;
@@ -172,7 +172,7 @@ impl Reader<'_> {
 
     fn row_count(&self, expr: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
         let Some(expr) = expr else { return Ok(None) };
-        match whole_number(&self.scope.plan(expr, &[])?, self.scope.context) {
+        match constant_integer(&self.scope.plan(expr, &[])?, self.scope.context) {
             Ok(count) if count.is_none_or(|count| count >= 0) => Ok(count.map(i64::unsigned_abs)),
             _ => plan_err!("{clause} takes a whole number that is not negative, unlike {expr}"),
         }
@@ -211,8 +211,8 @@ fn cross(left: &Sets, right: &Sets) -> Result<Sets> {
 }
 
 fn check_set_count(count: usize) -> Result<()> {
-    if count > MOST_SETS {
-        return plan_err!("GROUP BY makes more than {MOST_SETS} grouping sets");
+    if count > MAX_GROUPING_SETS {
+        return plan_err!("GROUP BY makes more than {MAX_GROUPING_SETS} grouping sets");
     }
     Ok(())
 }

@@ -10,18 +10,18 @@ use datafusion_sql::sqlparser::ast::{
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
 
-use crate::Explain;
+use crate::ExplainMode;
 
 /// Tools expect every table to be in a schema, and that in a catalog. There is one of each.
 pub const CATALOG: &str = "tidewater";
 pub const SCHEMA: &str = "public";
 
-pub const MOST_TEXT_BYTES: usize = 256 << 10;
+pub const MAX_SQL_BYTES: usize = 256 << 10;
 /// Expressions are walked by recursion, on workers too.
-pub const MOST_DEPTH: usize = 400;
+pub const MAX_EXPRESSION_DEPTH: usize = 400;
 
 pub struct Syntax {
-    pub explain: Explain,
+    pub explain: ExplainMode,
     /// None if there is no FROM.
     pub table: Option<String>,
     /// Subqueries and CTEs, starting with the one that reads the table.
@@ -39,8 +39,8 @@ pub struct Layer {
 }
 
 pub fn parse(sql: &str) -> Result<Syntax> {
-    if sql.len() > MOST_TEXT_BYTES {
-        return plan_err!("the query is longer than {MOST_TEXT_BYTES} bytes");
+    if sql.len() > MAX_SQL_BYTES {
+        return plan_err!("the query is longer than {MAX_SQL_BYTES} bytes");
     }
     let mut statements = Parser::parse_sql(&GenericDialect, sql).map_err(|error| match error {
         ParserError::TokenizerError(why) | ParserError::ParserError(why) => {
@@ -52,13 +52,13 @@ pub fn parse(sql: &str) -> Result<Syntax> {
         super::precedence::regroup(expr);
         ControlFlow::<()>::Continue(())
     });
-    if statements.visit(&mut Depth(0)).is_break() {
-        return plan_err!("an expression is nested more than {MOST_DEPTH} deep");
+    if statements.visit(&mut DepthLimit(0)).is_break() {
+        return plan_err!("an expression is nested more than {MAX_EXPRESSION_DEPTH} deep");
     }
     let (explain, statement) = match statements.as_slice() {
-        [ast::Statement::Explain { analyze: true, statement, .. }] => (Explain::Analyze, &**statement),
-        [ast::Statement::Explain { statement, .. }] => (Explain::Plan, &**statement),
-        [statement] => (Explain::No, statement),
+        [ast::Statement::Explain { analyze: true, statement, .. }] => (ExplainMode::Analyze, &**statement),
+        [ast::Statement::Explain { statement, .. }] => (ExplainMode::Plan, &**statement),
+        [statement] => (ExplainMode::No, statement),
         _ => return plan_err!("expected one statement, but found {}", statements.len()),
     };
     let ast::Statement::Query(query) = statement else {
@@ -71,14 +71,14 @@ pub fn parse(sql: &str) -> Result<Syntax> {
 }
 
 /// The parser limits parentheses, but a chain such as `a + b + c` nests without any.
-struct Depth(usize);
+struct DepthLimit(usize);
 
-impl Visitor for Depth {
+impl Visitor for DepthLimit {
     type Break = ();
 
     fn pre_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
         self.0 += 1;
-        if self.0 > MOST_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if self.0 > MAX_EXPRESSION_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     fn post_visit_expr(&mut self, _: &ast::Expr) -> ControlFlow<()> {
@@ -103,7 +103,7 @@ fn descend<'a>(
         TableFactor::Table { name, alias, args: None, sample: None, version: None, partitions, .. }
             if partitions.is_empty() =>
         {
-            let (is_bare, name) = (name.0.len() == 1, own_name(name)?);
+            let (is_bare, name) = (name.0.len() == 1, unqualified_name(name)?);
             let input_name = alias_name(alias.as_ref())?.or(Some(name.clone()));
             let found = ctes.iter().rposition(|cte| cte.alias.name.value.eq_ignore_ascii_case(&name.value));
             let Some(position) = found.filter(|_| is_bare) else {
@@ -127,7 +127,7 @@ fn descend<'a>(
 }
 
 /// A table's name, without the catalog and the schema that may come before it.
-fn own_name(whole: &ast::ObjectName) -> Result<&Ident> {
+fn unqualified_name(whole: &ast::ObjectName) -> Result<&Ident> {
     let is = |part: &Ident, wanted| part.value.eq_ignore_ascii_case(wanted);
     match whole.0.iter().map(|part| part.as_ident()).collect::<Option<Vec<_>>>().as_deref() {
         Some([name]) => Ok(name),

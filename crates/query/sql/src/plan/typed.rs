@@ -15,8 +15,8 @@ use datafusion_expr::Operator;
 use super::rules;
 use crate::compile::compile;
 use crate::kernels::Kernel;
-use crate::room;
-use crate::scalar::{Literal, Operation, Scalar, Type};
+use crate::budget;
+use crate::scalar::{Literal, Operation, ScalarExpr, SerializedType};
 
 /// Aliases, BETWEEN and COALESCE repeat their operands, so a short text can make a vast expression.
 pub const MAX_NODES: usize = 50_000;
@@ -30,28 +30,28 @@ pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None)
 pub const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
 
 #[derive(Clone)]
-pub struct Typed {
-    pub scalar: Scalar,
+pub struct TypedExpr {
+    pub scalar: ScalarExpr,
     /// The type of the values that `scalar` gives.
-    pub held: DataType,
+    pub storage: DataType,
     pub nominal: DataType,
     /// For an integer that the query spells out. Beside a decimal, it has only these digits.
     pub literal_digits: Option<u8>,
     pub nodes: usize,
 }
 
-impl Typed {
-    fn new(scalar: Scalar, held: DataType, nodes: usize) -> Self {
-        Self { scalar, nominal: rules::nominal_type(&held), held, literal_digits: None, nodes }
+impl TypedExpr {
+    fn new(scalar: ScalarExpr, storage: DataType, nodes: usize) -> Self {
+        Self { scalar, nominal: rules::nominal_type(&storage), storage, literal_digits: None, nodes }
     }
 
-    pub fn column(position: usize, held: &DataType) -> Self {
-        Self::new(Scalar::Column(position), held.clone(), 1)
+    pub fn column(position: usize, storage: &DataType) -> Self {
+        Self::new(ScalarExpr::Column(position), storage.clone(), 1)
     }
 
     pub fn constant(value: impl Into<ScalarValue>) -> Result<Self> {
         let value = value.into();
-        Ok(Self::new(Scalar::Literal(Literal::new(&value)?), value.data_type(), 1))
+        Ok(Self::new(ScalarExpr::Literal(Literal::new(&value)?), value.data_type(), 1))
     }
 
     pub fn null(data_type: &DataType) -> Result<Self> {
@@ -68,21 +68,21 @@ impl Typed {
         }
         // Columns stand in for the computed operands, so that those are not compiled again at each level.
         let mut fields = Vec::new();
-        let stand_ins = operands.iter().map(|operand| match &operand.scalar {
-            Scalar::Literal(_) => operand.scalar.clone(),
+        let placeholders = operands.iter().map(|operand| match &operand.scalar {
+            ScalarExpr::Literal(_) => operand.scalar.clone(),
             _ => {
-                fields.push(Field::new("", operand.held.clone(), true));
-                Scalar::Column(fields.len() - 1)
+                fields.push(Field::new("", operand.storage.clone(), true));
+                ScalarExpr::Column(fields.len() - 1)
             }
         });
-        let shallow = Scalar::Apply(operation.clone(), stand_ins.collect());
+        let shallow = ScalarExpr::Apply(operation.clone(), placeholders.collect());
         let input = Arc::new(Schema::new(fields));
         let compiled = compile(&shallow, &input)?;
-        let held = compiled.data_type(&input)?;
+        let storage = compiled.data_type(&input)?;
         let fold = || {
             let options = RecordBatchOptions::new().with_row_count(Some(1));
             let row = RecordBatch::try_new_with_options(input.clone(), Vec::new(), &options)?;
-            room::begin(room::SLICE_BYTES);
+            budget::reset(budget::SLICE_BYTES);
             Self::constant(ScalarValue::try_from_array(&compiled.evaluate(&row)?.into_array(1)?, 0)?)
         };
         if input.fields().is_empty()
@@ -91,7 +91,7 @@ impl Typed {
             return Ok(folded);
         }
         let operands = operands.into_iter().map(|operand| operand.scalar).collect();
-        Ok(Self::new(Scalar::Apply(operation, operands), held, nodes))
+        Ok(Self::new(ScalarExpr::Apply(operation, operands), storage, nodes))
     }
 
     /// Arrow's operator, on operands whose types it takes as they are.
@@ -108,9 +108,9 @@ impl Typed {
     }
 
     pub fn cast(self, to: &DataType) -> Result<Self> {
-        match self.held == *to {
-            true => Ok(Self::new(self.scalar, self.held, self.nodes)),
-            false => Self::apply(Operation::Cast(Type(to.clone())), vec![self]),
+        match self.storage == *to {
+            true => Ok(Self::new(self.scalar, self.storage, self.nodes)),
+            false => Self::apply(Operation::Cast(SerializedType(to.clone())), vec![self]),
         }
     }
 
@@ -124,7 +124,7 @@ impl Typed {
 
     /// The same value, in a form that Arrow compares as SQL does.
     pub fn comparable(self) -> Result<Self> {
-        match self.held {
+        match self.storage {
             DataType::Float32 | DataType::Float64 => Self::apply(Operation::Canonical, vec![self]),
             _ => Ok(self),
         }
@@ -133,7 +133,7 @@ impl Typed {
     /// The value, if this is a constant.
     pub fn value(&self) -> Option<ScalarValue> {
         match &self.scalar {
-            Scalar::Literal(literal) => literal.value().ok(),
+            ScalarExpr::Literal(literal) => literal.value().ok(),
             _ => None,
         }
     }
@@ -145,11 +145,11 @@ impl Typed {
     /// Whether this comes from a difference of dates. That is an interval in Spark. It is held as a number of
     /// days, so that it can also be summed, or compared with a number.
     pub fn is_days(&self) -> bool {
-        self.held.is_numeric() && self.nominal == DURATION
+        self.storage.is_numeric() && self.nominal == DURATION
     }
 
     /// Turns days into a plain number, and leaves all else as it is.
     pub fn days_as_number(self) -> Self {
-        if self.is_days() { Self::new(self.scalar, self.held, self.nodes) } else { self }
+        if self.is_days() { Self::new(self.scalar, self.storage, self.nodes) } else { self }
     }
 }

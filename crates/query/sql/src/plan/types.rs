@@ -43,16 +43,16 @@ pub fn arguments_of(function: AggregateFunctionRef, call: &str, arguments: &[Dat
             count => plan_err!("{} takes {count} arguments", function.name()),
         };
     }
-    let held = |(parameter, argument): (&ParameterType, &DataType)| match (
+    let storage = |(parameter, argument): (&ParameterType, &DataType)| match (
         parameter,
         logical(argument).unwrap_or_else(|| argument.clone()),
     ) {
-        (ParameterType::Any, held) => Ok(held),
+        (ParameterType::Any, storage) => Ok(storage),
         (ParameterType::Number, DataType::Boolean) => Ok(DataType::UInt8),
-        (ParameterType::Number, held) if held.is_numeric() => Ok(held),
+        (ParameterType::Number, storage) if storage.is_numeric() => Ok(storage),
         (ParameterType::Number, _) => plan_err!("{call} needs a number, but its argument is {argument}"),
     };
-    parameters.iter().zip(arguments).map(held).collect()
+    parameters.iter().zip(arguments).map(storage).collect()
 }
 
 pub fn result_of(function: AggregateFunctionRef, arguments: &[DataType]) -> Result<DataType> {

@@ -13,7 +13,7 @@ use arrow::compute::{cast, concat, take_record_batch};
 use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit};
 use arrow::ipc::reader::FileReader;
 use arrow::util::display::array_value_to_string;
-use tidewater_sql::{GroupEvaluator, Query, RowEvaluator};
+use tidewater_sql::{GroupEvaluator, AggregateQuery, RowEvaluator};
 use tidewater_types::Failure;
 
 /// Libraries of mathematical functions differ in the last bit or two.
@@ -39,25 +39,25 @@ fn expressions_give_what_spark_gives() {
     let scratch = tempfile::tempdir().unwrap();
     let folder = env::var_os("TIDEWATER_SPARK_ANSWERS").map_or(scratch.path().into(), PathBuf::from);
     if !folder.join(format!("{}.answers", seeds.end - 1)).exists() {
-        ask_spark(&folder, first_seed, seeds.end - first_seed);
+        query_spark(&folder, first_seed, seeds.end - first_seed);
     }
-    let mut complaints = Vec::new();
+    let mut mismatches = Vec::new();
     let mut expressions = 0;
     for seed in seeds {
         let table = read(&folder.join(format!("{seed}.table")));
         let answers = read(&folder.join(format!("{seed}.answers")));
         expressions += answers.num_columns();
         for (field, expected) in answers.schema().fields().iter().zip(answers.columns()) {
-            if let Err(complaint) = check(&table, field, expected) {
-                complaints.push(format!("seed {seed}: {}: {complaint}", field.name()));
+            if let Err(mismatch) = check(&table, field, expected) {
+                mismatches.push(format!("seed {seed}: {}: {mismatch}", field.name()));
             }
         }
     }
-    println!("{}\n{expressions} expressions", complaints.join("\n"));
-    assert!(complaints.is_empty(), "{} expressions differ from Spark: see above", complaints.len());
+    println!("{}\n{expressions} expressions", mismatches.join("\n"));
+    assert!(mismatches.is_empty(), "{} expressions differ from Spark: see above", mismatches.len());
 }
 
-fn ask_spark(folder: &Path, first_seed: u64, seeds: u64) {
+fn query_spark(folder: &Path, first_seed: u64, seeds: u64) {
     let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let python = package.join("../../../target/spark-4.1-venv/bin/python");
     assert!(python.exists(), "this test needs Spark 4.1: run `cargo xtask setup`");
@@ -88,7 +88,7 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
     let columns = query.columns();
     let positions = columns.fields().iter().map(|field| table.schema().index_of(field.name()).unwrap());
     let input = table.project(&positions.collect::<Vec<_>>()).unwrap();
-    let complaint = |row: usize, ours: String, spark: String| {
+    let mismatch = |row: usize, ours: String, spark: String| {
         let values = input.columns().iter().map(|column| format!("{:?}", text(column, row)));
         format!("for [{}], Tidewater gives {ours}, and Spark {spark}", values.collect::<Vec<_>>().join(", "))
     };
@@ -97,7 +97,7 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
         let tolerance = (demands[row] == b'a').then_some(FLOAT_TOLERANCE);
         match is_same(&found.slice(at, 1), &expected.slice(row, 1), tolerance) {
             true => Ok(()),
-            false => Err(complaint(row, describe(found, at), describe(expected, row))),
+            false => Err(mismatch(row, describe(found, at), describe(expected, row))),
         }
     };
     let mut with_values = Vec::new();
@@ -105,9 +105,9 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
         match (demand, evaluate(&query, &input, &[row as u32])) {
             (b'-', _) | (b'f' | b'n', Err(_)) => {}
             (b'f', Ok(found)) if is_beyond(&found, expected.data_type()) => {}
-            (b'f', Ok(found)) => return Err(complaint(row, describe(&found, 0), "fails".into())),
+            (b'f', Ok(found)) => return Err(mismatch(row, describe(&found, 0), "fails".into())),
             (_, Err(failure)) => {
-                return Err(complaint(row, format!("'{}'", failure.message), describe(expected, row)));
+                return Err(mismatch(row, format!("'{}'", failure.message), describe(expected, row)));
             }
             (_, Ok(found)) => {
                 compare(&found, 0, row)?;
@@ -121,7 +121,7 @@ fn check(table: &RecordBatch, field: &Field, expected: &ArrayRef) -> Result<(), 
 }
 
 /// Takes each row for a group.
-fn evaluate(query: &Query, input: &RecordBatch, rows: &[u32]) -> Result<ArrayRef, Failure> {
+fn evaluate(query: &AggregateQuery, input: &RecordBatch, rows: &[u32]) -> Result<ArrayRef, Failure> {
     let batch = match input.num_columns() {
         0 => input.slice(0, rows.len()),
         _ => take_record_batch(input, &UInt32Array::from(rows.to_vec())).unwrap(),

@@ -23,7 +23,7 @@ export function patch(parent, children) {
       node = fresh;
     }
     if (child.tag) {
-      dress(node, child.attributes);
+      setAttributes(node, child.attributes);
       patch(node, child.children);
     } else if (node.data !== String(child)) {
       node.data = child;
@@ -37,8 +37,8 @@ function create({ tag }, parent) {
   return document.createElementNS(tag === 'svg' ? SVG : parent.namespaceURI, tag);
 }
 
-function dress(node, attributes) {
-  const before = node.dressedIn ?? {};
+function setAttributes(node, attributes) {
+  const before = node.lastAttributes ?? {};
   for (const name of Object.keys({ ...before, ...attributes })) {
     const value = attributes[name];
     if (value === before[name]) continue;
@@ -47,7 +47,7 @@ function dress(node, attributes) {
     else if (value == null) node.removeAttribute(name);
     else node.setAttribute(name, value);
   }
-  node.dressedIn = attributes;
+  node.lastAttributes = attributes;
 }
 
 /** A share of some length, for a style. */

@@ -2,11 +2,11 @@
 
 import { along, card, facts, h, meter } from './dom.js';
 import { stages } from './stages.js';
-import { isOpen, outlook } from './verdict.js';
+import { isOpen, outlook } from './alerts.js';
 import { workerMap } from './workers.js';
-import { bytes, clock, count, duration, jobName, number, percent, roughly, some } from './words.js';
+import { bytes, clock, count, duration, jobName, number, percent, roughly, some } from './format.js';
 
-const MOST_LOSSES = 6;
+const MAX_LOSSES = 6;
 
 export function jobPage(cluster, job, report, choices) {
   const back = h('a.back', { href: '#' }, '← All jobs');
@@ -14,7 +14,7 @@ export function jobPage(cluster, job, report, choices) {
   const hasRun = report?.stages.length > 0;
   return [
     back,
-    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), race(job, cluster), hasRun && figures(report)),
+    h('section.card.job', headline(job, cluster), job.error && h('p.error', job.error.message), deadlineBar(job, cluster), hasRun && figures(report)),
     hasRun && stages(job, report),
     h('div.columns',
       h('div.column', workerMap(cluster, choices, report), card('sql', 'SQL', null, h('pre', report?.sql || job.sql)),
@@ -42,7 +42,7 @@ export function headline(job, cluster) {
 }
 
 /** The time so far, the time still needed and the deadline, on one scale. */
-export function race(job, cluster) {
+export function deadlineBar(job, cluster) {
   const { now_ms: now } = cluster;
   if (!isOpen(job) && job.due_ms == null) return null;
   const { endMs, isLate } = forecast(job, cluster);
@@ -51,7 +51,7 @@ export function race(job, cluster) {
   const width = time => along((time - start) / (last - start));
   const onlyProgress = endMs == null && job.due_ms == null;
   const moment = (mark, name, time) => time != null && h('span', h('i', { class: mark }), name, h('b', clock(time, now)));
-  return h('div.race', { class: isLate ? 'late' : null },
+  return h('div.deadline-bar', { class: isLate ? 'late' : null },
     h('div.track',
       endMs && h('i.expected', { style: `width: ${width(endMs)}` }),
       h('i.spent', { style: `width: ${onlyProgress ? along(job.progress) : width(reached)}` }),
@@ -87,8 +87,8 @@ function losses({ redone, input, state, taken_over_at_s: takenOver }) {
       ['Tasks redone', number(tasks), backups > 0 && `and ${count(backups, 'backup attempt')}`],
       ['Read again', bytes(again), `${+((100 * again) / (input.bytes || 1)).toFixed(1)}% of the input`],
     ]),
-    h('ul', [...moments].slice(0, MOST_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
-      moments.size > MOST_LOSSES && h('li', h('small', 'and more later'))),
+    h('ul', [...moments].slice(0, MAX_LOSSES).map(([when, ids]) => h('li', h('small', when), h('code', some(ids.sort((a, b) => a.slice(1) - b.slice(1)), 12)))),
+      moments.size > MAX_LOSSES && h('li', h('small', 'and more later'))),
     takenOver != null && state !== 'succeeded'
       && h('p', h('small', 'Work that was lost together with a leader is not counted until the job has succeeded.')));
 }

@@ -6,19 +6,19 @@
 import { h, patch } from './dom.js';
 import { jobPage } from './job.js';
 import { overview } from './overview.js';
-import { concerns, verdict } from './verdict.js';
-import { clock, duration } from './words.js';
+import { alerts, banner } from './alerts.js';
+import { clock, duration } from './format.js';
 
-const EVERY_MS = 1000;
-const PATIENCE_MS = 8000;
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 8000;
 
 /** The last answer, and when it came. */
-let heard = null;
+let lastResponse = null;
 /** The report last fetched, of whichever job. */
 let report = null;
-let isAsking = false;
+let isPolling = false;
 /** Since when the gateway has been asked in vain. */
-let askingSince = null;
+let pollingSince = null;
 /** What the reader has picked, by the `data-choice` of the button. */
 const choices = {};
 
@@ -26,53 +26,53 @@ const jobId = () => location.hash.match(/^#job\/(\w+)$/)?.[1];
 const findJob = ({ open, ended }) => [...open, ...ended].find(job => job.id === jobId());
 
 async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   // The session is over, and the same address now shows the form.
   if (response.status === 401) location.reload();
   if (!response.ok) throw new Error(`${path}: ${response.status}`);
   return response.json();
 }
 
-async function ask() {
-  if (isAsking || document.hidden) return;
-  isAsking = true;
-  askingSince ??= Date.now();
+async function poll() {
+  if (isPolling || document.hidden) return;
+  isPolling = true;
+  pollingSince ??= Date.now();
   try {
     const cluster = await get('/api/overview');
     const job = findJob(cluster);
     const isFinal = report?.id === job?.id && ['succeeded', 'failed'].includes(report?.state);
     if (job && !isFinal) report = await get(`/api/jobs/${job.id}`);
-    [heard, askingSince] = [{ cluster, at: Date.now() }, null];
+    [lastResponse, pollingSince] = [{ cluster, at: Date.now() }, null];
   } catch {
     // `draw` says so, once it has lasted.
   }
-  isAsking = false;
+  isPolling = false;
   draw();
 }
 
 /** The last answer, with its clock and its age brought up to this moment. */
 function present() {
-  const { cluster, at } = heard;
+  const { cluster, at } = lastResponse;
   const limitMs = 1000 * cluster.stale_after_s;
-  const gatewayIsSilent = askingSince != null && Date.now() - askingSince > limitMs;
+  const gatewayIsSilent = pollingSince != null && Date.now() - pollingSince > limitMs;
   const isStale = gatewayIsSilent || cluster.age_s == null || cluster.age_s >= cluster.stale_after_s;
   const age_s = cluster.age_s == null ? null : cluster.age_s + (Date.now() - at) / 1000;
   return { ...cluster, now_ms: cluster.now_ms + Date.now() - at, age_s, isStale, gatewayIsSilent };
 }
 
 function draw() {
-  if (!heard) return;
+  if (!lastResponse) return;
   const cluster = present();
-  const all = concerns(cluster);
+  const all = alerts(cluster);
   const page = jobId() ? jobPage(cluster, findJob(cluster), report?.id === jobId() ? report : null, choices) : overview(cluster, choices);
   const isOld = cluster.isStale || cluster.age_s > 2 * cluster.stale_after_s;
   patch(document.querySelector('main'), [
-    h('div.stack', (cluster.isStale || !jobId()) && verdict(all)),
+    h('div.stack', (cluster.isStale || !jobId()) && banner(all)),
     cluster.age_s != null && h('div.stack', { class: isOld ? 'stale' : null }, page),
   ]);
-  const pulse = !isOld ? `Live · ${clock(cluster.now_ms, cluster.now_ms)}`
+  const freshness = !isOld ? `Live · ${clock(cluster.now_ms, cluster.now_ms)}`
     : cluster.age_s == null ? 'No data' : `Stale · ${duration(Math.round(cluster.age_s))} old`;
-  patch(document.querySelector('#pulse'), [h('span.badge', { class: isOld ? 'down' : 'live' }, pulse)]);
+  patch(document.querySelector('#freshness'), [h('span.badge', { class: isOld ? 'down' : 'live' }, freshness)]);
   document.title = `${all[0].title} · Tidewater`;
 }
 
@@ -96,13 +96,13 @@ addEventListener('keydown', ({ target, key }) => {
 addEventListener('hashchange', () => {
   scrollTo(0, 0);
   draw();
-  ask();
+  poll();
 });
 // A hidden tab asks nothing, so what it last drew is old when it comes back.
 document.addEventListener('visibilitychange', () => {
-  askingSince = null;
+  pollingSince = null;
   draw();
-  ask();
+  poll();
 });
-setInterval(() => (isAsking ? draw() : ask()), EVERY_MS);
-ask();
+setInterval(() => (isPolling ? draw() : poll()), POLL_INTERVAL_MS);
+poll();

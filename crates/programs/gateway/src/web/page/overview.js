@@ -1,14 +1,14 @@
 // The front page: jobs under way, the workers, the jobs that have ended, and the tables.
 
 import { card, h, meter, tabs } from './dom.js';
-import { headline, race, stateBadge } from './job.js';
+import { headline, deadlineBar, stateBadge } from './job.js';
 import { phase } from './stages.js';
-import { isOpen, outlook } from './verdict.js';
+import { isOpen, outlook } from './alerts.js';
 import { workerMap } from './workers.js';
-import { bytes, clock, count, duration, jobName, number, roughly } from './words.js';
+import { bytes, clock, count, duration, jobName, number, roughly } from './format.js';
 
 /** More open jobs than this are rows of the list. */
-const MOST_CARDS = 3;
+const MAX_CARDS = 3;
 const FIRST_ROWS = 8;
 const FILTERS = { All: () => true, Saves: job => job.table, Failed: job => job.state === 'failed' };
 
@@ -16,17 +16,17 @@ export function overview(cluster, choices) {
   const due = job => job.due_ms ?? Number.MAX_VALUE;
   const open = [...cluster.open].sort((a, b) => due(a) - due(b));
   return [
-    open.slice(0, MOST_CARDS).map(job => openJob(job, cluster)),
+    open.slice(0, MAX_CARDS).map(job => openJob(job, cluster)),
     h('div.columns',
       h('div.column', workerMap(cluster, choices)),
-      h('div.column', jobs([...open.slice(MOST_CARDS), ...cluster.ended], cluster, choices), tables(cluster, choices))),
+      h('div.column', jobs([...open.slice(MAX_CARDS), ...cluster.ended], cluster, choices), tables(cluster, choices))),
   ];
 }
 
 function openJob(job, cluster) {
   const stage = it => h('li', { class: phase(it) },
     h('b', it.name), meter(it.done / it.tasks), h('small', `${number(it.done)} of ${number(it.tasks)}`));
-  return h('a.card.job', { href: `#job/${job.id}` }, headline(job, cluster), race(job, cluster), h('ul.strip', job.stages.map(stage)));
+  return h('a.card.job', { href: `#job/${job.id}` }, headline(job, cluster), deadlineBar(job, cluster), h('ul.strip', job.stages.map(stage)));
 }
 
 function jobs(all, { now_ms }, choices) {

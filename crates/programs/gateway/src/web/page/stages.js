@@ -5,9 +5,9 @@
 // shuffle, a grid and a tree each look like what they are.
 
 import { along, card, h } from './dom.js';
-import { bytes, count, duration, number } from './words.js';
+import { bytes, count, duration, number } from './format.js';
 
-const MOST_DOTS = 12;
+const MAX_DOTS = 12;
 
 const isMerge = stage => stage.fan_in != null;
 const isDone = stage => stage.done >= stage.tasks && !stage.running;
@@ -36,7 +36,7 @@ function exchanges(all) {
 function model(all) {
   let above = null;
   return all.map((stage, at) => {
-    const dots = Math.max(1, Math.min(stage.tasks, MOST_DOTS));
+    const dots = Math.max(1, Math.min(stage.tasks, MAX_DOTS));
     let row = { batches: 1, parts: dots };
     if (above && isMerge(stage)) {
       const growth = isMerge(all[at + 1]) || isMerge(all[at - 1]) ? 2 : 3;

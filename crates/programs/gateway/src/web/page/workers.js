@@ -1,11 +1,11 @@
 // The map of workers: one square each, always in the same place, coloured by one figure at a time.
 
 import { along, card, facts, h, meter, tabs } from './dom.js';
-import { bytes, count, duration, number, percent } from './words.js';
+import { bytes, count, duration, number, percent } from './format.js';
 
 const HEALTHS = ['up', 'joining', 'draining', 'excluded', 'slow', 'silent', 'down'];
 /** Up to this many, a square is large enough for its worker's name. */
-const MOST_NAMED = 40;
+const MAX_NAMED = 40;
 
 const isMeasured = worker => worker.rss_bytes > 0;
 const diskUsed = worker => 1 - worker.free_disk_bytes / (worker.disk_bytes || 1);
@@ -24,8 +24,8 @@ export function workerMap(cluster, choices, report) {
   const name = choices.map in scales ? choices.map : 'Health';
   const scale = scales[name];
   const workers = cluster.workers.map(worker => ({ ...worker, health: health(worker) }));
-  const shown = workers.find(worker => worker.id === choices.worker) ?? mostTelling(workers, scale, cluster);
-  const size = workers.length <= MOST_NAMED ? 'named' : workers.length <= 240 ? 'some' : 'many';
+  const shown = workers.find(worker => worker.id === choices.worker) ?? mostNotable(workers, scale, cluster);
+  const size = workers.length <= MAX_NAMED ? 'named' : workers.length <= 240 ? 'some' : 'many';
   const square = worker => {
     const share = scale && isMeasured(worker) && worker.health !== 'down' ? scale.share(worker) : null;
     const marks = [worker.health, share != null && 'scaled', share > 0.55 && 'deep', share != null && scale.alarming?.(worker) && 'alarming',
@@ -54,7 +54,7 @@ function received(report) {
   return most ? { Received: { share: it => (all.get(it.id) ?? 0) / most, of: `of ${bytes(most)}` } } : {};
 }
 
-function mostTelling(workers, scale, cluster) {
+function mostNotable(workers, scale, cluster) {
   if (scale) return workers.filter(isMeasured).sort((a, b) => scale.share(b) - scale.share(a))[0];
   return ['down', 'excluded', 'slow'].map(state => workers.find(worker => worker.health === state)).find(Boolean)
     ?? workers.find(worker => worker.id === cluster.leader);
@@ -65,7 +65,7 @@ function tally(workers, { isStale }) {
     const many = workers.filter(worker => worker.health === state).length;
     return many > 0 && h('span', h('i.worker', { class: state }), `${number(many)} ${state}`);
   };
-  return h('p.legend', HEALTHS.map(entry), workers.length > MOST_NAMED && !isStale && h('span', h('i.worker.up.leader'), 'leader'));
+  return h('p.legend', HEALTHS.map(entry), workers.length > MAX_NAMED && !isStale && h('span', h('i.worker.up.leader'), 'leader'));
 }
 
 function spread(workers, scale) {

@@ -46,7 +46,7 @@ def is_alive(pid):
     return kib(pid, "status", "VmHWM") > 0
 
 
-class Watch:
+class MemoryMonitor:
     """While the block runs, samples each worker together with its descendants. `peak_mib` is the most seen."""
 
     def __init__(self, pids):

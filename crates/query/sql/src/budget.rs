@@ -1,7 +1,7 @@
 //! Keeps what expressions make within a fixed amount of memory.
 //!
 //! DataFusion makes a function's result for all rows at once, and a string can be far longer than what
-//! it was made from. So each operation on strings is [`Metered`]: it evaluates its operands, works out
+//! it was made from. So each operation on strings is [`BudgetedExpr`]: it evaluates its operands, works out
 //! from them the most that its result could take, and gives up before making it if there is no room.
 //! The evaluator then tries again with fewer rows.
 
@@ -18,25 +18,25 @@ use datafusion_expr::ColumnarValue;
 use datafusion_physical_expr::PhysicalExpr;
 use datafusion_physical_expr::expressions::{Column, Literal};
 
-use crate::compile::{Compiled, constant_of};
+use crate::compile::{PhysicalExprRef, as_literal};
 use crate::regex::RegexOperation;
 
 pub(crate) const SLICE_BYTES: usize = tidewater_types::TaskBudget::EXPRESSION_SLICE_BYTES;
 /// The most bytes in a character.
-const WIDEST: usize = 4;
+const MAX_CHARACTER_BYTES: usize = 4;
 
 thread_local! {
     /// DataFusion passes an expression nothing but its rows, so the room that is left is kept here.
-    static FREE: Cell<usize> = const { Cell::new(0) };
+    static AVAILABLE_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
 /// Call this before evaluating anything for a slice.
-pub(crate) fn begin(bytes: usize) {
-    FREE.set(bytes);
+pub(crate) fn reset(bytes: usize) {
+    AVAILABLE_BYTES.set(bytes);
 }
 
-pub(crate) fn take(bytes: usize) -> Result<()> {
-    FREE.set(FREE.get().checked_sub(bytes).ok_or_else(exhausted)?);
+pub(crate) fn reserve(bytes: usize) -> Result<()> {
+    AVAILABLE_BYTES.set(AVAILABLE_BYTES.get().checked_sub(bytes).ok_or_else(exhausted)?);
     Ok(())
 }
 
@@ -46,14 +46,14 @@ pub(crate) fn exhausted() -> DataFusionError {
 }
 
 /// Gives back the room that was taken during `work`.
-pub(crate) fn borrowing<T>(work: impl FnOnce() -> T) -> T {
-    let free = FREE.get();
+pub(crate) fn scoped<T>(work: impl FnOnce() -> T) -> T {
+    let available = AVAILABLE_BYTES.get();
     let outcome = work();
-    FREE.set(free);
+    AVAILABLE_BYTES.set(available);
     outcome
 }
 
-pub(crate) fn has_run_out(error: &DataFusionError) -> bool {
+pub(crate) fn is_exhausted(error: &DataFusionError) -> bool {
     matches!(error.find_root(), DataFusionError::ResourcesExhausted(_))
 }
 
@@ -115,14 +115,14 @@ fn growth_of(function: &str) -> Option<Growth> {
         "repeat" => |sizes| sizes[0].saturating_mul(sizes[1]),
         // The space is allocated even if the fill is empty.
         "lpad" | "rpad" => {
-            |sizes| sizes[1].saturating_mul(sizes.get(2).map_or(1, |&fill| fill.clamp(1, WIDEST)))
+            |sizes| sizes[1].saturating_mul(sizes.get(2).map_or(1, |&fill| fill.clamp(1, MAX_CHARACTER_BYTES)))
         }
         "replace" => |sizes| (sizes[0] / sizes[1].max(1) + 1) * sizes[2].saturating_sub(sizes[1]),
         // Each byte of the replacement may be written at every position, or stand for the whole match.
         "regexp_replace" => |sizes| (sizes[0] + 1) * sizes[2],
         "concat_ws" => |sizes| sizes[0] * sizes.len(),
         "upper" | "lower" | "initcap" | "encode" => |sizes| 2 * sizes[0],
-        "translate" => |sizes| (WIDEST - 1) * sizes[0],
+        "translate" => |sizes| (MAX_CHARACTER_BYTES - 1) * sizes[0],
         // `%+` is a whole timestamp.
         "to_char" => |sizes| 20 * sizes[1],
         // Our kernels that translate patterns. `\W` becomes `[[:^word:]]`.
@@ -133,20 +133,20 @@ fn growth_of(function: &str) -> Option<Growth> {
 
 /// An operation whose result counts against the room until the operation above it has used it.
 #[derive(Debug)]
-pub(crate) struct Metered {
-    operation: Compiled,
+pub(crate) struct BudgetedExpr {
+    operation: PhysicalExprRef,
     /// The function or operator, if the result is to be bounded before it is made.
     name: Option<String>,
 }
 
-impl Metered {
+impl BudgetedExpr {
     /// For a function or an operator that evaluates all of its operands for all rows.
-    pub fn bounded(operation: Compiled, name: &str) -> Compiled {
+    pub fn bounded(operation: PhysicalExprRef, name: &str) -> PhysicalExprRef {
         Arc::new(Self { operation, name: Some(name.into()) })
     }
 
     /// For a constant, or an operation that makes no more than its operands were counted for.
-    pub fn counted(operation: Compiled) -> Compiled {
+    pub fn counted(operation: PhysicalExprRef) -> PhysicalExprRef {
         Arc::new(Self { operation, name: None })
     }
 
@@ -154,10 +154,10 @@ impl Metered {
         let rows = batch.num_rows();
         let children = self.operation.children();
         let operands = children.iter().map(|operand| operand.evaluate(batch)).collect::<Result<Vec<_>>>()?;
-        take(bound(name, rows, &operands)?)?;
+        reserve(max_result_bytes(name, rows, &operands)?)?;
         match RegexOperation::of(name) {
             Some(regex)
-                if regex.pattern_and_flags(&children).any(|operand| constant_of(operand).is_none()) =>
+                if regex.pattern_and_flags(&children).any(|operand| as_literal(operand).is_none()) =>
             {
                 regex.evaluate_by_pattern(rows, operands, |rows, operands| self.apply(rows, operands))
             }
@@ -168,7 +168,7 @@ impl Metered {
     /// Applies the operation to operands that have been evaluated.
     fn apply(&self, rows: usize, operands: Vec<ColumnarValue>) -> Result<ColumnarValue> {
         let (mut fields, mut columns) = (Vec::new(), Vec::new());
-        let stand_in = |operand: ColumnarValue| -> Compiled {
+        let placeholder = |operand: ColumnarValue| -> PhysicalExprRef {
             match operand {
                 ColumnarValue::Scalar(constant) => Arc::new(Literal::new(constant)),
                 ColumnarValue::Array(array) => {
@@ -179,7 +179,7 @@ impl Metered {
             }
         };
         let operation =
-            self.operation.clone().with_new_children(operands.into_iter().map(stand_in).collect())?;
+            self.operation.clone().with_new_children(operands.into_iter().map(placeholder).collect())?;
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         operation.evaluate(&RecordBatch::try_new_with_options(
             Arc::new(Schema::new(fields)),
@@ -189,7 +189,7 @@ impl Metered {
     }
 }
 
-fn bound(name: &str, rows: usize, operands: &[ColumnarValue]) -> Result<usize> {
+fn max_result_bytes(name: &str, rows: usize, operands: &[ColumnarValue]) -> Result<usize> {
     let mut bytes = 0usize;
     for operand in operands.iter().filter(|operand| is_string(&operand.data_type())) {
         bytes = bytes.saturating_add(bytes_for(rows, operand)?);
@@ -212,13 +212,13 @@ fn bound(name: &str, rows: usize, operands: &[ColumnarValue]) -> Result<usize> {
     Ok(bytes)
 }
 
-impl PhysicalExpr for Metered {
+impl PhysicalExpr for BudgetedExpr {
     fn evaluate(&self, batch: &RecordBatch) -> Result<ColumnarValue> {
-        let value = borrowing(|| match &self.name {
+        let value = scoped(|| match &self.name {
             Some(name) => self.evaluate_within_bound(name, batch),
             None => self.operation.evaluate(batch),
         })?;
-        take(bytes_for(batch.num_rows(), &value)?)?;
+        reserve(bytes_for(batch.num_rows(), &value)?)?;
         Ok(value)
     }
 
@@ -235,11 +235,11 @@ impl PhysicalExpr for Metered {
         self.operation.return_field(input)
     }
 
-    fn children(&self) -> Vec<&Compiled> {
+    fn children(&self) -> Vec<&PhysicalExprRef> {
         vec![&self.operation]
     }
 
-    fn with_new_children(self: Arc<Self>, children: Vec<Compiled>) -> Result<Compiled> {
+    fn with_new_children(self: Arc<Self>, children: Vec<PhysicalExprRef>) -> Result<PhysicalExprRef> {
         Ok(Arc::new(Self { operation: children[0].clone(), name: self.name.clone() }))
     }
 
@@ -248,21 +248,21 @@ impl PhysicalExpr for Metered {
     }
 }
 
-impl fmt::Display for Metered {
+impl fmt::Display for BudgetedExpr {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         fmt::Display::fmt(&self.operation, formatter)
     }
 }
 
-impl PartialEq for Metered {
+impl PartialEq for BudgetedExpr {
     fn eq(&self, other: &Self) -> bool {
         *self.operation == *other.operation
     }
 }
 
-impl Eq for Metered {}
+impl Eq for BudgetedExpr {}
 
-impl Hash for Metered {
+impl Hash for BudgetedExpr {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.operation.hash(state);
     }

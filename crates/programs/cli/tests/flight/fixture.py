@@ -36,5 +36,5 @@ def raises(kind, words):
         raise AssertionError(f"no {kind.__name__} with '{words}'")
 
 
-def same(got, wanted):
+def assert_equal(got, wanted):
     assert got == wanted, f"got {got!r:.2000}\nwanted {wanted!r:.2000}"

@@ -6,20 +6,20 @@
 use arrow::datatypes::DataType;
 use tidewater_types::{Failure, require};
 
-use crate::Query;
-use crate::plan::{MOST_SETS, types};
-use crate::query::{Column, Expression};
-use crate::scalar::Scalar;
+use crate::AggregateQuery;
+use crate::plan::{MAX_GROUPING_SETS, types};
+use crate::query::{Column, NamedExpr};
+use crate::scalar::ScalarExpr;
 
-impl Query {
+impl AggregateQuery {
     pub fn check(&self) -> Result<(), Failure> {
-        let is_held = |value: &Expression| {
+        let is_supported = |value: &NamedExpr| {
             types::logical(&value.column.data_type.0).as_ref() == Some(&value.column.data_type.0)
         };
         let of_rows = || self.keys.iter().chain(&self.arguments);
         let of_groups = || self.select.iter().chain(self.order.iter().map(|key| &key.expression));
-        require(of_rows().chain(of_groups()).all(is_held), "a value has a type that is not held")?;
-        let is_condition = |condition: &Expression| condition.column.data_type.0 == DataType::Boolean;
+        require(of_rows().chain(of_groups()).all(is_supported), "a value has a type that is not held")?;
+        let is_condition = |condition: &NamedExpr| condition.column.data_type.0 == DataType::Boolean;
         require(
             self.filter.iter().chain(&self.having).all(is_condition),
             "a condition is not true or false",
@@ -30,7 +30,7 @@ impl Query {
 
         let are_keys = |keys: &Vec<usize>| keys.iter().all(|&key| key < self.keys.len());
         let is_set = |set: &Vec<usize>| are_keys(set) && set.is_sorted_by(|a, b| a < b);
-        let are_sets = (1..=MOST_SETS).contains(&self.sets.len()) && self.sets.iter().all(is_set);
+        let are_sets = (1..=MAX_GROUPING_SETS).contains(&self.sets.len()) && self.sets.iter().all(is_set);
         require(are_sets && self.groupings.iter().all(are_keys), "its grouping sets are not of its keys")?;
 
         let keys = self.keys.iter().map(|key| Some(key.column.data_type.0.clone()));
@@ -44,10 +44,10 @@ impl Query {
     }
 }
 
-impl Expression {
+impl NamedExpr {
     fn fits(&self, input: &[Column]) -> bool {
         match self.scalar {
-            Scalar::Column(at) => {
+            ScalarExpr::Column(at) => {
                 input.get(at).is_some_and(|column| column.data_type == self.column.data_type)
             }
             _ => self.scalar.reads_within(input.len()),
@@ -55,7 +55,7 @@ impl Expression {
     }
 }
 
-impl Scalar {
+impl ScalarExpr {
     fn reads_within(&self, columns: usize) -> bool {
         match self {
             Self::Column(at) => *at < columns,

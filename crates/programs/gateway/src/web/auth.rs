@@ -18,12 +18,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 use tidewater_client::unix_ms;
 
-use crate::Token;
+use crate::BearerToken;
 
 pub const SIGN_OUT: &str = "/sign-out";
-const SESSION: Duration = Duration::from_secs(24 * 3600);
+const SESSION_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// `Lax`, so that a link in an alert leads to the job and not to the form. No GET changes anything.
-const COOKIE_RULES: &str = "Path=/; HttpOnly; SameSite=Lax";
+const COOKIE_ATTRIBUTES: &str = "Path=/; HttpOnly; SameSite=Lax";
 const COOKIE_NAME: &str = "tidewater_session=";
 
 /// The form can fetch no style sheet, since every route needs the token. The policy names its own by hash.
@@ -42,13 +42,13 @@ struct SignIn {
 }
 
 /// The form is posted to whatever address showed it, so that a link to a job survives signing in.
-pub async fn guard(State(token): State<Token>, request: Request, next: Next) -> Response {
+pub async fn authenticate(State(token): State<BearerToken>, request: Request, next: Next) -> Response {
     let headers = request.headers();
     if request.method() == Method::POST && request.uri().path() != SIGN_OUT {
         sign_in(&token, request).await
-    } else if token.admits(headers) || has_session(&token, headers, unix_ms(SystemTime::now())) {
+    } else if token.authenticates(headers) || has_session(&token, headers, unix_ms(SystemTime::now())) {
         next.run(request).await
-    } else if has(headers, ACCEPT, "text/html") {
+    } else if header_contains(headers, ACCEPT, "text/html") {
         form("")
     } else {
         let advice = "this needs the gateway's token, as 'Authorization: Bearer TOKEN'\n";
@@ -57,48 +57,48 @@ pub async fn guard(State(token): State<Token>, request: Request, next: Next) -> 
 }
 
 pub async fn sign_out() -> impl IntoResponse {
-    ([(SET_COOKIE, format!("{COOKIE_NAME}; Max-Age=0; {COOKIE_RULES}"))], Redirect::to("/"))
+    ([(SET_COOKIE, format!("{COOKIE_NAME}; Max-Age=0; {COOKIE_ATTRIBUTES}"))], Redirect::to("/"))
 }
 
-async fn sign_in(token: &Token, request: Request) -> Response {
+async fn sign_in(token: &BearerToken, request: Request) -> Response {
     // The browser knows whether it speaks TLS, even to a proxy in front of the gateway.
-    let secure = if has(request.headers(), ORIGIN, "https://") { "; Secure" } else { "" };
+    let secure = if header_contains(request.headers(), ORIGIN, "https://") { "; Secure" } else { "" };
     let offer = Form::<SignIn>::from_request(request, &()).await;
     if !offer.is_ok_and(|offer| token.matches(offer.token.trim().as_bytes())) {
         tracing::warn!("refused a sign-in with the wrong token");
         return form("That is not this gateway’s token.");
     }
-    let session = session(token, unix_ms(SystemTime::now() + SESSION));
-    let cookie = format!("{COOKIE_NAME}{session}; Max-Age={}; {COOKIE_RULES}{secure}", SESSION.as_secs());
+    let session = session(token, unix_ms(SystemTime::now() + SESSION_LIFETIME));
+    let cookie = format!("{COOKIE_NAME}{session}; Max-Age={}; {COOKIE_ATTRIBUTES}{secure}", SESSION_LIFETIME.as_secs());
     ([(SET_COOKIE, cookie)], Redirect::to("/")).into_response()
 }
 
-fn form(complaint: &'static str) -> Response {
+fn form(error_message: &'static str) -> Response {
     let page = format!(
         include_str!("page/sign-in.html"),
         style = FORM_STYLE,
         icon = include_str!("page/icon.svg"),
-        complaint = complaint
+        error_message = error_message
     );
     let headers = [(WWW_AUTHENTICATE, "Bearer"), (CONTENT_SECURITY_POLICY, FORM_POLICY.as_str())];
     (StatusCode::UNAUTHORIZED, headers, Html(page)).into_response()
 }
 
-fn session(token: &Token, ends_ms: u64) -> String {
-    format!("{ends_ms}.{}", token.sign(&format!("a browser's session until {ends_ms}")))
+fn session(token: &BearerToken, expiry_ms: u64) -> String {
+    format!("{expiry_ms}.{}", token.sign(&format!("a browser's session until {expiry_ms}")))
 }
 
-fn has_session(token: &Token, headers: &HeaderMap, now_ms: u64) -> bool {
+fn has_session(token: &BearerToken, headers: &HeaderMap, now_ms: u64) -> bool {
     let cookies = headers.get_all(COOKIE).iter().filter_map(|header| header.to_str().ok());
     let mut offers =
         cookies.flat_map(|all| all.split(';')).filter_map(|it| it.trim().strip_prefix(COOKIE_NAME));
     offers.any(|offer| {
-        let ends_ms = offer.split_once('.').and_then(|(ends_ms, _)| ends_ms.parse().ok()).unwrap_or(0);
-        now_ms < ends_ms && bool::from(session(token, ends_ms).as_bytes().ct_eq(offer.as_bytes()))
+        let expiry_ms = offer.split_once('.').and_then(|(expiry_ms, _)| expiry_ms.parse().ok()).unwrap_or(0);
+        now_ms < expiry_ms && bool::from(session(token, expiry_ms).as_bytes().ct_eq(offer.as_bytes()))
     })
 }
 
-pub fn has(headers: &HeaderMap, name: HeaderName, word: &str) -> bool {
+pub fn header_contains(headers: &HeaderMap, name: HeaderName, word: &str) -> bool {
     headers.get(name).and_then(|value| value.to_str().ok()).is_some_and(|value| value.contains(word))
 }
 
@@ -106,25 +106,25 @@ pub fn has(headers: &HeaderMap, name: HeaderName, word: &str) -> bool {
 mod tests {
     use super::*;
 
-    fn token(text: &str) -> Token {
+    fn token(text: &str) -> BearerToken {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
-        Token::read(file.path()).unwrap()
+        BearerToken::read(file.path()).unwrap()
     }
 
     #[test]
     fn a_session_cannot_be_forged_or_prolonged() {
         let (ours, theirs) = (token("our-token-of-some-length"), token("their-token-of-some-length"));
-        let admits = |session: &str, now_ms| {
+        let authenticates = |session: &str, now_ms| {
             let cookie = format!("other=1; {COOKIE_NAME}{session}").parse().unwrap();
             has_session(&ours, &HeaderMap::from_iter([(COOKIE, cookie)]), now_ms)
         };
-        assert!(admits(&session(&ours, 5000), 4999));
-        assert!(!admits(&session(&ours, 5000), 5000));
-        assert!(!admits(&session(&ours, 5000).replacen("5000", "9000", 1), 4999));
-        assert!(!admits(&session(&theirs, 5000), 4999));
+        assert!(authenticates(&session(&ours, 5000), 4999));
+        assert!(!authenticates(&session(&ours, 5000), 5000));
+        assert!(!authenticates(&session(&ours, 5000).replacen("5000", "9000", 1), 4999));
+        assert!(!authenticates(&session(&theirs, 5000), 4999));
         for garbage in ["", ".", "5000", "5000.", "our-token-of-some-length"] {
-            assert!(!admits(garbage, 0), "{garbage}");
+            assert!(!authenticates(garbage, 0), "{garbage}");
         }
     }
 }

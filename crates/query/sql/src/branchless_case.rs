@@ -12,7 +12,7 @@ use datafusion_common::Result;
 use datafusion_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion_physical_expr::expressions::Column;
 
-use crate::compile::{Compiled, constant_of};
+use crate::compile::{PhysicalExprRef, as_literal};
 
 /// As many rows as a word of the condition has.
 const CHUNK_ROWS: usize = 64;
@@ -44,19 +44,19 @@ impl Branch {
 }
 
 /// A function of a condition and two branches, if these operands of a CASE are of that kind.
-pub(crate) fn function(operands: &[Compiled], input: &Schema) -> Option<Arc<ScalarUDF>> {
+pub(crate) fn function(operands: &[PhysicalExprRef], input: &Schema) -> Option<Arc<ScalarUDF>> {
     let [condition, then, otherwise] = operands else { return None };
-    let is_at_hand =
-        |branch: &Compiled| branch.downcast_ref::<Column>().is_some() || constant_of(branch).is_some();
+    let is_column_or_literal =
+        |branch: &PhysicalExprRef| branch.downcast_ref::<Column>().is_some() || as_literal(branch).is_some();
     let data_type = then.data_type(input).ok()?;
     let types = vec![DataType::Boolean, data_type.clone(), data_type.clone()];
     let is_typed =
         [condition, then, otherwise].map(|it| it.data_type(input).ok()).iter().flatten().eq(&types);
     let kernel: Kernel = match data_type.primitive_width() {
-        _ if !(is_typed && is_at_hand(then) && is_at_hand(otherwise)) => return None,
-        Some(4) => blend_values::<i32>,
-        Some(8) => blend_values::<i64>,
-        Some(16) if matches!(data_type, DataType::Decimal128(..)) => blend_values::<i128>,
+        _ if !(is_typed && is_column_or_literal(then) && is_column_or_literal(otherwise)) => return None,
+        Some(4) => select_values::<i32>,
+        Some(8) => select_values::<i64>,
+        Some(16) if matches!(data_type, DataType::Decimal128(..)) => select_values::<i128>,
         _ => return None,
     };
     let body = Arc::new(move |operands: &[ColumnarValue]| {
@@ -66,32 +66,32 @@ pub(crate) fn function(operands: &[Compiled], input: &Schema) -> Option<Arc<Scal
         });
         let condition = operands[0].to_array(rows.unwrap_or(1))?;
         let [then, otherwise] = [&operands[1], &operands[2]].map(|it| Branch::new(it, condition.len()));
-        blend(kernel, &condition, &then?, &otherwise?).map(ColumnarValue::Array)
+        select(kernel, &condition, &then?, &otherwise?).map(ColumnarValue::Array)
     });
     // A function must give a constant if all of its operands are constants.
     let reads_rows = operands.iter().any(|operand| operand.downcast_ref::<Column>().is_some());
     reads_rows.then(|| Arc::new(create_udf("case", types, data_type, Volatility::Immutable, body)))
 }
 
-fn blend(kernel: Kernel, condition: &ArrayRef, then: &Branch, otherwise: &Branch) -> Result<ArrayRef> {
+fn select(kernel: Kernel, condition: &ArrayRef, then: &Branch, otherwise: &Branch) -> Result<ArrayRef> {
     let condition = condition.as_boolean();
-    let holds =
+    let mask =
         condition.nulls().map_or(condition.values().clone(), |nulls| nulls.inner() & condition.values());
     let valid_among = |rows: BooleanBuffer, branch: &Branch| {
         branch.nulls.as_ref().map_or(rows.clone(), |nulls| nulls.inner() & &rows)
     };
     let nulls = (then.nulls.is_some() || otherwise.nulls.is_some())
-        .then(|| NullBuffer::new(&valid_among(holds.clone(), then) | &valid_among(!&holds, otherwise)));
-    let values = kernel(&holds, then, otherwise);
+        .then(|| NullBuffer::new(&valid_among(mask.clone(), then) | &valid_among(!&mask, otherwise)));
+    let values = kernel(&mask, then, otherwise);
     let data =
-        ArrayData::builder(then.values.data_type().clone()).len(holds.len()).add_buffer(values).nulls(nulls);
+        ArrayData::builder(then.values.data_type().clone()).len(mask.len()).add_buffer(values).nulls(nulls);
     Ok(make_array(data.build()?))
 }
 
-fn blend_values<T: ArrowNativeType>(holds: &BooleanBuffer, then: &Branch, otherwise: &Branch) -> Buffer {
-    let mut values = Vec::with_capacity(holds.len());
-    for (start, bits) in (0..holds.len()).step_by(CHUNK_ROWS).zip(holds.bit_chunks().iter_padded()) {
-        let rows = CHUNK_ROWS.min(holds.len() - start);
+fn select_values<T: ArrowNativeType>(mask: &BooleanBuffer, then: &Branch, otherwise: &Branch) -> Buffer {
+    let mut values = Vec::with_capacity(mask.len());
+    for (start, bits) in (0..mask.len()).step_by(CHUNK_ROWS).zip(mask.bit_chunks().iter_padded()) {
+        let rows = CHUNK_ROWS.min(mask.len() - start);
         let pairs = then.chunk::<T>(start, rows).iter().zip(otherwise.chunk::<T>(start, rows));
         let choose = |(row, (&a, &b))| std::hint::select_unpredictable(bits >> row & 1 == 1, a, b);
         values.extend(pairs.enumerate().map(choose));

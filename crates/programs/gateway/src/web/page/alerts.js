@@ -2,11 +2,11 @@
 
 import { h } from './dom.js';
 import { exclusion, isShortOfDisk } from './workers.js';
-import { clock, count, duration, jobName, number, percent, some } from './words.js';
+import { clock, count, duration, jobName, number, percent, some } from './format.js';
 
 /** A failure stays at the top of the page for this long, unless a later job has made up for it. */
 const FAILURE_LASTS_MS = 12 * 3600e3;
-const MOST_SHOWN = 5;
+const MAX_SHOWN = 5;
 
 export const isOpen = job => job.state === 'queued' || job.state === 'running';
 
@@ -23,29 +23,29 @@ export function outlook(job, nowMs) {
 }
 
 /** Each is `{level, title, detail, href}`. There is always at least one. */
-export function concerns(cluster) {
+export function alerts(cluster) {
   if (cluster.isStale) return [outage(cluster)];
   const all = [...lateJobs(cluster), ...failedJobs(cluster), ...tables(cluster), ...workers(cluster)];
-  const worstFirst = ['bad', 'warn'].flatMap(level => all.filter(concern => concern.level === level));
-  return worstFirst.length ? worstFirst : [calm(cluster)];
+  const worstFirst = ['bad', 'warn'].flatMap(level => all.filter(alert => alert.level === level));
+  return worstFirst.length ? worstFirst : [allClear(cluster)];
 }
 
-export function verdict(all) {
+export function banner(all) {
   const line = ({ level, title, detail, href }, tag) =>
     h('a', { class: level, href }, h(tag, title), ' ', h('span', detail));
-  const [first, ...rest] = all.slice(0, MOST_SHOWN);
-  return h('section.card.verdict', { class: first.level },
+  const [first, ...rest] = all.slice(0, MAX_SHOWN);
+  return h('section.card.banner', { class: first.level },
     line(first, 'h1'),
-    rest.map(concern => line(concern, 'b')),
-    all.length > MOST_SHOWN && h('small', `and ${all.length - MOST_SHOWN} more`));
+    rest.map(alert => line(alert, 'b')),
+    all.length > MAX_SHOWN && h('small', `and ${all.length - MAX_SHOWN} more`));
 }
 
-function outage({ workers, trouble, age_s, now_ms, gatewayIsSilent }) {
+function outage({ workers, error, age_s, now_ms, gatewayIsSilent }) {
   const asOf = age_s == null ? '' : ` The figures below are from ${clock(now_ms - 1000 * age_s, now_ms)}, ${duration(Math.round(age_s))} ago.`;
   const bad = (title, detail) => ({ level: 'bad', title, detail: detail + asOf });
   if (gatewayIsSilent) return bad('The gateway does not answer', 'Jobs do not need it, so the cluster may be well.');
   const [answering, needed] = [workers.filter(worker => worker.answers).length, Math.floor(workers.length / 2) + 1];
-  if (workers[0]?.answers == null) return bad('No leader answers', trouble ? `The gateway says: ${trouble}.` : 'The gateway is looking for one.');
+  if (workers[0]?.answers == null) return bad('No leader answers', error ? `The gateway says: ${error}.` : 'The gateway is looking for one.');
   if (answering === 0) return bad('No worker answers', 'The cluster is down, or the gateway is cut off from it.');
   const tally = `${number(answering)} of ${count(workers.length, 'worker')} ${answering === 1 ? 'answers' : 'answer'}`;
   if (answering >= needed) {
@@ -108,7 +108,7 @@ function workers({ workers, open }) {
   ];
 }
 
-function calm({ workers, open, now_ms }) {
+function allClear({ workers, open, now_ms }) {
   const up = workers.filter(worker => worker.health === 'up').length;
   const due = open.find(job => job.due_ms);
   const jobs = due ? `${jobName(due)} is ${percent(due.progress)} done, ${outlook(due, now_ms).margin}.`

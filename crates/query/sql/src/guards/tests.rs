@@ -10,8 +10,8 @@ use datafusion_common::ScalarValue;
 use datafusion_common::config::ConfigOptions;
 
 use crate::compile::compile;
-use crate::scalar::{Literal, Scalar};
-use crate::{functions, room};
+use crate::scalar::{Literal, ScalarExpr};
+use crate::{functions, budget};
 
 const INTEGERS: [i64; 12] =
     [i64::MIN, i64::MIN + 1, -(1 << 32), -(1 << 31), -1, 0, 1, 2, (1 << 31) - 1, 1 << 32, 1 << 62, i64::MAX];
@@ -96,7 +96,7 @@ fn product<T: Clone>(lists: impl Iterator<Item = Vec<T>>) -> Vec<Vec<T>> {
 struct Call {
     text: String,
     schema: Schema,
-    scalar: Scalar,
+    scalar: ScalarExpr,
     operands: Vec<ArrayRef>,
 }
 
@@ -121,12 +121,12 @@ impl Call {
 
     /// Each bit of `constants` makes an operand a constant. Gives None for an error, and Err for a panic.
     fn evaluate(&self, row: &[ScalarValue], constants: u32) -> Result<Option<ScalarValue>, ()> {
-        fn bind(scalar: &Scalar, row: &[ScalarValue], constants: u32) -> Scalar {
+        fn bind(scalar: &ScalarExpr, row: &[ScalarValue], constants: u32) -> ScalarExpr {
             match scalar {
-                Scalar::Column(at) if constants >> at & 1 == 1 => {
-                    Scalar::Literal(Literal::new(&row[*at]).unwrap())
+                ScalarExpr::Column(at) if constants >> at & 1 == 1 => {
+                    ScalarExpr::Literal(Literal::new(&row[*at]).unwrap())
                 }
-                Scalar::Apply(operation, operands) => Scalar::Apply(
+                ScalarExpr::Apply(operation, operands) => ScalarExpr::Apply(
                     operation.clone(),
                     operands.iter().map(|it| bind(it, row, constants)).collect(),
                 ),
@@ -137,7 +137,7 @@ impl Call {
         let columns = row.iter().map(|value| value.to_array_of_size(2).unwrap()).collect();
         let batch = RecordBatch::try_new(self.schema.clone().into(), columns).unwrap();
         let evaluate = || {
-            room::begin(room::SLICE_BYTES);
+            budget::reset(budget::SLICE_BYTES);
             let values = compile(&bind(&self.scalar, row, constants), &self.schema)?.evaluate(&batch)?;
             ScalarValue::try_from_array(&values.into_array(2)?, 0)
         };
@@ -145,7 +145,7 @@ impl Call {
     }
 
     /// No operands as constants, all of them, and all but the first.
-    fn ways(&self) -> [u32; 3] {
+    fn constant_masks(&self) -> [u32; 3] {
         [0, !0, !1]
     }
 }
@@ -179,11 +179,11 @@ fn check_no_panic(calls: Vec<Call>) {
     let mut panics = BTreeMap::<String, Vec<String>>::new();
     for call in &calls {
         for row in call.rows() {
-            if let Some(way) = call.ways().into_iter().find(|&way| call.evaluate(&row, way).is_err()) {
+            if let Some(mask) = call.constant_masks().into_iter().find(|&mask| call.evaluate(&row, mask).is_err()) {
                 panics
                     .entry(call.text.clone())
                     .or_default()
-                    .push(format!("{row:?}, constants {:b}", way & 7));
+                    .push(format!("{row:?}, constants {:b}", mask & 7));
             }
         }
     }
@@ -265,8 +265,8 @@ fn huge_positions_in_strings_do_not_wrap() {
         let is_huge = |value: &&ScalarValue| moderate(value) != **value;
         for row in call.rows().iter().filter(|row| row.iter().filter(is_huge).count() == 1) {
             let expected = call.evaluate(&row.iter().map(moderate).collect::<Vec<_>>(), 0);
-            for way in call.ways() {
-                let found = call.evaluate(row, way);
+            for mask in call.constant_masks() {
+                let found = call.evaluate(row, mask);
                 if found != Ok(None) && found != expected {
                     wrong
                         .entry(call.text.clone())

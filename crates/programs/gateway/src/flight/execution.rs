@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    Client, Error, Explain, JobName, Options, Planner, Prepared, Query, Readable, Result, Snapshot,
+    Client, Error, ExplainMode, JobName, Options, Planner, Prepared, Query, Readable, Result, Snapshot,
     StatementKind, Table,
 };
 use tidewater_types::{Destination, Failure, FailureKind, JobId, JobReport, JobState};
@@ -20,7 +20,7 @@ use crate::Gateway;
 const RESULT_COPIES: u8 = 3;
 
 /// A statement that has been checked against its table.
-pub struct Checked {
+pub struct CheckedStatement {
     sql: String,
     kind: StatementKind,
     result: SchemaRef,
@@ -28,7 +28,7 @@ pub struct Checked {
     planner: Planner,
 }
 
-pub enum Answer {
+pub enum QueryResult {
     Result(Box<Snapshot>),
     Selected {
         planner: Planner,
@@ -40,13 +40,13 @@ pub enum Answer {
 }
 
 /// The job of one query, which must not outlive it.
-pub struct Job {
+pub struct JobGuard {
     name: JobName,
     /// The last that was heard. None until it may have been accepted.
     state: Option<JobState>,
 }
 
-impl Checked {
+impl CheckedStatement {
     /// Dropping the future stops the planning.
     pub async fn new(gateway: &Gateway, sql: String) -> Result<Self> {
         let planner = Planner::new(gateway.planner_limits);
@@ -65,35 +65,35 @@ impl Checked {
     pub async fn describe(self) -> SchemaRef {
         close(self.table).await;
         match self.kind {
-            StatementKind::Selection | StatementKind::Job(Explain::No) => self.result,
+            StatementKind::Selection | StatementKind::Job(ExplainMode::No) => self.result,
             StatementKind::Job(_) => text_schema(),
         }
     }
 
     /// Gives up once `abandoned` ends, but for a submission: dropping that half way could let the
     /// cancellation overtake it.
-    pub async fn answer(
+    pub async fn execute(
         self,
         gateway: &Gateway,
-        job: &mut Job,
+        job: &mut JobGuard,
         abandoned: impl Future<Output = ()>,
-    ) -> Result<Answer> {
+    ) -> Result<QueryResult> {
         if self.kind == StatementKind::Selection {
-            return Ok(Answer::Selected { planner: self.planner, schema: self.result, table: self.table });
+            return Ok(QueryResult::Selected { planner: self.planner, schema: self.result, table: self.table });
         }
         close(self.table).await;
         let (client, mut abandoned) = (&gateway.client, std::pin::pin!(abandoned));
-        let prepared = unless(&mut abandoned, prepare(gateway, self.sql, self.planner)).await?;
+        let prepared = cancellable(&mut abandoned, prepare(gateway, self.sql, self.planner)).await?;
         let (explain, explanation) = (prepared.explain, prepared.explanation().to_string());
-        if explain == Explain::Plan {
-            return Ok(Answer::Text(explanation));
+        if explain == ExplainMode::Plan {
+            return Ok(QueryResult::Text(explanation));
         }
-        unless(&mut abandoned, async { Ok(()) }).await?;
+        cancellable(&mut abandoned, async { Ok(()) }).await?;
         job.submit(client, prepared).await?;
-        let report = unless(&mut abandoned, job.follow(client)).await?;
+        let report = cancellable(&mut abandoned, job.follow(client)).await?;
         Ok(match explain {
-            Explain::No => Answer::Result(client.open(Readable::Result(job.name.id)).await?.into()),
-            _ => Answer::Text(format!("{explanation}\n{}", (gateway.describe)(&report))),
+            ExplainMode::No => QueryResult::Result(client.open(Readable::Result(job.name.id)).await?.into()),
+            _ => QueryResult::Text(format!("{explanation}\n{}", (gateway.describe)(&report))),
         })
     }
 }
@@ -104,18 +104,18 @@ async fn prepare(gateway: &Gateway, sql: String, planner: Planner) -> Result<Pre
     gateway.client.prepare(query, Options { destination, overrides: Default::default() }).await
 }
 
-pub async fn unless<T>(
+pub async fn cancellable<T>(
     abandoned: impl Future<Output = ()>,
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     tokio::select! {
         biased;
-        () = abandoned => Err(gone()),
+        () = abandoned => Err(client_gone()),
         outcome = work => outcome,
     }
 }
 
-pub fn gone() -> Error {
+pub fn client_gone() -> Error {
     Failure::new(FailureKind::Cancelled, "the client has cancelled, or gone away").into()
 }
 
@@ -125,7 +125,7 @@ async fn close(table: Option<Table>) {
     }
 }
 
-impl Job {
+impl JobGuard {
     pub fn new() -> Self {
         Self { name: JobName::new(None), state: None }
     }
@@ -179,7 +179,7 @@ impl Job {
     }
 }
 
-impl Answer {
+impl QueryResult {
     pub fn schema(&self) -> SchemaRef {
         match self {
             Self::Result(snapshot) => snapshot.schema(),
@@ -199,21 +199,21 @@ impl Answer {
         abandoned: impl Future<Output = ()>,
         mut emit: impl FnMut(RecordBatch) -> Result<()>,
     ) -> Result<()> {
-        let misfit = |error: arrow::error::ArrowError| Error::from(Failure::internal(error.to_string()));
+        let schema_mismatch = |error: arrow::error::ArrowError| Error::from(Failure::internal(error.to_string()));
         match self {
             Self::Result(snapshot) => snapshot.batches().try_for_each(|batch| emit(batch?)),
             Self::Selected { planner, table, .. } => {
                 let mut abandoned = std::pin::pin!(abandoned);
                 let runtime = Handle::current();
-                runtime.block_on(unless(&mut abandoned, planner.select(table.as_ref())))?;
-                while let Some(batch) = runtime.block_on(unless(&mut abandoned, planner.next_rows()))? {
+                runtime.block_on(cancellable(&mut abandoned, planner.select(table.as_ref())))?;
+                while let Some(batch) = runtime.block_on(cancellable(&mut abandoned, planner.next_rows()))? {
                     emit(batch)?;
                 }
                 Ok(())
             }
             Self::Text(text) => {
                 let lines = Arc::new(StringArray::from_iter_values(text.lines().collect::<Vec<_>>()));
-                emit(RecordBatch::try_new(text_schema(), vec![lines]).map_err(misfit)?)
+                emit(RecordBatch::try_new(text_schema(), vec![lines]).map_err(schema_mismatch)?)
             }
         }
     }
