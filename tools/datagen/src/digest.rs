@@ -10,15 +10,15 @@ use arrow::datatypes::{DataType, TimeUnit};
 use arrow::error::ArrowError;
 use xxhash_rust::xxh3::xxh3_128;
 
-/// The count of rows and the sum of their 128-bit hashes. The digests of a result's parts add up to
-/// that of the whole, and a row that comes twice changes both numbers.
+/// The number of rows and the sum of their 128-bit hashes. The digests of a result's parts add up to the digest of
+/// the whole, and a duplicated row changes both numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ResultDigest {
     pub rows: u64,
     pub hash: u128,
 }
 
-/// The rollup's columns but `depot`, in the order in which [`ResultDigest::of_row`] takes them.
+/// The rollup's columns other than `depot`, in the order in which [`ResultDigest::of_row`] takes them.
 const NUMBERS: [&str; 9] = [
     "route_id",
     "customer_id",
@@ -43,7 +43,7 @@ impl ResultDigest {
         Self { rows: 1, hash: xxh3_128(cells.as_flattened()) }
     }
 
-    /// Of some rows of the rollup's result. Columns are found by name, and any exact type will do.
+    /// The digest of some rows of the rollup's result. Columns are found by name, and may have any exact type.
     pub fn of_batch(batch: &RecordBatch) -> Result<Self, ArrowError> {
         let column = |name: &str| Ok::<_, ArrowError>(batch.column(batch.schema().index_of(name)?));
         let depots = cast(column("depot")?, &DataType::Utf8)?;

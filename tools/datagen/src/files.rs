@@ -1,4 +1,4 @@
-//! A night's rows as Parquet files.
+//! Writes a dataset's rows as Parquet files.
 
 use std::io::{self, Write};
 use std::ops::Range;

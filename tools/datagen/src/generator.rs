@@ -1,4 +1,4 @@
-//! What each scan of a night holds.
+//! Computes the values of each scan from the seed and the position of its row.
 //!
 //! Rows are in time order. The day has eight *legs*, and each leg visits every shipment once, in an
 //! order of its own, so a shipment's scans lie in different files. A shipment keeps its customer and
@@ -12,24 +12,24 @@ use serde::{Deserialize, Serialize};
 const SCANS_PER_SHIPMENT: u64 = 8;
 pub(crate) const LEGS_PER_DEPOT: u64 = 2;
 pub(crate) const LEGS_PER_ROUTE: u64 = 4;
-/// Each leg starts this many shipments on from where the last did.
+/// Each leg starts this many shipments after the start of the previous leg.
 const SHIFT: u64 = 982_451_653;
 const MAX_CUSTOMERS: u64 = 50_000_000;
 pub(crate) const ROUTES: u32 = 200_000;
-/// The hub is the depot after these.
+/// The hub's number follows those of the ordinary depots.
 pub(crate) const ORDINARY_DEPOTS: u32 = 2_000;
 
 const MIDNIGHT_MS: i64 = 1_798_761_600_000; // 2027-01-01
 const DAY_MS: f64 = 86_400_000.0;
 
-/// One night's scans.
+/// The parameters of a dataset, which models one night's scans.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DatasetSpec {
     pub seed: u64,
     pub rows: u64,
     /// The share of all scans that one depot makes.
     pub hub: f64,
-    /// How the rows are dealt into files. It changes no row.
+    /// The number of rows in each file. It does not affect the rows' values.
     pub rows_per_file: u64,
 }
 
@@ -63,7 +63,7 @@ impl DatasetSpec {
     }
 }
 
-/// A night, with the constants that its rows are made from.
+/// The constants from which a dataset's rows are computed.
 pub(crate) struct Generator {
     pub rows: u64,
     pub shipments: u64,
@@ -72,7 +72,8 @@ pub(crate) struct Generator {
     keys: [u64; 9],
     log_customers: f64,
     ms_per_row: f64,
-    /// A leg steps through the shipments by this. It is coprime to their count, so it meets each once.
+    /// A leg steps through the shipments by this stride. It is coprime to their number, so a leg visits each of
+    /// them once.
     stride: u64,
     inverse_stride: u64,
     /// How many strides make up one [`SHIFT`].
@@ -92,7 +93,7 @@ impl Generator {
             customers,
             hub: dataset.hub,
             keys: std::array::from_fn(|stream| mix(mix(dataset.seed).wrapping_add(stream as u64))),
-            // Rounded, so that no platform's last bit of a logarithm can change a row.
+            // The logarithm is rounded, so that a platform's last bit cannot change a row.
             log_customers: (f64::from(customers).log2() * 1024.0).round() / 1024.0,
             ms_per_row: DAY_MS / dataset.rows as f64,
             stride,
@@ -160,14 +161,14 @@ impl Generator {
         if self.uniform(RandomStream::AtHub, stay) < self.hub { ORDINARY_DEPOTS } else { ordinary }
     }
 
-    /// From 1 up to [`ROUTES`]. One scan in fifty has none.
+    /// A route number from 1 up to [`ROUTES`]. One scan in fifty has none.
     pub fn route(&self, shipment: u64, leg: u64) -> Option<u32> {
         let haul = shipment * 8 + leg / LEGS_PER_ROUTE;
         let route = portable_exp2(LOG_ROUTES * self.uniform(RandomStream::Route, haul)) as u32;
         (self.uniform(RandomStream::Unrouted, haul) >= 0.02).then_some(route.min(ROUTES - 1))
     }
 
-    /// From 1 up to `customers`.
+    /// A customer number from 1 up to `customers`.
     pub fn customer(&self, shipment: u64) -> u32 {
         (portable_exp2(self.log_customers * self.uniform(RandomStream::Customer, shipment)) as u32)
             .min(self.customers - 1)
@@ -222,7 +223,7 @@ fn portable_exp2(power: f64) -> f64 {
     f64::from(1u32 << whole) * (1.0 + part * (0.695_4 + part * (0.226_4 + part * 0.078_2)))
 }
 
-/// The number that `a` must be multiplied by to give 1, if there is one.
+/// The modular inverse of `a`, if it has one, by the extended Euclidean algorithm.
 fn modular_inverse(a: u64, modulus: u64) -> Option<u64> {
     let (mut rest, mut factor) = ((i128::from(modulus), i128::from(a)), (0, 1));
     while rest.1 != 0 {

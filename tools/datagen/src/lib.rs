@@ -1,8 +1,8 @@
-//! Sample shipment scans, and the rollup's answer worked out without the engine.
+//! A generator of sample shipment scans, and the rollup's answer computed without the engine.
 //!
-//! Every value of a [`DatasetSpec`] is a pure function of its seed and of the row's position. So any
-//! worker can make any file alone, and the answer can be had by walking the shipments, with no
-//! files, no shuffle and no sets. This crate depends on no other part of Tidewater, on purpose.
+//! Every value of a [`DatasetSpec`] is a pure function of its seed and of the row's position. Any worker can
+//! therefore generate any file on its own, and the answer can be computed shipment by shipment, without files, a
+//! shuffle or hash sets. This crate deliberately depends on no other part of Tidewater.
 
 mod digest;
 mod files;

@@ -1,8 +1,8 @@
-//! The rollup's answer, by walking the night shipment by shipment.
+//! The rollup's reference answer, computed shipment by shipment.
 //!
-//! With all of a shipment's scans at hand, a distinct count is a plain count: the shipment adds one
-//! to each group that it touches. Groups are array slots, 48 bytes each, so the largest night
-//! needs 2.4 GB, and about 13 MB more for each thread.
+//! With all of a shipment's scans at hand, a distinct count is a plain count: the shipment adds one to each group
+//! that it touches. Groups are array slots of 48 bytes, so the largest dataset needs 2.4 GB, and about 13 MB more
+//! for each thread.
 
 use std::num::NonZeroUsize;
 use std::sync::Mutex;
@@ -14,11 +14,11 @@ use crate::generator::{
     LEGS_PER_DEPOT, LEGS_PER_ROUTE, Generator, DatasetSpec, ORDINARY_DEPOTS, ROUTES, customer_id, depot_name, route_id,
 };
 
-/// A night that is not a multiple of eight rows has more than eight legs.
+/// A dataset whose row count is not a multiple of eight has more than eight legs.
 const MAX_LEGS: usize = 15;
 const SHIPMENTS_PER_CHUNK: u64 = 1 << 14;
-/// Each thread totals the largest customers by itself. The rest are too many to copy, and too
-/// seldom seen for threads to meet at their locks.
+/// Each thread keeps its own totals for the largest customers. The others are too many to copy, and so rare that
+/// threads seldom contend for their locks.
 const LARGE_CUSTOMERS: u32 = 1 << 16;
 const CUSTOMERS_PER_LOCK: usize = 64;
 
@@ -42,7 +42,7 @@ impl Totals {
         shipments: 0,
     };
 
-    /// Of some scans of one shipment, which may have been counted in their group already.
+    /// The totals of some scans of one shipment. `is_new` is false if their group has counted the shipment already.
     fn of(scans: &[Self], is_new: bool) -> Self {
         let mut totals = Self { shipments: is_new.into(), ..Self::NONE };
         scans.iter().for_each(|scan| totals.add(scan));
@@ -184,7 +184,7 @@ fn aggregate_shipments(generator: &Generator, small_customers: &SmallCustomers) 
             }
         }
     };
-    // A thread is worth its ledger only if it gets a fair amount of work.
+    // A thread's own totals pay only if it gets a fair amount of work.
     let useful = generator.shipments.div_ceil(64 * SHIPMENTS_PER_CHUNK) as usize;
     let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get).min(useful);
     thread::scope(|scope| {

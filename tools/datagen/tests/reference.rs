@@ -1,4 +1,4 @@
-//! The generator has the promised shape, and the reference agrees with DuckDB.
+//! Checks that the generated data has the documented shape, and that the reference answer agrees with DuckDB.
 
 use std::fs::File;
 use std::path::Path;
@@ -8,7 +8,7 @@ use arrow::array::{AsArray, RecordBatch};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
 
-/// Runs a query over a night's files in DuckDB.
+/// Runs a query over a dataset's files in DuckDB.
 fn duckdb(dataset: &DatasetSpec, query: &str) -> Vec<RecordBatch> {
     let folder = tempfile::tempdir().unwrap();
     for file in 0..dataset.files() {

@@ -1,4 +1,4 @@
-//! Rows in memory: their bytes end to end, and an index that is sorted in their place.
+//! The in-memory sort buffer. Rows are stored back to back, and only an index of them is sorted.
 
 use tidewater_sys::Pages;
 
@@ -6,17 +6,18 @@ use crate::row::SortRow;
 
 /// The index may be copied as it doubles, so each entry is charged three times over.
 const ENTRY_BYTES: usize = 3 * size_of::<Entry>();
-/// How rows and index will divide the memory is not known in advance, so the rows' part grows in steps.
+/// The split of the memory between rows and index is not known in advance, so the rows' part grows in this many
+/// steps.
 const GROWTH_STEPS: usize = 32;
-/// How far into the keys to look for bytes that all share.
+/// How many leading bytes of the keys are searched for positions at which all keys agree.
 const SEARCHED_BYTES: usize = 64;
 
 pub struct SortBuffer {
     bytes: Pages,
     filled: usize,
-    /// The most that was ever filled, and so is resident.
+    /// The highest value that `filled` has had. Those pages are resident.
     peak_filled: usize,
-    /// For `bytes` and `entries` together.
+    /// The memory limit for `bytes` and `entries` together.
     memory: usize,
     entries: Vec<Entry>,
     peak_entries: usize,
@@ -24,7 +25,8 @@ pub struct SortBuffer {
 
 #[derive(Clone, Copy)]
 struct Entry {
-    /// While it is sorted, the first bytes in which keys differ. They settle most comparisons without a cache miss.
+    /// During a sort, the key's bytes at the first positions where keys differ. They decide most comparisons
+    /// without a cache miss.
     prefix: u64,
     offset: usize,
 }
@@ -47,7 +49,7 @@ impl SortBuffer {
         self.peak_filled.max(self.filled + row.bytes()) + index_bytes <= self.memory
     }
 
-    /// There must be room.
+    /// Adds a row, which must fit.
     pub fn push(&mut self, row: SortRow) {
         let end = self.filled + row.bytes();
         if end > self.bytes.len() {
@@ -74,7 +76,8 @@ impl SortBuffer {
         self.entries.sort_unstable_by(order);
     }
 
-    /// Most bytes of a sort key are the same in every row: marks for NULL, and the high bytes of numbers.
+    /// Computes each entry's prefix. Most bytes of a sort key, such as NULL markers and the high bytes of numbers,
+    /// are the same in every row, so those are skipped.
     fn set_prefixes(&mut self) {
         let key = |entry: &Entry| SortRow::at(&self.bytes[entry.offset..]).key;
         let Some(first) = self.entries.first().map(key) else { return };
@@ -92,7 +95,7 @@ impl SortBuffer {
         }
     }
 
-    /// Makes the room of dropped rows usable again. The order is lost.
+    /// Reclaims the space of dropped rows. The rows are no longer sorted afterwards.
     pub fn compact(&mut self) {
         self.entries.sort_unstable_by_key(|entry| entry.offset);
         self.filled = 0;

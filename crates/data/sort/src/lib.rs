@@ -1,9 +1,9 @@
-//! ORDER BY and LIMIT, in fixed memory.
+//! An external merge sort with top-K pruning, for ORDER BY and LIMIT in fixed memory.
 //!
-//! A row to be sorted is two strings of bytes: a *key*, whose order as bytes is the order wanted,
-//! and a *payload*, which holds the row's columns. Equal keys are ordered by payload, so the order
-//! is total: whichever way the rows arrive, every attempt keeps the same ones, in the same order.
-//! That is also what lets each task keep only its own first rows before they are brought together.
+//! A row to be sorted is two byte strings: a *key*, whose byte order is the wanted order, and a *payload*, which
+//! holds the row's columns. Rows with equal keys are ordered by payload, so the order is total. Every attempt
+//! therefore keeps the same rows in the same order, however they arrive. This also lets each task keep only its own
+//! first rows before the results of all tasks are brought together.
 
 mod buffer;
 mod merge;

@@ -1,4 +1,4 @@
-//! Several spills read as one, holding a block and a row of each.
+//! A k-way merge of sorted spills, which holds one block and one row of each.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

@@ -1,4 +1,4 @@
-//! A row's columns as one string of bytes, and back, bit for bit.
+//! Converts a row's columns to one byte string and back, bit for bit, with Arrow's row format.
 
 use arrow::array::{BinaryArray, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
@@ -12,8 +12,8 @@ pub fn encode(rows: &RecordBatch) -> Result<BinaryArray, Failure> {
     payloads.and_then(|payloads| payloads.try_into_binary()).map_err(failure)
 }
 
-/// `payloads` must be what [`encode`] made of rows with this schema. Whatever carries them between
-/// the two has to check that they are intact.
+/// `payloads` must come from [`encode`], for rows with this schema. The caller must have checked that they are
+/// intact.
 pub fn decode(schema: SchemaRef, payloads: &BinaryArray) -> Result<RecordBatch, Failure> {
     let converter = converter(&schema).map_err(failure)?;
     let columns = converter.convert_rows(&converter.from_binary(payloads.clone()));

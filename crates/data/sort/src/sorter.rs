@@ -1,10 +1,10 @@
-//! The external merge sort.
+//! The external merge sort (Knuth, TAOCP volume 3, section 5.4).
 //!
-//! Rows gather in a buffer, which is sorted and spilled when it fills. Spills that have been through
-//! as many merges are merged once there are a fan-in of them, so few files are ever open.
+//! Rows collect in a buffer, which is sorted and spilled when it is full. Whenever a fan-in of spills have been
+//! through the same number of merges, they are merged again, so few files are ever open.
 //!
-//! With a limit of k, the k-th row of any sorted buffer is a *bar*: no row at or past it can be among
-//! the first k, and it is dropped on arrival. A small limit so costs about one comparison a row.
+//! With a limit of k, the k-th row of any sorted buffer is a *threshold*. No row at or beyond it can be among the
+//! first k, so such rows are dropped on arrival. A small limit therefore costs about one comparison for each row.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,9 +21,10 @@ use crate::spill::{SortSpill, SpillWriter};
 const MIN_MEMORY: usize = 64 << 10;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 const MAX_FAN_IN: usize = 64;
-/// Below this many rows, setting a new bar costs more than it saves.
+/// Below this many rows, updating the threshold costs more than it saves.
 const MIN_ROWS_TO_PRUNE: usize = 1024;
-/// The largest row's share of memory. A merge holds two, beside the bar and the batch that it fills.
+/// A row may take the memory divided by this. A merge holds two rows, besides the threshold and the batch that it
+/// fills.
 const ROW_SHARE: usize = 5;
 
 pub struct ExternalSorter<'a> {
@@ -33,7 +34,7 @@ pub struct ExternalSorter<'a> {
     temp_dir: PathBuf,
     buffer: SortBuffer,
     threshold: Option<OwnedSortRow>,
-    /// Each with the number of merges behind it. Those with the fewest come last.
+    /// Each spill, with the number of merges that it has been through. Those with the fewest come last.
     spills: Vec<(u32, SortSpill)>,
     max_key_bytes: usize,
     max_payload_bytes: usize,
@@ -173,7 +174,7 @@ impl<'a> ExternalSorter<'a> {
         Ok(())
     }
 
-    /// Each input takes a block and a row. So does the output, and the bar takes no more.
+    /// Each input needs a block and a row. The output and the threshold each need no more than that.
     fn fan_in(&self) -> usize {
         let each = block_bytes(self.memory) + self.max_key_bytes + self.max_payload_bytes;
         (self.memory / each).saturating_sub(2).clamp(2, MAX_FAN_IN)
@@ -188,7 +189,7 @@ fn block_bytes(memory: usize) -> usize {
     (align_down(memory as u64 / 32) as usize).clamp(ALIGN, MAX_BLOCK_BYTES)
 }
 
-/// Leaves room for a block or a batch on its way out, and for the bar or that batch's last row.
+/// The buffer leaves memory for an outgoing block or batch, and for the threshold or that batch's last row.
 fn new_buffer(memory: usize) -> SortBuffer {
     SortBuffer::new(memory - memory / ROW_SHARE - 2 * block_bytes(memory))
 }
@@ -205,13 +206,13 @@ pub struct SortedBatches {
 }
 
 enum SortedRows {
-    /// With the position of the next row.
+    /// The sorted buffer, and the position of the next row.
     Memory(SortBuffer, usize),
     Disk(KWayMerge),
 }
 
 impl SortedBatches {
-    /// All that the sort wrote to disk, over every pass.
+    /// The bytes that the sort wrote to disk, over all passes.
     pub fn spilled_bytes(&self) -> u64 {
         self.spilled_bytes
     }
@@ -254,7 +255,7 @@ mod tests {
 
     type Pair = (Vec<u8>, Vec<u8>);
 
-    /// Sorts in the least memory, compares with a plain sort, and gives the bytes spilled.
+    /// Sorts with the minimum memory, compares the result with a plain sort, and returns the bytes spilled.
     fn check(mut rows: Vec<Pair>, limit: Option<u64>) -> u64 {
         let temp_dir = tempfile::tempdir().unwrap();
         let mut sorter = ExternalSorter::new(limit, MIN_MEMORY, temp_dir.path(), || {});
@@ -292,7 +293,7 @@ mod tests {
             for limit in [None, Some(0), Some(1), Some(10), Some(700), Some(2999), Some(1 << 40)] {
                 let mut rows = random_rows(&mut random, count, max_len);
                 check(rows.clone(), limit);
-                // The worst order for the bar: every row passes it.
+                // Descending order is the worst case, because every row passes the threshold.
                 rows.sort_by(|a, b| b.cmp(a));
                 check(rows, limit);
             }

@@ -55,7 +55,7 @@ impl SpillWriter {
         Ok(())
     }
 
-    /// Gives the spill, and the bytes that it takes.
+    /// Returns the spill and its size in bytes.
     pub fn finish(mut self) -> io::Result<(SortSpill, u64)> {
         self.write_block()?;
         Ok((self.spill, self.offset))
@@ -76,7 +76,7 @@ impl SpillWriter {
 }
 
 pub struct SpillReader {
-    /// Its count of rows is of those left.
+    /// The spill's `rows` field counts the rows that are still unread.
     spill: SortSpill,
     block: Pages,
     taken: usize,
@@ -89,7 +89,7 @@ impl SpillReader {
         Self { taken: block.len() - CHECKSUM_BYTES, block, spill, offset: 0 }
     }
 
-    /// Reads the next row into `row`, and says whether there was one.
+    /// Reads the next row into `row`. Returns false at the end.
     pub fn read(&mut self, row: &mut OwnedSortRow) -> io::Result<bool> {
         if self.spill.rows == 0 {
             return Ok(false);

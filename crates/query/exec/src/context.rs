@@ -1,4 +1,4 @@
-//! What every kind of task has at hand.
+//! The state that all kinds of task share: one context for the job, and one for the attempt.
 
 use std::cell::Cell;
 use std::path::Path;
@@ -12,21 +12,21 @@ use tidewater_types::{ByteCount, Fragment, JobPlan, Partitioning, Ranges, Splits
 
 use crate::services::{InputStats, WorkerServices};
 
-/// A job's plan, made ready once for all of its tasks on this worker.
+/// A job's plan, prepared once for all of its tasks in this executor.
 pub struct JobContext {
     pub plan: Arc<JobPlan>,
     pub physical: Arc<PhysicalPlan>,
     pub grouping: Arc<Grouping>,
-    /// Only the first exchange has the kinds that have presets, so this serves for all.
+    /// Only the first exchange has record kinds with presets, so one codebook serves all exchanges.
     codebook: Codebook,
     pub splits: Splits,
-    /// No sound block is longer, whichever worker made it.
+    /// No valid block is longer than this, whichever worker wrote it.
     pub max_block_bytes: usize,
 }
 
 impl JobContext {
-    /// A worker that joined after the plan was made may have less memory than it counted on, and so may
-    /// one that holds other jobs' long plans.
+    /// Lowers the plan's budget to `task_memory` if necessary. A worker that joined after planning may have less
+    /// memory than the plan assumes, and so may one that holds other jobs' large plans.
     pub fn prepare(plan: Arc<JobPlan>, mut physical: PhysicalPlan, task_memory: ByteCount) -> Self {
         let max_block_bytes = 4 * physical.budget.max_record() + (256 << 10);
         let available_budget = tidewater_plan::task_budget(task_memory, &physical.query, physical.reads_object_store);
@@ -48,7 +48,7 @@ impl JobContext {
         Buckets { span: ranges.map_or(0..of, |ranges| bucket(ranges.start)..bucket(ranges.end)), of }
     }
 
-    /// The new buckets of a range that is split. Those that spread its values divide a hash space of their own.
+    /// The new buckets of a range that is split. If its values are spread, the buckets divide a new hash space.
     pub fn split_buckets(&self, exchange: usize, range: Ranges, partitioning: Partitioning) -> Buckets {
         let whole = match partitioning.spreads_values {
             true => Buckets::all(1),
@@ -57,7 +57,7 @@ impl JobContext {
         whole.subdivided(partitioning.buckets)
     }
 
-    /// Into how many sub-buckets each bucket of a level is sorted.
+    /// The number of sub-buckets in each bucket of a level.
     pub fn sub_buckets(&self, exchange: usize, level: usize) -> u32 {
         match level {
             0 if exchange == 0 => self.physical.map_sub_buckets,
@@ -68,13 +68,13 @@ impl JobContext {
         }
     }
 
-    /// For reading any run, and for writing one that stays on this worker.
+    /// The codebook for reading any run, and for writing a run that stays on this worker.
     pub fn codebook(&self) -> Codebook {
         Codebook { uses_classes: false, ..self.codebook.clone() }
     }
 
-    /// For writing the runs that reach one level of an exchange. Those that a reduce-side merge makes never
-    /// cross the network.
+    /// The codebook for writing the runs that reach one level of an exchange. The output of a reduce-side merge
+    /// never crosses the network, so it is not compressed.
     pub fn output_codebook(&self, exchange: usize, level: usize) -> Codebook {
         let stays_local = level > 0 && self.plan.exchanges[exchange].merges_on_reducers;
         if stays_local { self.codebook() } else { self.codebook.clone() }
@@ -92,7 +92,7 @@ pub struct TaskContext<'a> {
     spilled: Cell<ByteCount>,
 }
 
-/// Where the spills of the run that an attempt seals go.
+/// The sink for the spills of an attempt's output run.
 pub type OutputSink<'a> = Box<dyn SpillSink + 'a>;
 
 impl<'a> TaskContext<'a> {
@@ -113,7 +113,7 @@ impl<'a> TaskContext<'a> {
         self.services.report_progress();
     }
 
-    /// The buckets that the attempt reads at one level of an exchange, and into how many each is sorted.
+    /// The buckets that the attempt reads at one level of an exchange, and the number of sub-buckets in each.
     pub fn input_buckets(&self, exchange: usize, level: usize) -> (Buckets, u32) {
         let Some(Fragment::Reduce(partitioning, own)) = &self.task.fragment else {
             let buckets = self.job.buckets(exchange, level, Some(self.task.ranges));
@@ -123,13 +123,13 @@ impl<'a> TaskContext<'a> {
         (Buckets { span: span.start + own.start..span.start + own.end, of }, 1)
     }
 
-    /// Asks a reduce task's sources what they hold for it.
+    /// Asks a reduce task's sources for the sizes of its buckets.
     pub fn input_stats(&self, exchange: usize) -> Result<InputStats, TaskError> {
         /// About as many ranges as a worker reduces one after another.
         const RANGES_AHEAD: u32 = 32;
         let ranges = self.task.ranges;
         let shape = &self.job.plan.exchanges[exchange];
-        // It is not known here where the runs of a fragment or of an unequal part end.
+        // The task cannot tell where the runs of a fragment or of an unequal part end, so it does not ask ahead.
         if self.task.fragment.is_some() || shape.merges_on_reducers {
             let (Buckets { span, .. }, _) = self.input_buckets(exchange, shape.merges.len());
             return self.services.input_stats(span.clone(), span.end);
@@ -142,7 +142,7 @@ impl<'a> TaskContext<'a> {
         self.services.input_stats(buckets(ranges), buckets(ahead).end)
     }
 
-    /// Starts the run that the attempt seals.
+    /// Starts the attempt's output run.
     pub fn start_output_run(&self, buckets: Buckets) -> Result<RunWriter<OutputSink<'a>>, TaskError> {
         let (path, sink) = self.services.create_run(buckets)?;
         Ok(RunWriter::new(path, self.seal(), sink))

@@ -1,16 +1,16 @@
-//! What a worker's tasks compute.
+//! The operators that a worker's tasks run: partitioned hash aggregation with map-side combining.
 //!
 //! ```text
-//! map       input -> filter, keys -> vectors ------------------> combiner -> run
+//! map       input -> filter, keys -> column vectors ---------> combiner -> run
 //! merge     a part of some runs -----------------------------> combiner -> run
 //! distinct  a range of all runs -> each value counted once --> combiner -> run
 //! group     a range of all runs -> complete groups -> HAVING -> result, or top rows -> run
 //! order     all runs -> sorted ------------------------------> result
 //! ```
 //!
-//! A reduce task that has been split first has its range sorted into new buckets, by `repartition`.
+//! When the leader splits a reduce task, `repartition` first sorts its range into new buckets.
 //!
-//! Each task runs on one thread, in the memory that the plan gives it, and shares nothing with others. It
+//! Each task runs on one thread, within the memory that the plan gives it, and shares nothing with other tasks. It
 //! reaches the rest of the cluster only through [`WorkerServices`].
 
 mod context;
@@ -33,7 +33,7 @@ use tidewater_types::{ByteCount, Fragment, JobPlan, MemoryPlan, Stage, Task, Tas
 use crate::context::{TaskContext, JobContext};
 pub use crate::services::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 
-/// A job's plan, checked and made ready for any of its tasks.
+/// A job's plan, validated and prepared for any of its tasks.
 pub struct PreparedJob(PreparedKind);
 
 enum PreparedKind {
@@ -50,7 +50,7 @@ impl PreparedJob {
         }))
     }
 
-    /// What a task may allocate, if its process may have this much in all.
+    /// The memory that a task may allocate, if its process may have this much in all.
     pub fn allocation_limit(&self, memory: ByteCount) -> ByteCount {
         match &self.0 {
             PreparedKind::Query(job) => tidewater_types::TaskBudget::allocation_limit(

@@ -1,4 +1,4 @@
-//! Map: from a split of the input to a run for the first exchange.
+//! The map task, which reads a split of the input and writes a run for the first exchange.
 
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
@@ -38,7 +38,8 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
     let may_keep_any = |rows, columns: &[_]| evaluator.may_keep_any(rows, columns);
     let reads = evaluator.filter_columns();
     let filter = reads.contains(&false).then_some(RowFilter { reads, may_keep_any: &may_keep_any });
-    // A batch that the scan returns is filtered again, so it gets the filter only while nothing passes.
+    // Rows that the scan returns are filtered again here, so the scan applies the filter only while nothing passes
+    // it.
     let mut kept_nothing = true;
     while let Some(scanned) = scan.next_filtered(filter.filter(|_| kept_nothing)) {
         attempt.report_progress();
@@ -50,7 +51,7 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
         kept_nothing = mapper.stats.kept_rows == kept_before;
     }
     mapper.stats.pruned_row_groups = scan.pruned_row_groups();
-    // Its memory goes before the run is sealed.
+    // Free the scan's memory before the run is finished.
     drop(scan);
     mapper.output.finish()?;
     Ok(mapper.stats)
@@ -61,7 +62,8 @@ struct Mapper<'a> {
     encoder: InputEncoder<'a>,
     /// For each DISTINCT column, the hashes of its hot values.
     hot: Vec<HashSet<u64>>,
-    /// Fewer for a query with many keys and aggregates, each of which makes vectors of its own.
+    /// The rows to evaluate at a time. A query with many keys and aggregates gets fewer, because each adds column
+    /// vectors.
     step_rows: usize,
     output: ShuffleWriter<'a>,
     stats: TaskStats,
@@ -130,8 +132,8 @@ impl<'a> Mapper<'a> {
         Ok(())
     }
 
-    /// Divides rows into those that go by their value, those that go as pairs, and those whose value is
-    /// NULL. It depends on the value and the plan alone, so a value never goes both ways.
+    /// Classifies rows into those that are routed by value, those that are sent as pairs, and those whose value is
+    /// NULL. The class depends only on the value and the plan, so no value is ever sent both ways.
     fn classify(&self, column: usize, route: &DistinctRoute, encoded: &EncodedInput, rows: ColumnarBatch) -> [ColumnarBatch; 3] {
         let (hot, nulls, grouping) = (&self.hot[column], encoded.nulls(column), &self.attempt.job.grouping);
         let default_class = usize::from(matches!(route, DistinctRoute::ByPair));

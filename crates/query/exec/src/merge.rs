@@ -1,7 +1,7 @@
-//! Merge: one part of several workers' runs becomes one run, sorted more finely.
+//! The merge task, which turns one part of several workers' runs into one run with finer buckets.
 //!
-//! This is the inner node of a tree, the first hop of a grid, and the only hop of a reduce-side merge. It combines what it can in its
-//! memory and passes the rest on, so it is never held up by a range that is too large.
+//! It is the inner node of a tree, the first hop of a grid, and the only hop of a reduce-side merge. It combines
+//! what fits in its memory and passes the rest on, so an oversized range never holds it up.
 
 use tidewater_types::{TaskError, TaskStats};
 

@@ -1,4 +1,4 @@
-//! Turning the bytes that the shuffle delivers into batches of records.
+//! The shuffle reader, which verifies fetched blocks and decodes them into batches of records.
 
 use std::ops::Range;
 

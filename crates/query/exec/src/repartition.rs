@@ -1,9 +1,9 @@
-//! Repartition: the first step of a reduce task that has been split.
+//! The repartition task, which is the first step of a reduce task that the leader has split.
 //!
-//! It is a merge of some of the task's sources, into buckets that several reduce tasks can share out. Finer
-//! buckets cannot divide one hot DISTINCT value. So to spread values, each row becomes a pair for every
-//! grouping set, which is combined here and routed by its set, key and value. Every row of the range is
-//! treated alike, so no value is counted both as rows and as pairs.
+//! It merges some of the task's sources into buckets that several reduce tasks can divide among them. Finer buckets
+//! cannot divide one hot DISTINCT value. To spread such values, each row becomes a pair for every grouping set,
+//! which is combined here and routed by its set, key and value. Every row of the range is treated alike, so no
+//! value is counted both as rows and as pairs.
 
 use tidewater_aggregate::{ColumnarBatch, Combiner, RecordKind, RecordKindId};
 use tidewater_types::{Partitioning, TaskError, TaskStats};

@@ -7,7 +7,7 @@ use crate::services::WorkerServices;
 
 const WRITER_BYTES: usize = 1 << 20;
 
-/// The map has nothing to read, and each task after it writes the file with its range's number.
+/// The map task has nothing to read. Each reduce task writes the file that has its range's number.
 pub fn run(dataset: &DatasetSpec, task: &Task, services: &dyn WorkerServices) -> Result<TaskStats, TaskError> {
     if !task.sources.is_empty() {
         let file = task.ranges.start.into();

@@ -1,6 +1,6 @@
-//! What a task needs from its worker.
+//! The services that a task needs from its worker.
 //!
-//! A task only computes. Its worker does all the networking, and keeps what the task produces.
+//! A task only computes. Its worker does all the networking, and stores what the task produces.
 
 use std::io::Write;
 use std::ops::Range;
@@ -16,29 +16,29 @@ pub trait WorkerServices {
     /// Opens the files of the job's input.
     fn input_files(&self) -> Arc<dyn Open>;
 
-    /// Asks the task's sources what they hold of `buckets`, and checks their coverage. The worker's next
-    /// tasks are likely to want the buckets up to `ahead`.
+    /// Asks the task's sources for the sizes of `buckets`, and checks their coverage. The worker's next tasks are
+    /// likely to want the buckets up to `ahead`.
     fn input_stats(&self, buckets: Range<u32>, ahead: u32) -> Result<InputStats, TaskError>;
 
     /// Starts fetching the task's buckets into `memory` bytes, as `spans` that must be read in that order.
     /// A task that has not asked for [`WorkerServices::input_stats`] gives all its buckets as one span.
     fn fetch(&self, spans: &[Range<u32>], memory: usize) -> Result<Box<dyn ShuffleInput + '_>, TaskError>;
 
-    /// Starts the run that the attempt seals. Returns the path of its file, and the sink for its spills.
+    /// Starts the attempt's output run. Returns the path of its file, and the sink for its spills.
     fn create_run(&self, buckets: Buckets) -> Result<(PathBuf, Box<dyn SpillSink + '_>), TaskError>;
 
     /// Starts a file of the result, with `memory` bytes of buffers for writing it and its replicas.
     fn create_result_file(&self, memory: usize) -> Result<Box<dyn ResultFile>, TaskError>;
 
-    /// Says that the task has finished a batch of work. One that stops saying so is killed.
+    /// Reports that the task has finished a batch of work. A task that stops reporting is killed.
     fn report_progress(&self);
 }
 
-/// What a task's sources hold of its buckets.
+/// The amount of data that a task's sources hold in its buckets.
 #[derive(Clone, Debug)]
 pub struct InputStats {
     pub buckets: Range<u32>,
-    /// About what each bucket's rows take when they are packed and not compressed.
+    /// The approximate size of each bucket's records when they are packed but not compressed.
     pub packed_sizes: Vec<u64>,
     pub estimated_rows: u64,
 }
@@ -58,7 +58,7 @@ pub trait ShuffleInput {
 pub struct ShuffleTransfer<'a> {
     pub holder: WorkerId,
     pub pieces: Vec<(AttemptId, &'a [u8])>,
-    /// If not, the last piece may end inside a block, which the next transfer continues.
+    /// If this is false, the last piece may end inside a block, which the next transfer continues.
     pub is_last_of_source: bool,
 }
 

@@ -1,4 +1,4 @@
-//! The way from records to a run.
+//! The shuffle writer, which combines records, partitions them by hash, and spills them to a run.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use tidewater_types::{Partitioning, Ranges, TaskError};
 use crate::context::{TaskContext, OutputSink};
 use crate::reader::ShuffleReader;
 
-/// Selects the hash that spreads the values of a split range. No reduce task sorts this many times.
+/// The depth whose hash spreads the values of a split range. No reduce task partitions its input this many times.
 const SPREAD_DEPTH: u32 = 255;
 
 /// Hashes records, sorts them into buckets, and spills when its buffer is full.
@@ -27,8 +27,8 @@ pub struct PartitionWriter<'a, S> {
 }
 
 impl<'a> PartitionWriter<'a, OutputSink<'a>> {
-    /// For the run that the attempt seals, which the tasks at `level` of `exchange` read. The records all
-    /// fall in `ranges`, if that is given.
+    /// A writer for the attempt's output run, which the tasks at `level` of `exchange` read. All records must fall
+    /// in `ranges`, if that is given.
     pub fn output(
         attempt: &'a TaskContext,
         exchange: usize,
@@ -46,7 +46,7 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
         Ok(Self { attempt, partitioner, writer, exchange, depth: 0, whole_buckets, hashes: Vec::new() })
     }
 
-    /// For the run of a fragment that repartitions a range of `exchange`.
+    /// A writer for the run of a fragment that repartitions a range of `exchange`.
     pub fn repartitioned(
         attempt: &'a TaskContext,
         exchange: usize,
@@ -67,7 +67,8 @@ impl<'a> PartitionWriter<'a, OutputSink<'a>> {
 }
 
 impl<'a> PartitionWriter<'a, RunBuilder> {
-    /// For records that the attempt partitions again. See [`tidewater_plan::PhysicalPlan::seed`] for `exchange` and `depth`.
+    /// A writer for records that the attempt partitions again and reads back. `exchange` and `depth` select the
+    /// hash seed.
     pub fn temporary(
         attempt: &'a TaskContext,
         exchange: usize,
@@ -92,8 +93,8 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
         Ok(self.writer.finish())
     }
 
-    /// If anything has been spilled, spills the rest too and gives the run. If not, the records are
-    /// all still in the buffer.
+    /// If anything has been spilled, spills the rest too and returns the run. Otherwise all records are still in
+    /// the buffer.
     pub fn take_spilled(&mut self) -> Result<Option<Run>, TaskError> {
         if !self.writer.has_spilled() {
             return Ok(None);
@@ -103,8 +104,8 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
         Ok(Some(std::mem::replace(&mut self.writer, next).finish()))
     }
 
-    /// Adds a block that is already sorted into this spool's buckets, as it is. It is refused
-    /// only if it is larger than the whole buffer.
+    /// Copies a block that is already sorted into this writer's buckets. Returns false only if the block is larger
+    /// than the whole buffer.
     pub fn push_block(&mut self, block: &RowBlock) -> Result<bool, TaskError> {
         if self.partitioner.buffer.restore(block) {
             return Ok(true);
@@ -113,7 +114,7 @@ impl<'a> PartitionWriter<'a, RunBuilder> {
         Ok(self.partitioner.buffer.restore(block))
     }
 
-    /// Empties it, for other records in other buckets.
+    /// Empties the writer, and gives it new buckets.
     pub fn restart(&mut self, buckets: Buckets) {
         self.partitioner.reset(buckets.clone());
         self.writer = self.attempt.start_temporary_run(buckets);
@@ -131,7 +132,7 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
-    /// For a kind without a preset.
+    /// Adds records by the hash of the `routing` columns. Their record kind must have no preset.
     pub fn push_by(&mut self, routing: &[ColumnVector], kind: RecordKindId, batch: &ColumnarBatch) -> Result<(), TaskError> {
         self.attempt.report_progress();
         let seed = self.attempt.job.physical.seed(self.exchange, self.depth, kind);
@@ -139,7 +140,7 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         if self.depth == 0 && !routing.is_empty() {
             self.attempt.job.grouping.cluster_by_set(kind, &mut self.hashes);
         }
-        // Sub-buckets do nothing for other records than rows, but cut them into many small blocks.
+        // Only rows gain from sub-buckets. Other records would merely be cut into many small blocks.
         if let Some(buckets) = &self.whole_buckets
             && !matches!(self.attempt.job.grouping.kind(kind), RecordKind::Rows { .. })
         {
@@ -148,12 +149,13 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
         self.writer.add(&mut self.partitioner, kind, batch, &self.hashes)
     }
 
-    /// Adds a block's rows without decoding them, if they are in a preset's layout, and says whether they were.
+    /// Adds a block's rows without decoding them. Returns false, and adds nothing, unless they are in a preset's
+    /// layout.
     pub fn forward(&mut self, block: RowBlock) -> Result<bool, TaskError> {
         self.writer.forward(&mut self.partitioner, block)
     }
 
-    /// For records that do not go by a hash. `buckets` has one for each.
+    /// Adds records whose buckets the caller has chosen. `buckets` has one entry for each record.
     pub fn push_to(
         &mut self,
         buckets: impl Iterator<Item = u32>,
@@ -173,14 +175,14 @@ impl<S: SpillSink> PartitionWriter<'_, S> {
     }
 }
 
-/// A task's output: combines what can be combined, and spools it for the next level.
+/// A task's output: a combiner, followed by a partition writer for the next level.
 pub struct ShuffleWriter<'a> {
     pub combiner: Combiner,
     pub partition_writer: PartitionWriter<'a, OutputSink<'a>>,
 }
 
 impl<'a> ShuffleWriter<'a> {
-    /// For the tasks at `level` of `exchange`. The records all fall in `ranges`, if that is given.
+    /// A writer for the tasks at `level` of `exchange`. All records must fall in `ranges`, if that is given.
     pub fn new(
         attempt: &'a TaskContext,
         exchange: usize,

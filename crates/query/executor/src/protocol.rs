@@ -25,18 +25,19 @@ pub struct ExecutorSetup {
 #[derive(Serialize, Deserialize)]
 pub struct LaunchTask {
     pub task: Task,
-    /// If so, the job's plan follows as a message of its own. If not, it is the last attempt's.
+    /// If this is true, the job's plan follows as a separate message. Otherwise the last attempt's plan applies.
     pub is_new_plan: bool,
-    /// What the task divides among its buffers.
+    /// The memory that the task divides among its buffers.
     pub budget: ByteCount,
-    /// What the executor may allocate in all.
+    /// The memory that the executor may allocate in all.
     pub limit: ByteCount,
 }
 
-/// Each is answered with a `Result<T, TaskError>`, where `T` is given here, unless it says otherwise.
+/// A request from the executor. Unless noted, the answer is a `Result<T, TaskError>`, and each variant's comment
+/// gives `T`.
 #[derive(Serialize, Deserialize)]
 pub enum ExecutorCall {
-    /// Has no answer. Any other call is a sign of progress too.
+    /// This call has no answer. Any other call counts as progress too.
     Progress,
     /// `(Vec<u64>, u64)`: each bucket's packed size, and the number of rows.
     InputStats { buckets: Range<u32>, ahead: u32 },
@@ -63,26 +64,26 @@ pub enum ExecutorCall {
     WriteResultFile(usize),
     /// `()`.
     SaveResultFile { rows: u64 },
-    /// Has no answer. `spare_bytes` are the pages that the executor keeps for its next task.
+    /// This call has no answer. `spare_bytes` counts the pages that the executor keeps for its next task.
     Finished { outcome: Result<TaskStats, TaskError>, spare_bytes: u64 },
 }
 
-/// A transfer that is now the executor's to read.
+/// A shuffle transfer that the executor may now read.
 #[derive(Serialize, Deserialize)]
 pub struct Delivery {
     pub holder: WorkerId,
     pub pieces: Vec<RunSegment>,
-    /// In the shared memory.
+    /// The transfer's position in the shared memory.
     pub buffer: Range<usize>,
     pub is_last_of_source: bool,
 }
 
 /// The two parts of the shared memory that follow the executor's disk meter.
 pub struct SharedLayout {
-    /// For the data of one call. It belongs to the worker from when a call is sent until it is answered,
+    /// The area for the data of one call. It belongs to the worker from when a call is sent until it is answered,
     /// and to the executor otherwise.
     pub staging: Range<usize>,
-    /// For shuffle transfers. It belongs to the worker, except for the latest [`Delivery`].
+    /// The area for shuffle transfers. It belongs to the worker, except for the latest [`Delivery`].
     pub transfers: Range<usize>,
 }
 

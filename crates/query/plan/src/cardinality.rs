@@ -11,19 +11,21 @@
 
 use std::sync::LazyLock;
 
-/// The spectrum's bins start at these numbers of sightings. Keys past the last are certain to be seen again.
+/// The spectrum's bins start at these numbers of occurrences. A key beyond the last is certain to occur again.
 const BIN_STARTS: [usize; BINS + 1] = [1, 2, 3, 4, 5, 7, 9, 13, 17, 25];
 const BINS: usize = 9;
-/// A key's *rate* is how often a sample of this size is expected to see it. These are the rates that are modelled.
+/// A key's *rate* is its expected number of occurrences in a sample of this size. The model has `RATES` rates,
+/// which fall from this one by factors of `RATE_STEP`.
 const MAX_RATE: f64 = 64.0;
 const RATE_STEP: f64 = 1.25;
 const RATES: usize = 96;
-/// A fit is rejected if its chi-square is over this, plus a little for each key, since no input is quite Zipf's.
+/// A fit is rejected if its chi-square exceeds this plus an allowance for each key, because no real input follows
+/// Zipf's law exactly.
 const MAX_CHI_SQUARE: f64 = 30.0;
 const MAX_CHI_SQUARE_PER_KEY: f64 = 0.002;
 /// Of the fits whose chi-square is within this of the best, the one with the most keys is taken.
 const CHI_SQUARE_TOLERANCE: f64 = 2.0;
-/// If more of the repeated keys than this repeat only in one place, the input is clustered by its keys.
+/// The input counts as clustered by key if more than this share of the repeated keys repeat within one batch only.
 const MAX_CLUSTERED_SHARE: f64 = 0.25;
 /// The fitted curve is tabulated for inputs from 1/64 of the sample, each this many times larger than the last.
 const CURVE_STEP: f64 = 2.0;
@@ -37,7 +39,7 @@ pub struct FrequencySpectrum {
     records: f64,
     keys: f64,
     bins: Bins,
-    /// Keys seen in one place only, however often: in sorted input, a key's rows come together.
+    /// Keys that occur only in one batch or in two adjacent ones, however often. In sorted input, all keys do.
     single_batch_keys: f64,
 }
 
@@ -51,7 +53,7 @@ pub struct CardinalityEstimate {
     curve: Option<[f32; CURVE_POINTS]>,
 }
 
-/// Some keys that are all equally likely.
+/// A set of keys that are all equally likely.
 #[derive(Clone, Copy)]
 struct KeyClass {
     rate: f64,
@@ -81,14 +83,14 @@ impl FrequencySpectrum {
         }
     }
 
-    /// This is Chao's estimator.
+    /// Fits equally likely keys, with Chao's estimator.
     fn fit_uniform(&self) -> Option<Vec<KeyClass>> {
         let rate = 2.0 * self.bins[1] / self.bins[0];
         let (chi_square, keys) = self.compare(&bin_probabilities(rate));
         (chi_square <= MAX_CHI_SQUARE).then(|| vec![KeyClass { rate, keys }])
     }
 
-    /// Tries every exponent with every end of the tail.
+    /// Fits a finite Zipf law, by a grid search over the exponent and the length of the tail.
     fn fit_zipf(&self) -> Option<Vec<KeyClass>> {
         static PROBABILITIES: LazyLock<Vec<Bins>> =
             LazyLock::new(|| rates().map(bin_probabilities).collect());
@@ -141,7 +143,7 @@ struct ZipfFit {
     chi_square: f64,
     growth: f64,
     classes: usize,
-    /// The keys in the first class, and in all.
+    /// The number of keys in the first class. `keys` is the number in all classes.
     scale: f64,
     keys: f64,
 }
@@ -170,7 +172,7 @@ fn bin_probabilities(rate: f64) -> Bins {
 }
 
 impl CardinalityEstimate {
-    /// How many distinct keys this many records have.
+    /// The expected number of distinct keys in this many records.
     pub fn keys_in(&self, records: f64) -> f64 {
         if self.records == 0.0 {
             return records.min(1.0);
@@ -188,9 +190,9 @@ impl CardinalityEstimate {
         keys.min(records)
     }
 
-    /// Whether no key in the sample was seen in two places.
+    /// Whether no key of the sample occurred in two separate places of the input.
     pub fn has_no_repeats(&self) -> bool {
-        /// Hashes that are cut short collide now and then.
+        /// This is below one because truncated hashes sometimes collide.
         const MIN_SLOPE: f64 = 0.9999;
         self.slope >= MIN_SLOPE
     }
@@ -213,7 +215,7 @@ mod tests {
         ((mixed ^ (mixed >> 31)) >> 11) as f64 / (1u64 << 53) as f64
     }
 
-    /// The estimate of the input's keys, over their true number.
+    /// The estimated number of keys divided by the true number.
     fn error(key_of: impl Fn(u64) -> u64) -> f64 {
         const PLACES: u64 = 16;
         let mut occurrences = HashMap::<u64, Vec<u64>>::new();

@@ -1,7 +1,7 @@
-//! Whether a program is one that the planner could have made for its plan.
+//! Validation of a physical plan.
 //!
-//! It comes from a client, so each worker asks this before it runs a task of it. A program that passes may
-//! still give its own job a useless answer. It cannot end the worker.
+//! A plan comes from a client, so each worker checks it before running any of its tasks. A plan that passes may
+//! still give its own job a useless answer, but it cannot harm the worker.
 
 use tidewater_types::{ByteCount, Failure, JobPlan, TaskBudget, decode_untrusted, require};
 
@@ -12,7 +12,7 @@ use crate::{ExchangeSpec, PhysicalPlan, ExchangeKind, DistinctRoute, JobKind};
 const TASK_BYTES_PER_BUCKET: u64 = 128;
 
 impl JobKind {
-    /// `task_memory` is what this worker has for a task.
+    /// Decodes and validates the plan. `task_memory` is the memory that this worker has for one task.
     pub fn of(plan: &JobPlan, task_memory: ByteCount) -> Result<Self, Failure> {
         let malformed =
             |_| Failure::invalid("the plan is malformed, too large, or from another version of Tidewater");
@@ -24,7 +24,7 @@ impl JobKind {
                     matches!(&plan.exchanges[..], [only] if only.merges.is_empty() && !only.is_splittable);
                 let has_files =
                     dataset.rows_per_file > 0 && dataset.files() == u64::from(plan.exchanges[0].ranges);
-                require(is_direct && has_files, "its tasks are not its files")?;
+                require(is_direct && has_files, "its number of tasks differs from its number of files")?;
             }
         }
         Ok(work)
@@ -37,11 +37,11 @@ impl PhysicalPlan {
         QueryOverhead::of(&self.query).check_task(task_memory)?;
         let dictionaries = (self.key_dictionaries.len(), self.argument_dictionaries.len());
         let columns = (self.query.keys().len(), self.query.arguments().len());
-        require(dictionaries == columns, "its dictionaries are not of its columns")?;
+        require(dictionaries == columns, "its dictionaries do not match its columns")?;
         let carries = |column: usize| matches!(self.routes.get(column), Some(DistinctRoute::ByValue { .. }));
         let has_routes =
             self.routes.len() == self.grouping().distinct_columns() && self.measure_carrier.is_none_or(carries);
-        require(has_routes, "its routes are not of its DISTINCT columns")?;
+        require(has_routes, "its routes do not match its DISTINCT columns")?;
         let is_in_range = self.budget.available >= TaskBudget::MIN && (0.0..=1.0).contains(&self.hot_share);
         require(is_in_range, "a setting is out of range")?;
 
@@ -62,7 +62,7 @@ impl PhysicalPlan {
             require(sub_buckets == 1 || may_subdivide, "only a reduce-side merge sorts into sub-buckets")?;
             let is_divided =
                 shape.ranges as usize == self.range_bounds.len() + 1 && per_range == 1 && shape.merges.is_empty();
-            require(kind != ExchangeKind::Order || is_divided, "the tasks that sort do not fit its dividers")?;
+            require(kind != ExchangeKind::Order || is_divided, "its sort tasks do not match its range bounds")?;
             require(kind != ExchangeKind::Order || !shape.is_splittable, "a task that sorts cannot be split")?;
             let buckets = shape
                 .ranges

@@ -1,17 +1,17 @@
-//! Choosing how the rows of a DISTINCT column are encoded, and measuring what records take.
+//! Chooses how the rows of a DISTINCT column are encoded, and measures the size of encoded records.
 
 use tidewater_aggregate::{EncodedInput, Grouping, RecordKind};
 use tidewater_record::{ColumnarBatch, Codebook, Preset, PresetFields, RecordKindId, encoded_bytes};
 
 use crate::PhysicalPlan;
 
-/// Each doubling of a map's buckets saves a bit of every row's hash. Beyond this many, the ends of the buckets
-/// no longer stay in the processor's cache.
+/// Each doubling of a map's buckets saves one bit of every row's hash. Beyond this many buckets, their write
+/// positions no longer stay in the processor's cache.
 const MAX_MAP_BUCKETS: u32 = 2048;
 /// Each block costs a header, and a little time wherever it is read.
 const MIN_BLOCK_ROWS: f64 = 400.0;
 
-/// How one DISTINCT column's rows would travel, with or without the measures.
+/// The encoding of one DISTINCT column's rows, with or without the measures, and their resulting size.
 #[derive(Clone)]
 pub struct RowEncoding {
     pub preset: Option<PresetFields>,
@@ -27,7 +27,7 @@ impl RowEncoding {
         with_measures: bool,
     ) -> Self {
         let kind = grouping.id(RecordKind::Rows { column });
-        // A row whose value is NULL never travels in this kind.
+        // A row whose value is NULL is never sent as this kind of record.
         let without_nulls = |encoded: &EncodedInput| {
             let rows = encoded.rows(column, with_measures);
             let valid = encoded.nulls(column).map(|nulls| Vec::from_iter(nulls.inner().set_indices_u32()));
@@ -53,13 +53,13 @@ impl RowEncoding {
     }
 }
 
-/// About what these records take with fields of fixed width.
+/// The approximate size of these records with fields of fixed width.
 pub fn packed_bytes(batch: &ColumnarBatch) -> usize {
     encoded_bytes(RecordKindId(0), [(batch, vec![0; batch.rows])].into_iter(), &Codebook::default(), 1)
 }
 
 impl PhysicalPlan {
-    /// Returns `None` if the fields make no sense, as those of a forged plan may not.
+    /// Returns `None` if the fields are invalid, as those of a forged plan may be.
     fn preset(&self, grouping: &Grouping, column: usize, fields: &PresetFields) -> Option<Preset> {
         let kind = grouping.id(RecordKind::Rows { column });
         let common = |vector| grouping.common(vector).cloned();
@@ -74,13 +74,14 @@ impl PhysicalPlan {
         Codebook { presets: presets.collect(), uses_classes: self.compresses }
     }
 
-    /// Has the map sort its rows more finely than into the first level's `buckets`, if that makes them shorter.
+    /// Makes the map sort its rows more finely than into the first level's `buckets`, if that makes the rows
+    /// shorter.
     pub(crate) fn subdivide_map_buckets(&mut self, buckets: u32, rows_per_split: f64, row_bytes: f64) {
         let codebook = self.codebook(&self.grouping());
         if codebook.presets.iter().any(|(_, preset)| preset.is_hashed()) {
             let spill_rows = rows_per_split.min(self.map_budget().buffer as f64 / row_bytes);
             let limit = ((spill_rows / MIN_BLOCK_ROWS) as u32).clamp(1, MAX_MAP_BUCKETS / 2 * 3);
-            // Only passing a power of two saves a bit.
+            // A bit is saved only when the count passes a power of two.
             let count = (1 << ((limit / buckets).max(1) * buckets).ilog2()) as u32;
             self.map_sub_buckets = count.div_ceil(buckets);
         }

@@ -10,30 +10,30 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 use tidewater_types::{ByteCount, Speeds};
 
-/// The time of one core to decode one value of the input, and to decompress one of its bytes.
+/// The time for one core to decode one value of the input, and to decompress one of its bytes.
 const DECODE_VALUE_S: f64 = 4e-9;
 const DECODE_BYTE_S: f64 = 1.2e-9;
-/// To hash a record and encode it into its bucket, and to decode it again.
+/// The time to hash a record and encode it into its bucket, and the time to decode it.
 const ENCODE_RECORD_S: f64 = 20e-9;
 const DECODE_RECORD_S: f64 = 15e-9;
-/// What either costs for each of the record's bytes.
+/// The time that encoding or decoding adds for each byte of a record.
 const RECORD_BYTE_S: f64 = 1e-9;
-/// To add a record to its group.
+/// The time to add a record to its group.
 const AGGREGATE_S: f64 = 20e-9;
-/// To encode, write and replicate one byte of the result.
+/// The time to encode, write and replicate one byte of the result.
 const RESULT_BYTE_S: f64 = 15e-9;
 const DISK_BYTE_S: f64 = 0.4e-9;
 const DISK_OPERATION_S: f64 = 25e-6;
 /// A long read or write reaches the disk as operations of about this size.
 const BYTES_PER_DISK_OPERATION: f64 = (256 << 10) as f64;
 
-/// What the network costs the cores at both of its ends.
+/// The processor time that the network takes, at both ends together.
 struct NetworkCost {
     byte_s: f64,
     request_s: f64,
 }
 
-/// Fitted to virtual machines whose network runs on their own cores. A real network card costs less.
+/// These are fitted to virtual machines whose network runs on their own cores. A real network card costs less.
 const BETWEEN_HOSTS: NetworkCost = NetworkCost { byte_s: 9e-9, request_s: 2e-3 };
 const LOOPBACK: NetworkCost = NetworkCost { byte_s: 1e-9, request_s: 0.3e-3 };
 
@@ -76,7 +76,7 @@ impl Load {
         Self { cpu_s, ..Self::default() }
     }
 
-    /// Reading and decoding the input. Input that is in S3 or on a shared mount is costed as a local read.
+    /// The load of reading and decoding the input. Input in S3 or on a shared mount is costed as a local read.
     pub fn scan(values: f64, bytes: f64) -> Self {
         Self::cpu(values * DECODE_VALUE_S + bytes * DECODE_BYTE_S) + Self::disk_read(bytes, 0.0)
     }
@@ -101,7 +101,7 @@ impl Load {
         Self { written_bytes: bytes, ..Self::disk_transfer(bytes, 0.0) }
     }
 
-    /// Reading bytes that lie in this many separate places.
+    /// The load of reading bytes that lie in this many separate places.
     pub fn disk_read(bytes: f64, places: f64) -> Self {
         Self { read_bytes: bytes, ..Self::disk_transfer(bytes, places) }
     }
@@ -117,16 +117,16 @@ impl Load {
 pub struct ClusterModel {
     pub workers: u32,
     pub slots: u32,
-    /// The smallest worker's cap.
+    /// The median worker's memory cap.
     pub memory: ByteCount,
-    /// What each worker has for keeping runs off its disk.
+    /// The memory that each worker has for keeping runs off its disk.
     pub run_memory: ByteCount,
     pub speeds: Speeds,
     pub shares_one_host: bool,
 }
 
 impl ClusterModel {
-    /// Fetching bytes that are spread evenly over the workers, so that a few of them are the reader's own.
+    /// The load of fetching bytes that are spread evenly over the workers, so that a few of them are local.
     pub fn fetch(self, bytes: f64, requests: f64) -> Load {
         let NetworkCost { byte_s, request_s } = if self.shares_one_host { LOOPBACK } else { BETWEEN_HOSTS };
         let network_bytes = bytes * (1.0 - 1.0 / f64::from(self.workers));

@@ -1,4 +1,4 @@
-//! A plan in words: its stages, its memory, and the reason for each choice.
+//! The text of `EXPLAIN`: a plan's stages, their memory, and the reason for each choice.
 
 use arrow::datatypes::{DataType, TimeUnit};
 use tidewater_sql::PruningPredicate;
@@ -10,7 +10,7 @@ use crate::shape::{PlannedExchange, Topology};
 use crate::strategy::{Strategy, size};
 use crate::{PhysicalPlan, ExchangeKind, Shares};
 
-/// A count, to about three digits.
+/// Formats a count with about three significant digits.
 pub fn format_count(count: f64) -> String {
     match count {
         ..1e4 => format!("{count:.0}"),
@@ -30,7 +30,7 @@ pub struct Explanation<'a> {
     pub sample: &'a SampleStats,
     pub strategy: &'a Strategy,
     pub planned: &'a [PlannedExchange<'a>],
-    /// The worker with the least memory for a task.
+    /// The worker with the median amount of memory, which the plan was made for.
     pub worker: &'a Member,
     pub cluster: ClusterModel,
     pub splits: u32,

@@ -1,9 +1,9 @@
-//! From a query and a sample of its input to a job's plan.
+//! The planner, which turns a query and a sample of its input into a job's plan.
 //!
-//! The planner runs in a child process of the client. It looks at a sample (`sample`), chooses how records are routed
-//! (`strategy`), divides a task's memory (`memory`), and gives each exchange its ranges and levels
-//! (`shape`). A wrong estimate costs time, and never memory or a right answer: tasks measure what
-//! they really get, and spill.
+//! It runs in a child process of the client. It samples the input (`sample`), chooses how records are routed
+//! (`strategy`), divides a task's memory (`memory`), and gives each exchange its ranges and levels (`shape`). A
+//! wrong estimate can cost time, but it cannot break the memory cap or change the answer, because tasks measure
+//! what they really receive and spill the excess.
 
 mod cardinality;
 mod check;
@@ -40,18 +40,18 @@ use crate::sample::SampleStats;
 use crate::shape::Phase;
 use crate::strategy::Strategy;
 
-/// The user's word against the planner's.
+/// Settings that replace the planner's own choices.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PlanOverrides {
     pub fan_in: Option<u32>,
     pub levels: Option<u32>,
     /// Whether an exchange of one level is a reduce-side merge.
     pub merge_on_reducers: Option<bool>,
-    /// Less than the workers could give a task.
+    /// A limit on a task's memory, below what the workers could give it.
     pub task_memory: Option<ByteCount>,
     pub split_size: Option<ByteCount>,
     pub compress: Option<bool>,
-    /// These take the place of the limits that the workers state.
+    /// Link and disk speeds that replace those that the workers state.
     pub speeds: Speeds,
     /// Plans as if the input were this large. Such a plan can be explained, and must not be run.
     pub input_size: Option<ByteCount>,
@@ -62,11 +62,11 @@ pub struct PlanRequest<'a> {
     pub query: AggregateQuery,
     pub source: &'a Source,
     pub open: &'a dyn Open,
-    /// Those that are up, with the leader first.
+    /// The workers that are up, with the leader first.
     pub workers: &'a [Member],
     /// The limits that the operator has stated for a typical worker.
     pub speeds: Speeds,
-    /// Whether they use TLS.
+    /// Whether the workers use TLS.
     pub is_encrypted: bool,
     pub destination: Destination,
     pub overrides: PlanOverrides,
@@ -80,11 +80,12 @@ pub struct PlannedJob {
     pub estimate: CostEstimate,
 }
 
-/// Reads a sample of the input, so it blocks.
+/// Plans a job. This function blocks, because it reads a sample of the input.
 pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let PlanRequest { sql, query, source, open, workers, speeds, is_encrypted, destination, overrides } = request;
     overrides.check()?;
-    // A worker with less memory than most runs the tasks that it can, and the scheduler does without it otherwise.
+    // Plan for the median worker. A smaller one runs the tasks that it can, and the scheduler excludes it
+    // otherwise.
     let mut by_memory: Vec<_> = workers.iter().collect();
     by_memory.sort_by_key(|worker| (worker.memory, memory_of(worker).task));
     let median = by_memory.get(workers.len() / 2);
@@ -126,7 +127,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     };
 
     let strategy = Strategy::choose(&sample, &mut physical, splits);
-    // Records that have been combined shrink too little to pay for it.
+    // Combined records shrink too little for compression to pay.
     physical.compresses &= physical.routes_by_value() || overrides.compress.is_some();
     let result = if physical.query.limit().is_some() { 0.0 } else { sample.result_bytes() };
     let values = sample.input_rows * physical.query.columns().fields().len() as f64;
@@ -147,7 +148,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
 
     physical.job_seed = tidewater_aggregate::random_seed();
 
-    // A job that lacks this much disk is refused, and none should be for a guess.
+    // The leader refuses a job that lacks this much disk, so a mere guess must not count.
     let runs: f64 = planned.iter().map(|planned| planned.stored_bytes).sum();
     let disk = if sample.ignores_filter { 0.0 } else { runs + result * f64::from(destination.copies) };
     let mut plan = JobPlan {
@@ -196,7 +197,7 @@ fn check_memory(
     let reads_object_store = source.files.iter().any(|file| file.is_far());
     let input_with = |cap| task_budget(memory_with(cap).task, query, reads_object_store).max_input();
     let is_ample = |cap| input_with(cap) >= TaskBudget::ample_input(columns.fields().len());
-    // Columns with small pages need far less than what is ample, and only the file can tell.
+    // Columns with small pages need far less than the ample amount, and only the file's metadata shows that.
     if is_ample(cap) || tidewater_datasource::has_room_for_columns(source, &columns, input_with(cap), open) {
         return Ok(());
     }
@@ -204,7 +205,7 @@ fn check_memory(
     Err(refusal("too many input columns", "read fewer in one query", cap, is_enough))
 }
 
-/// Whether there is a network between any of them.
+/// Whether the workers are on more than one host.
 fn spans_hosts(workers: &[Member]) -> bool {
     let hosts = || workers.iter().map(|worker| worker.address.rsplit_once(':').map(|(host, _)| host));
     hosts().zip(hosts().skip(1)).any(|(one, next)| one != next)

@@ -1,4 +1,4 @@
-//! What a program's tasks need, in the terms of the memory policy.
+//! The memory budgets of a plan's tasks. The policy itself is in the `types` crate.
 
 use tidewater_sql::AggregateQuery;
 use tidewater_types::{ByteCount, FixedNeeds, MapNeeds, Shares, TaskBudget};
@@ -6,7 +6,7 @@ use tidewater_types::{ByteCount, FixedNeeds, MapNeeds, Shares, TaskBudget};
 use crate::overhead::QueryOverhead;
 use crate::{PhysicalPlan, ExchangeKind};
 
-/// What is left of a worker's memory for a `task`, once the job's code and the query's overhead are set aside.
+/// The budget that remains of a `task`'s memory after the job's code and the query's overhead are subtracted.
 pub fn task_budget(task: ByteCount, query: &AggregateQuery, reads_s3: bool) -> TaskBudget {
     let overhead = ByteCount(QueryOverhead::of(query).bytes());
     let program_text = ByteCount(query.footprint().program_text as u64);

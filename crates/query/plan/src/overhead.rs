@@ -1,30 +1,31 @@
 //! The memory that a task needs for the query itself, whatever the data.
 //!
-//! It grows with the number of aggregates, keys, result columns and expressions, and with the largest regular
-//! expression. It is taken from the task's memory before that is divided into [`Shares`](crate::Shares). A query
-//! whose overhead would leave too little is refused before it runs.
+//! This overhead grows with the number of aggregates, keys, result columns and expressions, and with the largest
+//! regular expression. It is subtracted from the task's memory before that is divided into budgets. A query whose
+//! overhead would leave too little is refused before it runs.
 
 use tidewater_aggregate::StateSize;
 use tidewater_datasource::WRITER_BYTES_PER_COLUMN;
 use tidewater_sql::AggregateQuery;
 use tidewater_types::{ByteCount, Failure, TaskBudget};
 
-/// A vector has a place in every batch and layout in flight, even while it is zero. A sum of doubles has 12.
+/// Each column vector has an entry in every batch and layout in flight, even while it is all zeros. A sum of
+/// doubles has 12 column vectors.
 const VECTOR_BYTES: usize = 600;
-/// And in each grouping set's table and packer.
+/// It also has an entry in each grouping set's hash table and encoder.
 const VECTOR_BYTES_PER_SET: usize = 75;
 /// One group's opaque states must fit a record, which gets a sixteenth of what the overhead leaves of a task.
 const OPAQUE_STATE_COPIES: usize = 16;
-/// The most vectors that a key has, apart from those of a template, which count towards its dictionary.
+/// The most column vectors that a key has. Those of a string template count towards its dictionary instead.
 const VECTORS_PER_KEY: usize = 2;
-/// Each grouping set is a kind with a table and a packer, and is another for each DISTINCT column.
+/// Each grouping set is a record kind with a hash table and an encoder, and adds another for each DISTINCT column.
 const KIND_BYTES: usize = 400;
 /// A task's working memory has room for this much overhead, which is more than any ordinary query has.
 const FREE_BYTES: usize = 1 << 20;
-/// A block may name 65,536.
+/// A block can describe at most 65,536 column vectors.
 const MAX_VECTORS: usize = 60_000;
 
-/// What one more vector of a key takes in a query with this many kinds.
+/// The cost of one more column vector of a key, in a query with this many record kinds.
 pub(crate) fn key_vector_bytes(kinds: usize) -> usize {
     VECTOR_BYTES + kinds * VECTOR_BYTES_PER_SET
 }
@@ -48,7 +49,7 @@ impl QueryOverhead {
         let distinct = query.aggregates().iter().filter(|aggregate| aggregate.distinct).count();
         let kinds = sets * KIND_BYTES + keys_of_sets * VECTOR_BYTES_PER_SET;
         let partials = (states + keys) * VECTOR_BYTES + states * sets * VECTOR_BYTES_PER_SET + kinds;
-        // A DISTINCT column also has a kind of rows, with all of the keys.
+        // A DISTINCT column also has a record kind for rows, which hold all of the keys.
         let pairs = distinct * (kinds + keys * VECTOR_BYTES_PER_SET);
         let footprint = query.footprint();
         Self {
@@ -61,13 +62,13 @@ impl QueryOverhead {
         }
     }
 
-    /// Without the program text, which is not allocated.
+    /// The overhead in bytes. It leaves out the program text, which is mapped and not allocated.
     pub fn bytes(self) -> u64 {
         let total = (self.aggregates + self.result + self.expressions).saturating_add(self.pattern);
         total.saturating_sub(FREE_BYTES) as u64
     }
 
-    /// Whether it leaves enough of a worker's memory for a `task`.
+    /// Whether the overhead leaves enough of the memory for a `task`.
     pub fn fits(self, task: ByteCount) -> bool {
         self.bytes() <= TaskBudget::max_overhead(task, ByteCount(self.program_text as u64)).0
     }
@@ -86,7 +87,7 @@ impl QueryOverhead {
         Err(refusal(problem, remedy, cap, |larger| self.fits(task_with(larger))))
     }
 
-    /// For a worker, which checks a plan that it has been sent.
+    /// The same check for a worker, which knows only its own memory for a `task`.
     pub fn check_task(self, task: ByteCount) -> Result<(), Failure> {
         if self.vectors <= MAX_VECTORS && self.fits(task) {
             return Ok(());
@@ -95,7 +96,7 @@ impl QueryOverhead {
         Err(Failure::invalid(format!("the query has {problem} for the memory cap of this worker: {remedy}")))
     }
 
-    /// What takes the most, and how a user can make it take less.
+    /// Names the largest part of the overhead, and how a user can reduce it.
     fn largest_part(self) -> (&'static str, &'static str) {
         let parts = [
             (self.result, "too many result columns", "divide them among several queries"),
@@ -117,7 +118,7 @@ impl QueryOverhead {
     }
 }
 
-/// Refuses a query on workers with this `cap`, and names the least round cap that `is_enough`.
+/// The error for a query that does not fit this `cap`. It suggests the smallest round cap that `is_enough`.
 pub(crate) fn refusal(
     problem: &str,
     remedy: &str,

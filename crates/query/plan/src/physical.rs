@@ -1,6 +1,6 @@
-//! The part of a job's plan that only the engine reads.
+//! The physical plan: the part of a job's plan that only its tasks read.
 //!
-//! Everything that decides *where* a record goes is fixed here, so that every attempt agrees on it.
+//! Everything that decides *where* a record goes is fixed here, so that all attempts agree on it.
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregate::{KeyDictionary, Grouping, RecordKindId};
@@ -16,7 +16,7 @@ const SAMPLE_SEED: u64 = 0x243f_6a88_85a3_08d3;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum JobKind {
     Query(Box<PhysicalPlan>),
-    /// Making sample scans.
+    /// A job that generates sample scans.
     Scans(DatasetSpec),
 }
 
@@ -31,32 +31,32 @@ pub struct PhysicalPlan {
     pub query: AggregateQuery,
     pub(crate) key_dictionaries: Vec<KeyDictionary>,
     pub(crate) argument_dictionaries: Vec<KeyDictionary>,
-    /// For each DISTINCT column.
+    /// The route of each DISTINCT column.
     pub routes: Vec<DistinctRoute>,
-    /// The DISTINCT column whose rows carry the measures through the first exchange. With none, they
-    /// are combined at the map.
+    /// The DISTINCT column whose rows carry the measures (the inputs of the other aggregates) through the first
+    /// exchange. If there is none, the map combines the measures.
     pub measure_carrier: Option<usize>,
-    /// Whether the map is expected to combine enough to deserve a large table. If not, a small one
-    /// catches hot keys, and the run buffer gets the rest.
+    /// Whether the map is expected to combine enough records to justify a large hash table. If not, a small table
+    /// catches the hot keys, and the run buffer gets the rest of the memory.
     pub(crate) map_combines: bool,
-    /// What the input's Parquet dictionaries were seen to take.
+    /// The size of the input's Parquet dictionaries, as seen in the sample.
     pub(crate) input_dictionaries: ByteCount,
     /// Whether the input is in S3, whose client takes some of each task's memory.
     pub reads_object_store: bool,
     pub exchanges: Vec<ExchangeSpec>,
-    /// The least sort key of each range of an ordered result, but the first.
+    /// The lowest sort key of each range of an ordered result, except the first range.
     pub range_bounds: Vec<Vec<u8>>,
     /// Whether rows are given width classes and ranks, which save bytes and cost time.
     pub compresses: bool,
     /// The layout of each DISTINCT column's rows, if one suits nearly all of the sample.
     pub(crate) presets: Vec<Option<PresetFields>>,
-    /// The map sorts each of its buckets into this many.
+    /// The map sorts each of its buckets into this many sub-buckets.
     pub map_sub_buckets: u32,
     pub budget: TaskBudget,
-    /// A key or value with this share of the rows is too much to send to one worker.
+    /// A key or a value with this share of the rows is hot: its rows are too many for one worker.
     pub hot_share: f64,
-    /// Drawn at random for each job, so that no input can be made to fall in one range, or in one
-    /// partition of every spill pass. All the seeds that route records derive from it.
+    /// All the seeds that route records derive from this one. It is drawn at random for each job, so that no input
+    /// can be crafted to fall into one range, or into one partition of every spill pass.
     pub(crate) job_seed: u64,
 }
 
@@ -64,18 +64,18 @@ pub struct PhysicalPlan {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ExchangeSpec {
     pub kind: ExchangeKind,
-    /// A reduce task can fetch each bucket of its range separately.
+    /// The number of buckets in a range. A reduce task can fetch each of them separately.
     pub buckets_per_range: u32,
-    /// The last merge level sorts each bucket into this many, if that spares the reduce task from doing so.
+    /// The last merge level sorts each bucket into this many sub-buckets, if that saves the reduce task a sort.
     pub sub_buckets: u32,
 }
 
-/// How the rows of one DISTINCT column meet.
+/// How the rows of one DISTINCT column are routed, so that equal values reach the same task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DistinctRoute {
-    /// Each row goes once, by its value. Those whose value has one of these hashes go as pairs.
+    /// Each row is sent once, by the hash of its value. Rows whose value has a `hot` fingerprint are sent as pairs.
     ByValue { hot: Vec<u64> },
-    /// Each row makes a pair for every grouping set, and equal pairs are combined at the map.
+    /// Each row becomes one pair of a group and a value for every grouping set. The map combines equal pairs.
     ByPair,
 }
 
@@ -90,7 +90,7 @@ pub enum ExchangeKind {
 }
 
 impl ExchangeKind {
-    /// The name of its exchange and its stage, for people.
+    /// The name of the exchange and of its reduce stage, as shown to users.
     pub fn name(self) -> &'static str {
         match self {
             Self::Distinct => "distinct",
@@ -106,7 +106,8 @@ impl PhysicalPlan {
         SAMPLE_SEED
     }
 
-    /// The part of such a hash that is kept. A value that shares it with a hot one only goes the slow way.
+    /// The part of a hash that identifies a hot value. A value that collides with a hot one is merely sent as
+    /// pairs.
     pub fn fingerprint(hash: u64) -> u64 {
         hash >> 16 << 16
     }
@@ -142,13 +143,13 @@ impl PhysicalPlan {
         self.routes.iter().any(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
 
-    /// Whether all of the first exchange's records are rows, but for those of hot and NULL values.
+    /// Whether the first exchange carries only rows, apart from the records of hot and NULL values.
     pub fn sends_only_rows(&self) -> bool {
         self.measure_carrier.is_some() && self.routes.iter().all(|route| matches!(route, DistinctRoute::ByValue { .. }))
     }
 
-    /// The seed that routes a kind in an exchange. A task that sorts its range again does so at a
-    /// greater `depth`, since all its records share the top of the first hash.
+    /// The seed that routes one record kind in an exchange. A task that partitions its range again uses a greater
+    /// `depth`, because all of its records share the high bits of the first hash.
     pub fn seed(&self, exchange: usize, depth: u32, kind: RecordKindId) -> u64 {
         self.job_seed ^ ((1 + exchange as u64) << 40 | u64::from(depth) << 32 | u64::from(kind.0))
     }

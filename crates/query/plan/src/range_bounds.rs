@@ -1,22 +1,22 @@
-//! Where a sorted result is divided among tasks.
+//! Range partitioning for ORDER BY, with bounds taken from the sample (as in Spark's `RangePartitioner`).
 //!
-//! The sample's groups are finished as if they were whole, and their sort keys are cut into equal parts.
-//! That is even for an order by keys. For one by counts or sums it is not, as the sample's are too small,
-//! and one task may get most rows. Wherever the dividers lie, the ranges are in order end to end.
+//! The sample's groups are finalised as if they were complete, and their sort keys are cut into equal parts. The
+//! parts are even when the order is by grouping keys. When it is by counts or sums, the sample's values are too
+//! small, and one task may get most of the rows. The result is correctly ordered wherever the bounds lie.
 
 use tidewater_aggregate::{ColumnarBatch, Combiner, EncodedInput, Grouping, RecordKind};
 use tidewater_sql::{GroupEvaluator, AggregateQuery};
 
-/// The start of a sort key divides rows as well as all of it, unless many share that start.
+/// A prefix of a sort key is as good a bound as the whole key, unless many keys share it.
 const MAX_BOUND_BYTES: usize = 128;
 const COMBINER_BYTES: usize = 32 << 20;
 
-/// The starts of the sort keys of a sample's groups, in order.
+/// The prefixes of the sort keys of a sample's groups, in order.
 #[derive(Default)]
 pub struct SortKeys(Vec<Vec<u8>>);
 
 impl SortKeys {
-    /// There are none if the query skips or limits rows, since only one task could count those.
+    /// A query with LIMIT or OFFSET gets no keys, because a single task must count its rows.
     pub fn of(query: &AggregateQuery, grouping: &Grouping, sample: &[EncodedInput]) -> Self {
         if !query.is_ordered() || query.limit().is_some() || query.offset() > 0 {
             return Self::default();
@@ -24,7 +24,8 @@ impl SortKeys {
         let Ok(evaluator) = GroupEvaluator::new(query) else { return Self::default() };
         let mut all = Vec::new();
         for set in 0..grouping.sets() {
-            // What fails on part of a group may not on the whole, so failures are for the job to find.
+            // An expression that fails on part of a group may succeed on the whole group, so errors are ignored
+            // here.
             let mut finish = |_, groups: ColumnarBatch| {
                 let (keys, aggregates) = grouping.finish(set, &groups)?;
                 for finished in evaluator.slices(set, groups.rows, keys, aggregates) {
@@ -44,12 +45,12 @@ impl SortKeys {
         Self(all)
     }
 
-    /// The most ranges that they can tell apart.
+    /// The largest number of ranges that these keys can separate.
     pub fn max_ranges(&self) -> u32 {
         self.0.len().max(1) as u32
     }
 
-    /// The least key of each range but the first.
+    /// The lowest key of each range except the first.
     pub fn range_bounds(&self, ranges: u32) -> Vec<Vec<u8>> {
         let ranges = ranges as usize;
         (1..ranges).map(|range| self.0[range * self.0.len() / ranges].clone()).collect()

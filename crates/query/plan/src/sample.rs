@@ -1,4 +1,5 @@
-//! What a sample of the input says about the whole.
+//! Statistics that are estimated from a sample of the input: row counts, cardinalities, hot values and record
+//! sizes.
 
 use std::collections::HashSet;
 
@@ -15,23 +16,23 @@ use crate::range_bounds::SortKeys;
 use crate::overhead::key_vector_bytes;
 
 const MAX_ROWS: usize = 128 << 10;
-/// Over all kinds, so that a query with many grouping sets is still planned at once.
+/// The limit on records of all kinds together, so that a query with many grouping sets is still planned quickly.
 const MAX_RECORDS: usize = 1 << 20;
-/// Over all keys and arguments, so that a query with many of them is planned within the planner's memory limit.
+/// The limit on values of all keys and arguments together, so that a wide query fits the planner's memory limit.
 const MAX_VALUES: usize = 4 << 20;
-/// Fewer sightings than this may be chance.
+/// A value with fewer occurrences than this in the sample may be frequent only by chance.
 const MIN_HOT_OCCURRENCES: usize = 8;
-/// What all of a plan's dictionaries may take on a worker. A column that gets none only costs time.
+/// The memory that all of a plan's dictionaries may take on a worker. A column without a dictionary is only slower.
 const MAX_DICTIONARY_BYTES: usize = 2 << 20;
-/// The common words of all keys together. Doubling those of a skewed key saves a bit or two of each row, but the
-/// leader must send them to every worker before its first task, so a large cluster gets fewer.
+/// The limit on the common values of all keys together. Doubling those of a skewed key saves a bit or two of each
+/// row, but the leader must send them to every worker before its first task, so a large cluster gets fewer.
 const MAX_COMMON_WORDS: usize = 24 << 10;
 const MAX_COMMON_WORDS_SENT: usize = 8 << 20;
 const MIN_COMMON_WORDS_PER_KEY: usize = 1024;
-/// More would not stay in the processor's cache.
+/// A longer list would not stay in the processor's cache.
 const MAX_COMMON_WORDS_PER_KEY: usize = 8 << 10;
 const MANY_KEYS: usize = 1024;
-/// What is taken to pass a filter that none of the sample passed.
+/// The assumed selectivity of a filter that rejected the whole sample.
 const DEFAULT_SELECTIVITY: f64 = 0.1;
 /// A sample cannot tell unique values from those that repeat far apart, as in input that is in time order. A
 /// query counts distinct values because they do repeat, so each is then assumed to be in this many rows.
@@ -45,53 +46,54 @@ pub struct SampleStats {
     /// The size of the input, and of the columns that the query reads.
     pub input_bytes: ByteCount,
     pub column_bytes: f64,
-    /// A row group is never divided, so splits that are smaller than this would often be empty.
+    /// A row group is never divided, so splits smaller than this would often be empty.
     pub min_split_size: ByteCount,
-    /// Of the input's rows, those that pass the filter.
+    /// The estimated number of rows that pass the filter.
     pub rows: f64,
-    /// Whether the filter let none of the sample through, as one day of many does. It may still let much
-    /// of the input through, so the rows that it refused stand in for those.
+    /// Whether the filter rejected the whole sample, as a filter for one day of many may do. It may still accept
+    /// much of the input, so the statistics are then computed from the unfiltered sample.
     pub ignores_filter: bool,
-    /// For each grouping set.
+    /// The statistics of each grouping set's keys.
     pub groups: Vec<KeyStats>,
     pub columns: Vec<DistinctColumnStats>,
     pub sort_keys: SortKeys,
-    /// With their rows in the whole input.
+    /// The most frequent keys, with their estimated row counts in the whole input.
     pub hottest: Hottest,
-    /// The most that the strings of one input row, or of one group's keys and aggregates, could take.
+    /// An upper estimate of the string bytes in one input row, or in one group's keys and aggregates.
     pub max_row_bytes: usize,
 }
 
 pub struct DistinctColumnStats {
-    /// As rows without measures.
+    /// The statistics of the column's values, measured on rows without measures.
     pub values: KeyStats,
     pub without_measures: RowEncoding,
     pub with_measures: RowEncoding,
-    /// For each grouping set.
+    /// The statistics of the pairs of a group and a value, for each grouping set.
     pub pairs: Vec<KeyStats>,
-    /// The hashes of the values that are too common to route by, and their share of the rows.
+    /// The fingerprints of the values that are too frequent to be routed by value. `hot_share` is their share of
+    /// the rows.
     pub hot: Vec<u64>,
     pub hot_share: f64,
 }
 
-/// How varied the keys of one kind are, and how large its records.
+/// The cardinality of one record kind's keys, and the size of its records.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct KeyStats {
     records: f64,
     cardinality: CardinalityEstimate,
-    /// One record, packed, as an input row gives it.
+    /// The encoded size of a record that comes from one input row.
     pub packed_bytes: f64,
-    /// One record, as a group in a table.
+    /// The size of a record in a hash table.
     pub table_bytes: f64,
 }
 
 impl KeyStats {
-    /// How many different keys this many records have.
+    /// The expected number of distinct keys in this many records.
     pub fn distinct_in(&self, records: f64) -> f64 {
         self.cardinality.keys_in(records)
     }
 
-    /// How many records are left of this many, after a combiner with `memory`.
+    /// The expected number of records that a combiner with `memory` bytes emits for this many.
     pub fn combined(&self, records: f64, memory: f64) -> f64 {
         let capacity = memory / self.table_bytes.max(1.0);
         if self.distinct_in(records) <= capacity {
@@ -105,21 +107,22 @@ impl KeyStats {
     }
 }
 
-/// The sorted hashes of a kind's keys, and their spread.
+/// Returns the sorted fingerprints of one record kind's keys, and their statistics.
 fn analyze(
     grouping: &Grouping,
     seed: u64,
     kind: RecordKind,
     batches: impl Iterator<Item = ColumnarBatch>,
 ) -> (Vec<u64>, KeyStats) {
-    // A sighting is a hash with the number of its batch in the low bits, so that one sort orders both.
+    // An occurrence is a hash with the number of its batch in the low bits, so that one sort orders by both.
     const BATCH_MASK: u64 = 0xffff;
     let (mut all, mut hashes, mut packed, mut table) = (Vec::new(), Vec::new(), 0, 0);
     let mut seen = HashSet::new();
     for (number, batch) in (0..).zip(batches) {
         let keys = grouping.routing_vectors(grouping.id(kind), &batch);
         hash_vectors(keys, batch.rows, seed, &mut hashes);
-        // Many keys in the same order again are a copy of a file, which would make them all look common.
+        // A batch that repeats many keys in the same order comes from a copy of a file. It would make them all look
+        // frequent.
         if !seen.insert(hashes.clone()) && hashes.iter().collect::<HashSet<_>>().len() > MANY_KEYS {
             continue;
         }
@@ -142,7 +145,7 @@ fn analyze(
     (all.into_iter().map(PhysicalPlan::fingerprint).collect(), key_stats)
 }
 
-/// The key, in words, of the first of these partials whose hash has this mark.
+/// Formats the key of the first of these partials whose hash has this fingerprint.
 fn key_with_fingerprint(
     grouping: &Grouping,
     seed: u64,
@@ -160,7 +163,7 @@ fn key_with_fingerprint(
 }
 
 impl SampleStats {
-    /// Also gives the program its dictionaries.
+    /// Samples the input, and gives the physical plan its dictionaries.
     pub fn take(
         physical: &mut PhysicalPlan,
         source: &Source,
@@ -173,7 +176,7 @@ impl SampleStats {
         let sample = tidewater_datasource::sample(source, &physical.query.columns(), wanted, open)?;
         physical.input_dictionaries = sample.dictionary_bytes;
         let sampled_rows: usize = sample.batches.iter().map(|batch| batch.num_rows()).sum();
-        // A value that the query cannot take is for the job to report.
+        // Evaluation errors are ignored here. The job reports them.
         let evaluate = |evaluator: RowEvaluator| -> Vec<EvaluatedRows> {
             let evaluated = sample.batches.iter().filter_map(|batch| evaluator.evaluate(batch).ok());
             evaluated.filter(|rows| rows.count > 0).collect()
@@ -195,7 +198,7 @@ impl SampleStats {
         let groups = |set| {
             let partials = || encoded.iter().map(|rows| rows.partials(set));
             let (hashes, key_stats) = analyze(&grouping, seed, RecordKind::Partials { set }, partials());
-            // In a sample that is the whole input, nothing is chance.
+            // If the sample is the whole input, its counts are exact.
             let min = if scale > 1.0 { MIN_HOT_OCCURRENCES } else { 1 };
             for occurrences in hashes.chunk_by(u64::eq).filter(|it| it.len() >= min && grouping.has_key(set))
             {
@@ -211,7 +214,7 @@ impl SampleStats {
             input_rows: sample.estimated_rows as f64,
             input_bytes: source.files.iter().map(|file| file.size).sum(),
             column_bytes: sample.column_bytes.0 as f64,
-            // A little less than a row group, so that no split gets two where one would do.
+            // This is a little less than a row group, so that no split gets two where one would do.
             min_split_size: ByteCount(sample.row_group_bytes.0 / 4 * 3),
             ignores_filter,
             max_row_bytes: max_row_bytes(&physical.query, &sample.batches, &evaluated),
@@ -224,7 +227,7 @@ impl SampleStats {
         })
     }
 
-    /// What the sample would say if it had been drawn from an input of this size.
+    /// The statistics that the same sample would give for an input of this size.
     pub fn scaled_to(self, input_bytes: ByteCount) -> Self {
         let factor = input_bytes.0 as f64 / self.input_bytes.0.max(1) as f64;
         Self {
@@ -314,7 +317,7 @@ impl DistinctColumnStats {
         self.values.cardinality.has_no_repeats() && self.values.records < rows * MAX_SHARE_THAT_MISSES_REPEATS
     }
 
-    /// How many different pairs of a group and a value one grouping set has in this many rows.
+    /// The expected number of distinct pairs of a group and a value that one grouping set has in this many rows.
     pub fn distinct_pairs(&self, set: usize, rows: f64) -> f64 {
         if self.hides_repeats(rows) {
             rows / ASSUMED_ROWS_PER_VALUE

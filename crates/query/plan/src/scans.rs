@@ -1,14 +1,14 @@
-//! The plan that fills a table with sample scans.
+//! The plan of a job that fills a table with sample scans.
 //!
-//! It is an ordinary job with nothing to read: each range of its one exchange writes one file. So it
-//! is spread, recovered, copied and committed like any result.
+//! It is an ordinary job without input: each range of its one exchange writes one file. The files are therefore
+//! distributed, recovered, replicated and committed like any result.
 
 use tidewater_datagen::DatasetSpec;
 use tidewater_types::{ByteCount, Destination, Exchange, Failure, Format, Input, JobPlan};
 
 use crate::{PlannedJob, JobKind};
 
-/// An upper bound, for admission.
+/// An upper bound on a row's size, used for admission.
 const BYTES_PER_SCAN: u64 = 32;
 const MAX_FILES: u64 = 100_000;
 

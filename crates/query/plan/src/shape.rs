@@ -18,31 +18,33 @@ use crate::strategy::ExchangeFlow;
 use crate::{ExchangeSpec, PlanOverrides, ExchangeKind};
 
 pub const MAX_LEVELS: u32 = 16;
-/// The planner itself considers no more than this.
+/// The planner considers no more levels than this, unless the user asks for them.
 const MAX_AUTOMATIC_LEVELS: u32 = 3;
 /// Each peer costs a worker two connections, so it has at most one peer for this much of its cap.
 const MEMORY_PER_PEER: u64 = 48 << 10;
 
-/// Work is cut much finer than a piece for each slot, so that fast workers can take more, and so that
-/// what a dead one did is redone by many.
+/// Each slot gets many tasks, so that fast workers can take more of them, and so that many workers share the
+/// recomputation of a lost worker's output.
 const SPLITS_PER_SLOT: u64 = 24;
 const RANGES_PER_SLOT: f64 = 20.0;
-/// Each range of the result is a file to fsync and to name in the log, so a large cluster has few a slot.
+/// Each range of the result is a file to fsync and to record in the log, so a large cluster has few ranges per
+/// slot.
 const RESULT_RANGES_PER_SLOT: f64 = 3.0;
 const FEW_RESULT_RANGES: f64 = 128.0;
-/// Less than this is not worth a task.
+/// A task reads at least this many bytes, to pay for its fixed costs.
 const MIN_TASK_BYTES: u64 = 8 << 20;
-/// Unless it is so well compressed that it holds this many rows.
+/// A task may read fewer bytes if they are so well compressed that they hold this many rows.
 const MIN_TASK_ROWS: f64 = 1e6;
 /// A request costs about as much as fetching and reducing this many bytes.
 const REQUEST_COST_BYTES: f64 = (150 << 10) as f64;
 /// A merge task of a grid reads about this much.
 const MERGE_BYTES: f64 = (80 << 20) as f64;
-/// A disk that reads less than this at a time is slower than one more pass over the data.
+/// Reads smaller than this make the disk slower than one more pass over the data would.
 const MIN_READ_BYTES: f64 = (16 << 10) as f64;
-/// Where a worker merges its spills, reads are large anyway. But a block of less than this is slow to make and to open.
+/// A worker that merges its spills makes large reads anyway, but a block smaller than this is slow to encode and
+/// decode.
 const MIN_BLOCK_BYTES: f64 = (1 << 10) as f64;
-/// Buckets differ in size, and estimates are off, so one is meant to fill this share of its room.
+/// Buckets differ in size and estimates have errors, so a bucket is planned to fill only this share of its budget.
 const TARGET_FILL: f64 = 0.85;
 /// One more pass can sort a bucket that is this many times too large.
 const FILLS_PER_PASS: f64 = 16.0;
@@ -51,30 +53,32 @@ const FILLS_PER_PASS: f64 = 16.0;
 /// each transfer is at least this large before compression.
 const MIN_WAVE_TRANSFER_BYTES: f64 = (700 << 10) as f64;
 const MAX_WAVES: f64 = 6.0;
-/// Its tasks fill their buffers about this many times. Short tasks are redone quickly, and in parallel.
+/// The tasks of a reduce-side merge fill their buffers about this many times. Short tasks are redone quickly, and
+/// in parallel.
 const BUFFERS_PER_MERGE: f64 = 1.7;
 const MIN_SOURCES_PER_MERGE: u32 = 4;
-/// Rows of this many bytes have their distinct values counted together, in the processor's cache.
+/// The distinct values of this many bytes of rows can be counted within the processor's cache.
 const SUB_BUCKET_BYTES: f64 = (192 << 10) as f64;
 const SUB_BUCKET_ROWS: f64 = 8192.0;
-/// A sub-bucket's share of a merge's buffer. With less, blocks would be mostly headers.
+/// The smallest share of a merge's buffer for one sub-bucket. Smaller blocks would be mostly headers.
 const MIN_SUB_BUCKET_BLOCK_BYTES: f64 = (3 << 10) as f64;
 
-/// For the leader to name one source to one task. It does this alone.
+/// The leader's time to list one source for one task. This work is not parallel.
 const LISTING_S: f64 = 100e-9;
-/// To start a stage's tasks and to hear of the last.
+/// The time to start a stage's tasks and to learn that the last has finished.
 const STAGE_S: f64 = 0.1;
-/// Slots fall idle one by one at the end of a stage, which so ends this many tasks later than an even split would.
+/// Slots become idle one by one at the end of a stage, so it ends this many task times later than a perfect
+/// division would.
 const TAIL_TASKS: f64 = 0.7;
-/// In a reduce-side merge an owner keeps its part, which only roughly fits its speed, so its stages take
-/// this much longer.
+/// In a reduce-side merge, each worker keeps a fixed part that only roughly fits its speed. Its stages therefore
+/// take this many times as long.
 const FIXED_SHARE_SLOWDOWN: f64 = 1.15;
 
 /// Stages that run at the same time: a map or a reduce, and the merges that read its runs.
 #[derive(Clone, Copy, Debug)]
 pub struct Phase {
     pub load: Load,
-    /// Of the map or the reduce.
+    /// The number of map or reduce tasks.
     pub tasks: u32,
 }
 
@@ -91,20 +95,20 @@ impl ClusterModel {
     pub fn split_size(self, input: ByteCount, rows: f64, task_memory: ByteCount) -> ByteCount {
         const MAX_SPLITS_PER_SLOT: u64 = 400;
         let per_slot = input.0 / u64::from(self.slots);
-        // Short tasks let small jobs in between them.
+        // Short tasks let small jobs run between them.
         let largest = task_memory.0.max(128 << 20).max(per_slot / MAX_SPLITS_PER_SLOT);
         let smallest = MIN_TASK_BYTES.min((input.0 as f64 / rows.max(1.0) * MIN_TASK_ROWS) as u64);
         ByteCount((per_slot / SPLITS_PER_SLOT).clamp(smallest.max(PlanOverrides::MIN_SPLIT_SIZE.0), largest))
     }
 
-    /// The least fan-in with which this many levels reach every worker.
+    /// The smallest fan-in with which this many levels reach every worker.
     fn min_fan_in(self, levels: u32) -> u32 {
         (2..)
             .find(|fan_in: &u32| fan_in.saturating_pow(levels) >= self.workers)
             .expect("one that is large enough")
     }
 
-    /// A fan-in a little over the least, that leaves few workers over for a ragged last row.
+    /// A fan-in slightly above the smallest, chosen to leave few workers in the grid's incomplete last row.
     fn fan_in_for(self, levels: u32) -> u32 {
         let min = self.min_fan_in(levels);
         (min..=min + min / 4).min_by_key(|fan_in| self.workers % fan_in).expect("at least one")
@@ -147,9 +151,9 @@ pub struct PlannedExchange<'a> {
     pub is_one_pass: bool,
     /// How much of a bucket a source reads from its disk at a time, if the runs do not all fit in memory.
     pub disk_read_size: Option<ByteCount>,
-    /// What each level reads, the reduce last.
+    /// The bytes that each level reads. The reduce is the last level.
     pub level_bytes: Vec<f64>,
-    /// What it writes to the disks.
+    /// The bytes that the exchange writes to the disks.
     pub stored_bytes: f64,
     /// The phase that writes its runs and merges them, and the phase that reduces them.
     producer: Phase,
@@ -158,7 +162,7 @@ pub struct PlannedExchange<'a> {
     overhead_s: f64,
     /// The topologies that were compared, each with its modelled time.
     pub considered: Vec<(Topology, f64)>,
-    /// Whether the user's options ruled some out.
+    /// Whether the user's options ruled out some topologies.
     pub is_overridden: bool,
 }
 
@@ -207,7 +211,7 @@ struct RunEstimate {
     count: f64,
     records: f64,
     bytes: f64,
-    /// After compression, as they are on the disk and on the network.
+    /// The size after compression, on the disk and on the network.
     stored_bytes: f64,
     /// The buffer of the tasks that wrote them, and so the size of their spills.
     buffer: f64,
@@ -239,7 +243,7 @@ impl<'a> ExchangePlanner<'a> {
 
     fn candidates(self, overrides: PlanOverrides) -> Vec<Topology> {
         let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
-        // Every worker must have enough of its own to be worth a task.
+        // A reduce-side merge pays only if each worker's part is large enough for a task.
         let is_large = cluster.workers > 1
             && self.input().bytes >= (MIN_TASK_BYTES * u64::from(cluster.workers)) as f64;
         let with_levels = |levels| match (levels, overrides.merge_on_reducers) {
@@ -296,13 +300,13 @@ impl<'a> ExchangePlanner<'a> {
         budget.read_size(spills_each, runs.stored_bytes / runs.spills(), buckets)
     }
 
-    /// The same, unless the runs all stay in memory.
+    /// The same size, or `None` if the runs all stay in memory.
     fn disk_read_size(self, runs: RunEstimate, buckets: f64) -> Option<ByteCount> {
         (self.cluster.spilled_share(runs.stored_bytes) > 0.0)
             .then(|| ByteCount(self.read_size(runs, buckets) as u64))
     }
 
-    /// Reading and decoding runs, each of which has this many buckets.
+    /// The load of reading and decoding runs, each of which has this many buckets.
     fn read(self, runs: RunEstimate, buckets: f64) -> Load {
         let spilled = runs.stored_bytes * self.cluster.spilled_share(runs.stored_bytes);
         Load::decode(runs.records, runs.stored_bytes)
@@ -316,7 +320,7 @@ impl<'a> ExchangePlanner<'a> {
         Load::aggregate(runs.records) + if is_one_pass { Load::default() } else { second_pass }
     }
 
-    /// A direct exchange, a grid or a tree.
+    /// Plans a direct exchange, a grid or a tree.
     fn levels(self, topology: Topology, fan_in: u32) -> PlannedExchange<'a> {
         let Self { flow, cluster, producer: Phase { tasks: pieces, .. } } = self;
         let levels = topology.levels();
@@ -457,7 +461,7 @@ impl<'a> ExchangePlanner<'a> {
         }
     }
 
-    /// What a merge level makes of `runs`, if it has this many batches and parts.
+    /// The output of a merge level that reads `runs`, and has this many batches and parts.
     fn merged(self, runs: RunEstimate, batches: f64, parts: u32) -> RunEstimate {
         let merger = self.flow.merger;
         let bytes = self.flow.bytes(batches, merger.combiner as f64 * f64::from(parts)).min(runs.bytes);
@@ -483,8 +487,9 @@ impl<'a> ExchangePlanner<'a> {
         (buckets.ceil().max(1.0) as u32, is_one_pass)
     }
 
-    /// How finely a merge must sort each of `buckets` for its distinct values to be counted with no more
-    /// sorting. One if there are no such rows, or if the merge's buffer cannot be cut that finely.
+    /// The number of sub-buckets into which a merge must sort each of `buckets`, so that the reducer can count
+    /// distinct values without sorting again. It is one if there are no such rows, or if the merge's buffer is too
+    /// small.
     fn sub_buckets_for(self, buckets: u32, parts: u32) -> u32 {
         let rows = self
             .flow
@@ -508,7 +513,8 @@ impl<'a> ExchangePlanner<'a> {
         if tasks <= slots {
             return (tasks as u32).min(flow.max_ranges);
         }
-        // The tasks on each slot grow only as the root of the data, since each adds to every source's reads.
+        // The number of tasks per slot grows only as the square root of the data, because each adds to every
+        // source's reads.
         let max = match flow.kind {
             ExchangeKind::Group | ExchangeKind::Order => {
                 (FEW_RESULT_RANGES / slots).floor().clamp(RESULT_RANGES_PER_SLOT, RANGES_PER_SLOT)

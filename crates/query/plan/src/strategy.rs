@@ -1,4 +1,4 @@
-//! Which records the map sends, and so what flows through each exchange.
+//! Chooses which records the map sends, and estimates the data that flows through each exchange.
 
 use tidewater_types::ByteCount;
 
@@ -6,25 +6,25 @@ use crate::explain::format_count;
 use crate::sample::{DistinctColumnStats, SampleStats, KeyStats};
 use crate::{PhysicalPlan, ExchangeKind, DistinctRoute, Shares};
 
-/// Adding up a vector widens it, so a partial is about this many times the size of a row.
+/// Sums are wider than their terms, so a partial is about this many times the size of a row.
 const PARTIAL_GROWTH: f64 = 1.7;
-/// What compression leaves of such partials. The sample has none to measure, since its groups are so small.
+/// The compressed size of such partials, over their packed size. The sample's groups are too small to measure it.
 const PARTIAL_COMPRESSION_RATIO: f64 = 0.7;
-/// Pairs cost a table lookup for every set at the map, so they must at least halve the bytes.
+/// Pairs cost the map one hash table lookup for every grouping set, so they must at least halve the bytes.
 const MIN_PAIR_REDUCTION: f64 = 2.0;
-/// A large combiner halves the run buffer, so it must leave less than this share of the bytes. A task would give up
-/// on one that left more, after the cost of filling it once.
+/// A large combiner halves the run buffer, so its output must be below this share of its input. A task would
+/// disable a combiner that did worse, but only after paying to fill it once.
 const MAX_COMBINER_OUTPUT_SHARE: f64 = 0.8;
-/// Each task that sorts reads from every worker, which pays for a connection from each.
+/// Each sort task opens a connection to every worker, so their number is limited.
 const MAX_SORT_TASKS: u32 = 64;
 
-/// One kind's part in an exchange.
+/// The estimated records of one kind in an exchange.
 #[derive(Clone, Debug)]
 pub struct RecordFlow {
-    /// Before any combining.
+    /// The number of records before any combining.
     pub records: f64,
     pub record_bytes: f64,
-    /// With none, records are not combined before the reduce.
+    /// If this is `None`, the records are not combined before the reduce.
     pub key_stats: Option<KeyStats>,
     /// The size of its records in a compressed run, over `record_bytes`.
     pub compression_ratio: f64,
@@ -35,16 +35,17 @@ pub struct RecordFlow {
 pub struct ExchangeFlow {
     pub kind: ExchangeKind,
     pub parts: Vec<RecordFlow>,
-    /// Hashes can be cut into any number, and sort keys only where the sample shows how.
+    /// Hashes can be cut into any number of ranges, but sort keys only at the bounds that the sample offers.
     pub max_ranges: u32,
-    /// Of the tasks that feed it, that merge it, and that reduce it.
+    /// The budgets of the tasks that write the exchange, merge it and reduce it.
     pub producer: Shares,
     pub merger: Shares,
     pub reducer: Shares,
 }
 
 impl RecordFlow {
-    /// Its bytes, when they are in `runs` runs that each came through a combiner with `memory`.
+    /// The total size of the records, if they are in `runs` runs that each passed through a combiner of `memory`
+    /// bytes.
     fn bytes(&self, runs: f64, memory: f64) -> f64 {
         let records =
             self.key_stats.map_or(self.records, |key_stats| runs * key_stats.combined(self.records / runs, memory));
@@ -95,7 +96,7 @@ impl ExchangeFlow {
         bytes(&compressed, runs, combiner) / self.bytes(runs, combiner).max(1.0)
     }
 
-    /// How many times over the exchange's reducers, taken together, would fill one task's memory.
+    /// The reducers' total state, as a multiple of one task's memory.
     pub fn memory_fills(&self) -> f64 {
         let memory_fills = |part: &RecordFlow| match part.key_stats {
             Some(key_stats) => key_stats.distinct_in(part.records) * key_stats.table_bytes / self.reducer.table as f64,
@@ -110,12 +111,12 @@ impl ExchangeFlow {
 
 pub struct Strategy {
     pub flows: Vec<ExchangeFlow>,
-    /// Each choice, with its reason.
+    /// A sentence for `EXPLAIN` about each choice.
     pub reasons: Vec<String>,
 }
 
 impl Strategy {
-    /// Gives the program its routes and its carrier.
+    /// Chooses the route of each DISTINCT column, and the column that carries the measures.
     pub fn choose(sample: &SampleStats, physical: &mut PhysicalPlan, splits: u32) -> Self {
         let combined = |key_stats: &KeyStats, growth: f64| RecordFlow {
             records: sample.rows,
@@ -123,7 +124,7 @@ impl Strategy {
             key_stats: Some(*key_stats),
             compression_ratio: 1.0,
         };
-        // Until the end of this, the program has the large combiner that pairs and partials would get.
+        // At this point the plan still has the large combiner that pairs and partials would get.
         let combiner = physical.map_budget().combiner as f64;
         let after_map = |parts: &[RecordFlow]| bytes(parts, splits.into(), combiner);
         let partials: Vec<_> = sample.groups.iter().map(|groups| combined(groups, PARTIAL_GROWTH)).collect();
@@ -180,8 +181,8 @@ impl Strategy {
     }
 }
 
-/// A grouping set's partials, as the tasks that count distinct values give them to their combiners. All the rows
-/// of a value come together there, so a group gets one record for each of its values, and not for each row.
+/// The partials of one grouping set that the distinct stage passes to its combiners. All the rows of a value meet
+/// in that stage, so a group gets one record for each of its values instead of one for each row.
 fn after_distinct(sample: &SampleStats, physical: &PhysicalPlan, set: usize, partials: RecordFlow) -> RecordFlow {
     if sample.columns.is_empty() {
         return partials;

@@ -1,12 +1,11 @@
-//! The reduce that counts each distinct value once for each group.
+//! The reduce task that counts each distinct value once for each group.
 //!
-//! A span's rows are sorted again, into *partitions* of a few thousand that fit the processor's cache.
-//! A partition has all the rows of its values, so [`DistinctCounter`] can count them and forget them.
+//! It radix-partitions a span's rows into *partitions* of a few thousand rows, which fit the processor's cache. A
+//! partition has all the rows of its values, so [`DistinctCounter`] can count them and then forget them. After a
+//! reduce-side merge, the sub-buckets already are such partitions, and their blocks are only gathered.
 //!
-//! After a reduce-side merge the rows are in partitions already, as sub-buckets, and are only gathered.
-//!
-//! A partition that turns out too large holds a hot value that the sample missed. Its rows become pairs,
-//! which take longer but need no more memory.
+//! A partition that turns out too large holds a hot value that the sample missed. Its rows become pairs of a group
+//! and a value, which take longer but need no more memory.
 
 use std::ops::Range;
 
@@ -25,10 +24,10 @@ const PARTITION_ROWS: u64 = 4 << 10;
 const PARTITION_BYTES: u64 = BATCH_BYTES as u64 / 2;
 const MAX_PARTITION_ROWS: usize = 16 << 10;
 const MAX_PARTITION_BYTES: usize = 6 * BATCH_BYTES;
-/// On average. Partitions differ in size, and hardly any may pass the largest.
+/// The limit on the average. Partitions differ in size, and hardly any may exceed `MAX_PARTITION_ROWS`.
 const MAX_PRESORTED_ROWS: u64 = MAX_PARTITION_ROWS as u64 / 4 * 3;
 const MAX_PRESORTED_BYTES: u64 = 3 * PARTITION_BYTES;
-/// A partition's share of the buffer. With less, spills would be mostly headers.
+/// The smallest share of the buffer for one partition. With less, spills would be mostly headers.
 const MIN_BYTES_PER_PARTITION: usize = 4 << 10;
 
 pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
@@ -103,8 +102,8 @@ struct DistinctReducer<'a> {
 }
 
 impl DistinctReducer<'_> {
-    /// Sorts a span's rows into partitions, and takes its pairs and partials. Blocks that `are_presorted` already are
-    /// moved whole.
+    /// Sorts a span's rows into partitions, and aggregates its pairs and partials. If the blocks `are_presorted`,
+    /// they are copied whole.
     fn read_span(
         &mut self,
         reader: &mut ShuffleReader,
@@ -134,7 +133,8 @@ impl DistinctReducer<'_> {
     }
 
     fn count_partitions(&mut self, buffer: &BucketBuffer, partitions: Range<u32>) -> Result<(), TaskError> {
-        // Partitions are nearly empty where most records were pairs, and each costs a visit to every set's table.
+        // Join small partitions. They are nearly empty where most records were pairs, and each costs a visit to
+        // every grouping set's table.
         let size = |block: RowBlock| block.padded_size((PARTITION_BYTES / PARTITION_ROWS) as usize) as u64;
         let sizes: Vec<u64> =
             partitions.clone().map(|partition| buffer.blocks(partition).map(size).sum()).collect();
@@ -168,7 +168,7 @@ impl DistinctReducer<'_> {
         self.values.count(column, &rows, combiner, &mut |id, partials| partition_writer.push(id, &partials))
     }
 
-    /// Brings the partitions back from the disk, as many at a time as fit the buffer.
+    /// Reads the partitions back from the disk and counts them, as many at a time as fit the buffer.
     fn count_spilled(&mut self, run: &Run, buffer: &mut BucketBuffer) -> Result<(), TaskError> {
         let codebook = self.reduce.attempt.job.codebook();
         for partitions in run.spans(buffer.capacity() as u64)? {

@@ -1,7 +1,8 @@
-//! Combining records until each key appears once, in fixed memory.
+//! External hash aggregation, which combines records until each key appears once, in fixed memory.
 //!
-//! If the keys fit the table, that is all. If not, what overflows is sorted by another hash into a run
-//! on this worker, and each part of that run is completed in turn, in as many passes as it takes.
+//! This is recursive partitioning, as in Grace hash join (Kitsuregawa et al., 1983). Records that overflow the hash
+//! table are partitioned by another hash into a temporary run. Each partition is then aggregated in turn, in as
+//! many passes as it takes.
 
 use tidewater_aggregate::{BATCH_BYTES, BATCH_ROWS, ColumnarBatch, Combiner, BatchSink, RecordKindId};
 use tidewater_record::RowDecoder;
@@ -11,12 +12,12 @@ use tidewater_types::{Failure, TaskError};
 use super::ReduceContext;
 use crate::writer::PartitionWriter;
 
-/// Each pass divides the keys, or at first the kinds, by at least eight.
+/// This is ample, because each pass divides the keys (or at first the record kinds) by at least eight.
 const MAX_PASSES: u32 = 16;
 /// Depth 0 is the exchange's own hash.
 const FIRST_DEPTH: u32 = 1;
 const BLOCK_BYTES: usize = 16 << 10;
-/// What a kind's table takes, however few groups it has.
+/// The size of one record kind's hash table, however few groups it has.
 const MIN_TABLE_BYTES: usize = 16 << 10;
 
 pub struct ExternalHashAggregate<'a> {
@@ -28,9 +29,9 @@ struct OverflowSpill<'a> {
     reduce: ReduceContext<'a>,
     pass: u32,
     partition_writer: Option<PartitionWriter<'a, RunBuilder>>,
-    /// The kinds that have overflowed in this pass. The others' keys are complete in the table.
+    /// Which record kinds have overflowed in this pass. The groups of the other kinds are complete in the table.
     kinds: Vec<bool>,
-    /// What the records that overflowed would take in the table.
+    /// The size that the overflowed records would have in the table.
     table_bytes: u64,
 }
 
@@ -44,8 +45,8 @@ impl OverflowSpill<'_> {
         let buckets = Buckets::all((budget.overflow / BLOCK_BYTES).clamp(8, 1024) as u32);
         let start = || PartitionWriter::temporary(attempt, exchange, FIRST_DEPTH + self.pass, buckets, budget.overflow);
         let partition_writer = self.partition_writer.get_or_insert_with(start);
-        // Every part of the keys has some of every kind. So where the kinds alone would crowd the
-        // table, as those of a large CUBE do, the first pass parts them and not the keys.
+        // Every partition by key contains every record kind. If the kinds' empty tables alone would crowd the
+        // memory, as those of a large CUBE do, the first pass partitions by kind instead.
         match self.pass == 0 && self.kinds.len() * MIN_TABLE_BYTES > budget.table.max(1 << 20) / 2 {
             true => partition_writer.push_by(&[], kind, batch),
             false => partition_writer.push(kind, batch),
@@ -67,7 +68,7 @@ impl<'a> ExternalHashAggregate<'a> {
         self.table.add(kind, batch, &mut |kind, batch| self.overflow.push(kind, &batch))
     }
 
-    /// Gives each key that was added exactly once, and is then ready for other keys.
+    /// Emits each key that was added exactly once. The aggregate is then ready for other keys.
     pub fn finish(&mut self, complete: BatchSink) -> Result<(), TaskError> {
         let Self { table, overflow } = self;
         table.flush(&mut |kind, batch| match overflow.kinds[kind.index()] {
@@ -84,11 +85,11 @@ impl<'a> ExternalHashAggregate<'a> {
             let message = "one group is too large for the memory cap: give the workers more memory";
             return Err(Failure::data(message).into());
         }
-        // Keys that are still too many after some passes are giants, and two must fit to be combined.
+        // Groups that still overflow after several passes are very large, and two of them must fit to be combined.
         let min_bytes = if overflow.pass >= 3 { 4 * attempt.job.physical.budget.max_record() } else { 0 };
-        // The tables were shaped for other records, and would keep these from the memory that they need.
+        // The old tables were sized for other records, and would hold on to memory that these need.
         *table = Combiner::new(&attempt.job.grouping, budget.table.max(min_bytes), attempt.job.physical.hot_share);
-        // What fits is only an estimate. Each pass trusts it less, or one that errs would err for ever.
+        // The size that fits is an estimate. Each pass halves it, so that a wrong estimate cannot recur for ever.
         let share = 0.6 / f64::from(1 << (overflow.pass - 1));
         let fitting = run.bytes() as f64 * share * budget.table as f64 / table_bytes as f64;
         for span in run.spans(fitting as u64)? {

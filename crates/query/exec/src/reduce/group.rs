@@ -1,4 +1,4 @@
-//! The reduce that adds up each group's partials, and makes the result's rows of them.
+//! The reduce task that merges each group's partials, and computes the result's rows from them.
 
 use tidewater_aggregate::RecordKind;
 use tidewater_sql::{ResultRows, GroupEvaluator};
@@ -11,7 +11,7 @@ use super::result::ResultSink;
 
 /// A group in a table is about this many times the size of a packed partial.
 const UNPACKED_GROWTH: usize = 4;
-/// Spans are kept this small where the buckets allow, so that the table stays near the processor.
+/// Spans are kept this small where the buckets allow, so that the hash table stays in the processor's caches.
 const MAX_SPAN_BYTES: usize = 8 << 20;
 
 pub fn run(reduce: ReduceContext, stats: &mut TaskStats) -> Result<(), TaskError> {

@@ -1,4 +1,4 @@
-//! Reduce: one range of every run, brought to its end.
+//! The reduce tasks, each of which reads one range from all the runs of an exchange.
 
 mod external_aggregate;
 mod distinct;

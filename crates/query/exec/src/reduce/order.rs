@@ -1,6 +1,6 @@
-//! ORDER BY and LIMIT. Rows travel as a sort key and a payload, to the task that sorts their range.
+//! ORDER BY and LIMIT. Each row is sent as a sort key and a payload to the task that sorts its range.
 //!
-//! The plan's dividers say which that is. With LIMIT or OFFSET there is only one.
+//! The plan's range bounds select that task. With LIMIT or OFFSET there is only one.
 
 use arrow::array::{Array, BinaryArray};
 use tidewater_aggregate::{ColumnarBatch, ColumnVector, RecordKindId};
@@ -13,7 +13,7 @@ use super::result::ResultSink;
 use crate::context::OutputSink;
 use crate::writer::PartitionWriter;
 
-/// Keeps the rows that OFFSET and LIMIT reach.
+/// A sorter that keeps only the first OFFSET plus LIMIT rows.
 fn sorter(reduce: ReduceContext<'_>, memory: usize) -> ExternalSorter<'_> {
     let query = &reduce.attempt.job.physical.query;
     let attempt = reduce.attempt;
@@ -37,10 +37,10 @@ fn drain(
     Ok(())
 }
 
-/// Those of one range's rows that may be in the result, on their way to the task that sorts them.
+/// Sends a group task's rows to the sort tasks. With a limit, it sends only the local top K.
 pub struct SortWriter<'a> {
     reduce: ReduceContext<'a>,
-    /// Without a limit every row is one, and sorting them here would gain nothing.
+    /// This is `None` without a limit, because sorting here would then gain nothing.
     top_k: Option<ExternalSorter<'a>>,
     partition_writer: PartitionWriter<'a, OutputSink<'a>>,
 }
@@ -61,7 +61,8 @@ impl<'a> SortWriter<'a> {
         let payloads = tidewater_sort::encode(&finished.rows)?;
         match &mut self.top_k {
             Some(sorter) if sorter.accepts(keys, &payloads) => sorter.push(keys, &payloads),
-            // The task that sorts has far more memory for a giant row than can be spared here.
+            // A row that is too large for the local top K goes straight to the sort task, which has far more memory
+            // for it.
             _ => send(self.reduce, &mut self.partition_writer, keys.clone(), payloads),
         }
     }
@@ -91,7 +92,7 @@ pub fn run(reduce: ReduceContext) -> Result<(), TaskError> {
     let mut sorter = sorter(reduce, reduce.budget.table);
     let spans = [reduce.input.buckets.clone()];
     reduce.read(&spans)?.read_span(&spans[0], &mut |_, rows| {
-        // Strings that are all empty may arrive as a vector of zeros.
+        // Strings that are all empty may arrive as a column vector of zeros.
         let strings = |vector: usize| match &rows.vectors[vector] {
             ColumnVector::Bytes(strings) => strings.clone(),
             _ => BinaryArray::from_iter_values(std::iter::repeat_n([0u8; 0], rows.rows)),

@@ -1,4 +1,4 @@
-//! Writing a task's part of the result as Parquet files, each saved with its copies.
+//! Writes a task's part of the result as Parquet files, each of which is saved with its replicas.
 
 use arrow::array::RecordBatch;
 use tidewater_datasource::ResultWriter;
@@ -28,7 +28,8 @@ impl<'a> ResultSink<'a> {
 
     pub fn write(&mut self, rows: &RecordBatch) -> Result<(), TaskError> {
         let ReduceContext { attempt, budget, .. } = self.reduce;
-        // A row group leaves its encoder all at once. Room for most of one lets the task go on meanwhile.
+        // The encoder emits a whole row group at once. An output buffer for most of one lets the task continue
+        // meanwhile.
         let output_buffer = budget.result / 8 * 3;
         let encoding = budget.result - output_buffer + budget.wide_result;
         let file = match &mut self.open {

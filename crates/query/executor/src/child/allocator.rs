@@ -21,7 +21,7 @@ static ABORTS_ON_FAILURE: AtomicBool = AtomicBool::new(false);
 pub struct ExecutorAllocator;
 
 impl ExecutorAllocator {
-    /// For a child process whose parent tells from its death that it ran out of memory.
+    /// Makes a failed allocation abort the process. Its parent can then tell that it ran out of memory.
     pub fn abort_on_failure() {
         ABORTS_ON_FAILURE.store(true, Relaxed);
     }
@@ -43,7 +43,7 @@ fn retry(allocate: &dyn Fn() -> *mut u8, layout: Layout) -> *mut u8 {
     pointer
 }
 
-/// A block with room for `layout` at its alignment, and before that for the offset at which it starts.
+/// The layout of a block that holds an aligned buffer for `layout`, preceded by the buffer's offset in the block.
 #[inline]
 fn padded(layout: Layout) -> Option<Layout> {
     Layout::from_size_align(layout.size().checked_add(layout.align())?, MALLOC_ALIGN).ok()

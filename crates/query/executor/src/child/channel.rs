@@ -11,7 +11,7 @@ use tidewater_types::TaskError;
 
 use crate::protocol::{ExecutorCall, Delivery, SharedLayout};
 
-/// Threads take turns to make calls. If the worker goes away during one, the process ends.
+/// Threads make one call at a time. If the worker disconnects during a call, the process exits.
 pub struct Channel {
     socket: Mutex<UnixStream>,
     shared: SharedMemory,
@@ -27,8 +27,8 @@ impl Channel {
         self.layout.staging.len()
     }
 
-    /// Takes the socket between two attempts. A thread that is left over from the first can then make no
-    /// call while the worker is not listening.
+    /// Locks the socket between two attempts, so that a thread left over from the first cannot make a call while
+    /// the worker is not listening.
     pub fn lock(&self) -> MutexGuard<'_, UnixStream> {
         self.socket.lock()
     }

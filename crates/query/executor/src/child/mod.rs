@@ -22,7 +22,7 @@ use self::channel::Channel;
 use self::services::{RemoteServices, TableFiles};
 use crate::protocol::{ExecutorCall, LaunchTask, SharedLayout, ExecutorSetup};
 
-/// Runs attempts until the worker hangs up. Call it before any thread is started.
+/// Runs attempts until the worker disconnects. Call it before any thread is started.
 pub fn main() -> ExitCode {
     match serve() {
         Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
@@ -54,14 +54,15 @@ fn serve() -> io::Result<()> {
             process::release_program_text();
         }
         if is_new_plan {
-            // The old one goes first, so that two are never held at once.
+            // Drop the old plan first, so that two are never held at once.
             drop(job.take());
             job =
                 Some(CachedJob { plan: Arc::new(child::receive(&mut *socket, usize::MAX)?), prepared: None });
         }
         drop(socket);
         if is_new_plan {
-            // Until the plan has been read, it is not known how much of this its program text will take.
+            // This limit is provisional: the share of the program text is known only once the plan has been
+            // decoded.
             process::limit_private_memory(limit.0)?;
         }
         let job = job.as_mut().expect("the first attempt comes with its plan");
@@ -70,7 +71,7 @@ fn serve() -> io::Result<()> {
                 .expect("a soft limit can be changed");
             job.run(&task, &services, &temp_dir)
         });
-        // The next task may need in one piece what this one left in the heap.
+        // The next task may need the heap's free memory as one large mapping.
         if memory.is_tight() {
             process::release_free_memory();
         }

@@ -22,7 +22,7 @@ use super::channel::Channel;
 use crate::protocol::{ExecutorCall, Delivery};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
-/// Joins the Parquet writer's small writes into fewer calls.
+/// The buffer that joins the Parquet writer's small writes into fewer calls.
 const RESULT_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct RemoteServices {
@@ -101,7 +101,7 @@ impl ShuffleInput for Fetch<'_> {
 
 struct OutputRun<'a> {
     channel: &'a Channel,
-    /// Bytes of the current spill.
+    /// The bytes of the current spill that have been sent.
     appended: usize,
 }
 

@@ -20,7 +20,7 @@ pub struct MemoryMonitor(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// By process id, each as it was last measured.
+    /// Each executor's latest measurement, by process id.
     executors: BTreeMap<u32, Resident>,
     peak: u64,
 }
@@ -63,7 +63,7 @@ impl MemoryMonitor {
         let measured: Vec<_> = pids.into_iter().map(|pid| (pid, Resident::of(pid))).collect();
         let mut state = self.0.lock();
         for (pid, resident) in measured {
-            // The mark is left for `record_peak_of` to compare with.
+            // Keep the old high-water mark, for `record_peak_of` to compare with.
             state.executors.entry(pid).and_modify(|known| *known = Resident { peak: known.peak, ..resident });
         }
         let now = state.total_with(worker);

@@ -1,4 +1,4 @@
-//! The worker's side: starting executors, running attempts in them, and keeping the runs that they seal.
+//! The worker's side: it starts executors, runs attempts in them, and keeps the runs that they produce.
 
 mod usage;
 mod permits;
@@ -33,7 +33,7 @@ use crate::protocol::ExecutorSetup;
 
 /// Expressions are decoded and evaluated by recursion, on an executor's main thread.
 const MAX_STACK_BYTES: u64 = 4 << 20;
-/// Starting an executor takes milliseconds, so an idle one is not worth its memory for longer.
+/// Starting an executor takes only milliseconds, so an idle one is stopped after this long to free its memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often an idle slot checks whether its memory has been claimed.
 const CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -43,18 +43,18 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 const LOAN_STEPS: usize = 32;
 
 pub struct ExecutorPoolConfig {
-    /// Where runs go. Whatever is there is removed, since runs do not outlive their worker's process.
+    /// The folder for runs. Its contents are removed at start, because runs do not outlive their worker's process.
     pub folder: PathBuf,
     pub memory: MemoryPlan,
     pub store: Arc<Store>,
-    /// What plans may read besides the store.
+    /// The paths that plans may read, besides cluster tables.
     pub allowed: Allowed,
     pub dialer: Dialer,
     /// The runtime that carries data.
     pub runtime: Handle,
 }
 
-/// What all of a worker's slots share.
+/// The state that all of a worker's slots share.
 pub struct ExecutorPool {
     folder: PathBuf,
     memory: MemoryPlan,
@@ -100,12 +100,12 @@ impl ExecutorPool {
         self.shuffle.runs.serve(connection).await;
     }
 
-    /// It blocks.
+    /// Deletes one attempt's run. This method blocks.
     pub fn drop_run(&self, job: JobId, attempt: AttemptId) {
         self.shuffle.runs.remove(job, |held| held == attempt);
     }
 
-    /// Cancel the job's attempts first. It blocks.
+    /// Deletes a job's runs. The caller must cancel the job's attempts first. This method blocks.
     pub fn drop_job(&self, job: JobId) {
         drop(self.sealing.lock());
         self.shuffle.drop_job(job);
@@ -119,7 +119,7 @@ impl ExecutorPool {
         &self.slot_memory
     }
 
-    /// What the worker and its executors have done since the last call.
+    /// The resources that the worker and its executors have used since the last call.
     pub fn take_usage(&self) -> ResourceUsage {
         self.usage_monitor.take()
     }
@@ -135,7 +135,7 @@ pub struct TaskSlot {
     worker: Arc<ExecutorPool>,
     number: u32,
     executor: Option<Executor>,
-    /// Held whenever there is an executor, and dropped after it.
+    /// This permit is held whenever there is an executor, and is dropped after it.
     permit: Option<MemoryPermit>,
     idle_since: Instant,
 }
@@ -145,8 +145,8 @@ impl TaskSlot {
         Self { worker, number, executor: None, permit: None, idle_since: Instant::now() }
     }
 
-    /// Call it while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
-    /// given up its memory.
+    /// Call this while the slot has no attempt. It returns how soon to call it again, or `None` once the slot has
+    /// released its memory.
     pub fn poll_idle(&mut self) -> Option<Duration> {
         if self.idle_since.elapsed() >= IDLE_TIMEOUT || self.worker.slot_memory.is_claimed() {
             self.release_memory();
@@ -215,7 +215,7 @@ impl TaskSlot {
         memory: MemoryPlan,
         cancel: &Cancel,
     ) -> Result<(ByteCount, Vec<Withheld>), TaskError> {
-        // Two slots that each kept their share would wait for each other.
+        // Release first, because two slots that each kept their share would deadlock.
         self.release_memory();
         let ExecutorPool { slot_memory, run_memory, shuffle, .. } = &*self.worker;
         let claim = async {
@@ -262,7 +262,7 @@ impl TaskSlot {
                 Ok(output)
             }
             Err(loss) => {
-                // The executor goes first, so that it cannot create the run's file after the session removes it.
+                // Kill the executor first, so that it cannot create the run's file after the session removes it.
                 drop(executor);
                 Err(loss)
             }
@@ -296,7 +296,7 @@ impl TaskSlot {
     }
 }
 
-/// Says whose fault a death may be: the task's, or this machine's.
+/// Classifies the loss of an executor as a possible fault of the task or of this machine.
 fn to_task_error(loss: ExecutorLoss, limit: ByteCount) -> TaskError {
     match loss {
         ExecutorLoss::Cancelled => TaskError::Cancelled,

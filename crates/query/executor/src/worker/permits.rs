@@ -1,8 +1,8 @@
-//! Who may use the memory that a worker sets aside for its slots.
+//! Permits for the memory that a worker sets aside for its slots.
 //!
 //! An executor keeps pages between tasks, so it holds its slot's share for as long as it lives. Two things can
-//! *claim* shares from the slots: a client's request that is too large for the worker's own buffers, and a task that
-//! has run out of memory. While a claim waits, each slot stops its executor as soon as it has no task.
+//! *claim* shares from the slots: a client's request that is too large for the worker's own buffers, and a task
+//! that has run out of memory. While a claim waits, each slot stops its executor as soon as it has no task.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -32,7 +32,7 @@ impl SlotMemory {
         Self { shares: Arc::new(Semaphore::new(slots as usize)), waiting_claims: AtomicUsize::new(0) }
     }
 
-    /// A slot's own share. It waits only for claims.
+    /// Acquires a slot's own share. It waits only while claims are served.
     pub(super) async fn own_share(&self) -> MemoryPermit {
         self.shares.clone().acquire_owned().await.expect("never closed")
     }

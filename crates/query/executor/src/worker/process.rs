@@ -1,4 +1,5 @@
-//! One executor's process: starting it, talking to it, watching it, and telling why it died.
+//! One executor's process: how the worker starts it, exchanges messages with it, watches it, and finds out why it
+//! died.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
@@ -21,7 +22,7 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// The processor time that a task may use between two signs of progress. Time spent waiting, paused or
 /// preempted does not count, so a slow disk or a busy machine never trips this.
 const MAX_CPU_WITHOUT_PROGRESS: Duration = Duration::from_secs(30);
-/// Sorting a full buffer is one step, so a task gets another second for each so many bytes of its memory.
+/// Sorting a full buffer is one step, so a task gets one more second for each this many bytes of its memory.
 const SORTED_BYTES_PER_SECOND: u64 = 16 << 20;
 /// How long an executor that has closed its socket is given to finish dying.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,15 +35,15 @@ const SIGKILL: i32 = 9;
 pub enum ExecutorLoss {
     NotStarted(io::Error),
     Cancelled,
-    /// It used this much processor time without progress.
+    /// The task used this much processor time without progress.
     Stalled(Duration),
     OutOfMemory,
     Crashed(String),
-    /// By someone other than its worker.
+    /// Something other than its worker killed the process.
     Killed,
 }
 
-/// Dropping it kills the process, and waits until its memory is free.
+/// A running executor. Dropping it kills the process, and waits until its memory is free.
 pub struct Executor {
     child: Child,
     socket: UnixStream,
@@ -54,7 +55,7 @@ pub struct Executor {
     _registration: Registration,
     /// The plan that the executor holds, and the stage of its latest attempt.
     latest: Option<(Weak<JobPlan>, StageId)>,
-    /// What it kept for reuse after that attempt.
+    /// The pages that the executor kept for reuse after that attempt.
     spare_bytes: u64,
 }
 
@@ -111,7 +112,7 @@ impl Executor {
         &self.shared
     }
 
-    /// Runs an attempt, and has `answer` encode the answer to each of its calls.
+    /// Runs an attempt. `answer` returns the encoded answer to each of its calls.
     pub fn run(
         &mut self,
         plan: &Arc<JobPlan>,
@@ -177,7 +178,7 @@ impl Executor {
 
 impl Drop for Executor {
     fn drop(&mut self) {
-        // Before it is reaped, after which its id may be reused.
+        // This must happen before the process is reaped, after which its id may be reused.
         self.monitor.remove(self.child.id());
         let _ = self.child.kill();
         let _ = self.child.wait();
@@ -191,7 +192,7 @@ struct WatchedSocket<'a> {
     cancel: &'a Cancel,
     pid: u32,
     max_cpu: Duration,
-    /// The executor's processor time when it was first found silent, since it last said anything.
+    /// The executor's processor time at the first check after its last message.
     cpu_at_silence: Option<Duration>,
     kill_reason: Option<ExecutorLoss>,
 }

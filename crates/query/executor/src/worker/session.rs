@@ -1,7 +1,7 @@
-//! Answering one attempt's calls, and collecting what it produces.
+//! Answers one attempt's calls, and collects what the attempt produces.
 //!
-//! An executor may be broken, so a call that is out of order or out of range fails the attempt, and never
-//! the worker.
+//! An executor may be faulty, so a call that is out of order or out of range fails the attempt, and never the
+//! worker.
 
 use std::io::Write;
 use std::ops::Range;
@@ -20,7 +20,7 @@ use crate::protocol::{ExecutorCall, Delivery, SharedLayout};
 
 /// What an attempt produced: a run, or in the last stage the result's files.
 pub struct AttemptOutput {
-    /// For a task that reads runs, this is what those runs say that they cover.
+    /// For a task that reads runs, this is the coverage that those runs themselves report.
     pub covers: Coverage,
     pub run: Option<Run>,
     pub files: Vec<StoredFile>,
@@ -35,7 +35,7 @@ pub struct AttemptSession<'a> {
     layout: SharedLayout,
     input: Option<MapOutputStats>,
     fetcher: Option<ShuffleFetcher>,
-    /// Counts the transfers.
+    /// The number and the size of the attempt's shuffle transfers.
     traffic: TaskStats,
     run: Option<RunBuilder>,
     open_file: Option<FileWriter>,
@@ -176,7 +176,7 @@ impl<'a> AttemptSession<'a> {
         self.run.as_mut().ok_or_else(invalid_call)
     }
 
-    /// The read is on another thread, so that a silent holder does not delay a cancellation.
+    /// The read runs on another thread, so that an unresponsive holder does not delay a cancellation.
     fn read_table_file(&self, file: InputFile, bytes: Range<u64>) -> Result<Range<usize>, TaskError> {
         let is_in_file = bytes.start <= bytes.end && bytes.end <= file.size.0;
         require(is_in_file && matches!(file.location, Location::Stored { .. }))?;

@@ -1,4 +1,4 @@
-//! Adding up how a worker and its executors use the processor and the disk.
+//! Measures the processor and disk usage of a worker and its executors together.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_sys::{DiskUse, SharedMemory, process};
 
-/// Either the totals of one process, or what several have added to theirs over some time.
+/// Either the totals of one process, or the increase of several processes' totals over an interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ResourceUsage {
     pub cpu_time: Duration,
@@ -20,7 +20,7 @@ pub struct ResourceUsage {
 #[derive(Default)]
 pub struct UsageMonitor {
     worker: Mutex<ResourceUsage>,
-    /// By process id, with the totals at the last measurement.
+    /// Each executor's totals at the last measurement, by process id.
     executors: Mutex<BTreeMap<u32, (SharedMemory, ResourceUsage)>>,
 }
 
@@ -36,7 +36,7 @@ impl UsageMonitor {
         Registration { monitor: self.clone(), pid }
     }
 
-    /// The activity since the last call.
+    /// The usage since the last call.
     pub fn take(&self) -> ResourceUsage {
         let mut sum = ResourceUsage::default();
         let worker = ResourceUsage {
@@ -58,7 +58,7 @@ impl UsageMonitor {
 }
 
 impl ResourceUsage {
-    /// An executor may have written anything to its counters, so no sum may overflow.
+    /// A faulty executor may have written anything to its counters, so no sum may overflow.
     fn add_growth(&mut self, earlier: &mut Self, now: Self) {
         self.cpu_time += now.cpu_time.saturating_sub(earlier.cpu_time);
         self.runnable_time += now.runnable_time.saturating_sub(earlier.runnable_time);

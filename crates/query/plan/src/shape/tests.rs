@@ -1,4 +1,4 @@
-//! The planner's choice for rows like the rollup's, on several kinds of machine.
+//! Tests of the topology that the planner chooses for rows like the rollup's, on several kinds of machine.
 
 use tidewater_types::{MemoryPlan, Speeds};
 
