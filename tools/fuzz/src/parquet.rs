@@ -18,7 +18,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use parquet::basic::Type;
-use tidewater_datasource::{Paths, Sieve, Source, conform, cut, pin, scan};
+use tidewater_datasource::{PathOpener, PruningFn, InputTable, cast_to_schema, build_input, resolve_table, scan};
 use tidewater_types::{ByteCount, Format, Splits};
 
 /// A few bytes can stand for billions of rows, so longer columns of fuzzed files are not compared.
@@ -93,7 +93,7 @@ pub fn find_pruning_errors(path: &Path, max_rows: usize) -> Vec<String> {
 }
 
 /// A pruning predicate that keeps the row groups that may hold this one value.
-fn lookup(value: ArrayRef) -> Box<Sieve<'static>> {
+fn lookup(value: ArrayRef) -> Box<PruningFn<'static>> {
     Box::new(move |extents| {
         let Some(extent) = &extents[0] else { return true };
         if value.logical_null_count() > 0 {
@@ -110,8 +110,8 @@ fn count_equal(values: &ArrayRef, value: &ArrayRef) -> usize {
     (0..values.len()).filter(|&row| compare(row, 0).is_eq()).count()
 }
 
-fn open(path: &Path) -> Result<Source, String> {
-    let mut source = pin(&path.to_string_lossy()).map_err(|failure| failure.message)?;
+fn open(path: &Path) -> Result<InputTable, String> {
+    let mut source = resolve_table(&path.to_string_lossy()).map_err(|failure| failure.message)?;
     if source.format != Format::Parquet {
         return Err("it is not a Parquet file".into());
     }
@@ -121,20 +121,20 @@ fn open(path: &Path) -> Result<Source, String> {
 }
 
 fn read_column(
-    source: &Source,
+    source: &InputTable,
     column: usize,
     max_rows: usize,
-    predicate: Option<Box<Sieve<'static>>>,
+    predicate: Option<Box<PruningFn<'static>>>,
 ) -> Result<ArrayRef, String> {
     let schema = Arc::new(source.schema.project(&[column]).expect("a column of the file"));
-    let input = cut(source, ByteCount::mib(1 << 20), &Paths).map_err(|failure| failure.message)?;
-    let mut batches = scan(&input, Splits::of(&input).get(&input, 0), schema.clone(), 0, Arc::new(Paths));
+    let input = build_input(source, ByteCount::mib(1 << 20), &PathOpener).map_err(|failure| failure.message)?;
+    let mut batches = scan(&input, Splits::of(&input).get(&input, 0), schema.clone(), 0, Arc::new(PathOpener));
     if let Some(predicate) = predicate {
-        batches = batches.pruning_by(predicate);
+        batches = batches.with_pruning(predicate);
     }
     let arrays = batches.map(|batch| {
         let batch = batch.map_err(|error| error.to_string())?;
-        Ok(conform(&batch, &schema).map_err(|failure| failure.message)?.column(0).clone())
+        Ok(cast_to_schema(&batch, &schema).map_err(|failure| failure.message)?.column(0).clone())
     });
     collect_column(arrays, schema.field(0).data_type(), max_rows)
 }

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterVersion};
-use tidewater_datasource::{Paths, conform, cut, decode_schema, encode_schema, pin};
+use tidewater_datasource::{PathOpener, cast_to_schema, build_input, decode_schema, encode_schema, resolve_table};
 use tidewater_types::{ByteCount, FileId, Manifest, Splits, StoredFile, WorkerId};
 
 use crate::encode;
@@ -50,13 +50,13 @@ pub fn open(input: &[u8]) {
 pub fn scan(input: &[u8]) {
     let mut file = tempfile::NamedTempFile::new().expect("a temporary file");
     file.write_all(input).expect("room on the disk");
-    let Ok(source) = pin(&file.path().to_string_lossy()) else { return };
-    let Ok(input) = cut(&source, ByteCount::mib(1), &Paths) else { return };
+    let Ok(source) = resolve_table(&file.path().to_string_lossy()) else { return };
+    let Ok(input) = build_input(&source, ByteCount::mib(1), &PathOpener) else { return };
     let split = Splits::of(&input).get(&input, 0);
-    let batches = tidewater_datasource::scan(&input, split, source.schema.clone(), 0, Arc::new(Paths));
+    let batches = tidewater_datasource::scan(&input, split, source.schema.clone(), 0, Arc::new(PathOpener));
     for batch in batches.map_while(Result::ok).take(MAX_BATCHES) {
         batch.columns().iter().for_each(|column| column.to_data().validate_full().expect("a valid array"));
-        let _ = conform(&batch, &source.schema);
+        let _ = cast_to_schema(&batch, &source.schema);
     }
 }
 

@@ -6,7 +6,7 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_datasource::{Paths, cut, pin, sample, scan};
+use tidewater_datasource::{PathOpener, build_input, resolve_table, sample, scan};
 use tidewater_sys::process::{Resident, configure_allocator};
 use tidewater_types::{ByteCount, Splits};
 
@@ -16,14 +16,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let memory: ByteCount = std::env::args().nth(2).as_deref().unwrap_or("11MiB").parse()?;
 
     let started = Instant::now();
-    let source = pin(&path)?;
-    let input = cut(&source, ByteCount::mib(64), &Paths)?;
+    let source = resolve_table(&path)?;
+    let input = build_input(&source, ByteCount::mib(64), &PathOpener)?;
     println!("pinned and cut {} files, {}, in {:.1?}", input.files.len(), input.size(), started.elapsed());
 
     let (started, cpu_before_ns, splits, mut rows) = (Instant::now(), cpu_ns()?, Splits::of(&input), 0);
     for split in 0..splits.count() {
         let split = splits.get(&input, split);
-        for batch in scan(&input, split, source.schema.clone(), memory.as_usize(), Arc::new(Paths)) {
+        for batch in scan(&input, split, source.schema.clone(), memory.as_usize(), Arc::new(PathOpener)) {
             rows += batch?.num_rows();
         }
     }
@@ -33,7 +33,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("scanned {rows} rows: {wall:.1} ns a row, {cpu:.1} of them decoding; peak {peak} resident");
 
     let started = Instant::now();
-    let rows = sample(&source, &source.schema, 250_000, &Paths)?.estimated_rows;
+    let rows = sample(&source, &source.schema, 250_000, &PathOpener)?.estimated_rows;
     let peak = ByteCount(Resident::of(std::process::id()).peak);
     println!("sampled in {:.1?}, estimating {rows} rows; peak {peak} resident", started.elapsed());
     Ok(())

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use tidewater_sys::{Allowance, HUGE_PAGE, Pages, Reservation, Slab};
 use tidewater_types::{ByteCount, ScanBudget};
 
-use crate::trouble::{Result, Trouble};
+use crate::error::{Result, ScanError};
 
 /// The rows of a batch, unless they are wide. Its columns then stay in the second-level cache.
 pub(crate) const BATCH_ROWS: usize = 4096;
 /// Clearing huge pages for less than this costs more than they save.
-const SMALLEST_SLICE: u64 = 4 << 20;
+const MIN_SLAB_SLICE_BYTES: u64 = 4 << 20;
 
 /// One scan's memory. Clones share it.
 #[derive(Clone)]
-pub(crate) struct Budget {
+pub(crate) struct ScanMemory {
     /// What all lanes together should ask for.
     pub read_ahead: usize,
     /// What a batch should stay within. It is set aside from the start.
@@ -27,17 +27,17 @@ pub(crate) struct Budget {
     headroom: usize,
     all: Allowance,
     /// The part of `all` that may go to things that could be on disk instead.
-    optional: Allowance,
-    /// The part of `optional` that stashes may take. On disk they cost far less than a dictionary does,
+    spillable: Allowance,
+    /// The part of `spillable` that stashes may take. On disk they cost far less than a dictionary does,
     /// since most are read in order.
-    stashes: Allowance,
-    pub spill_folder: Arc<Path>,
+    spillable_pages: Allowance,
+    pub spill_dir: Arc<Path>,
     slab: Option<(Slab, Arc<Reservation>)>,
     /// Whether a slice that is begun will be read to its end.
-    pub reads_on: bool,
+    pub reads_to_end: bool,
 }
 
-impl Budget {
+impl ScanMemory {
     pub fn new(memory: usize) -> Self {
         let limits = ScanBudget::new(memory);
         let [(headroom, read_ahead), ..] = limits.headroom_and_read_ahead();
@@ -48,42 +48,42 @@ impl Budget {
             limits,
             headroom,
             all: Allowance::new(limits.total - limits.batch()),
-            optional: Allowance::new(limits.spillable()),
-            stashes: Allowance::new(limits.stashed_pages()),
-            spill_folder: std::env::temp_dir().into(),
+            spillable: Allowance::new(limits.spillable()),
+            spillable_pages: Allowance::new(limits.stashed_pages()),
+            spill_dir: std::env::temp_dir().into(),
             slab: None,
-            reads_on: true,
+            reads_to_end: true,
         }
     }
 
     /// Adds memory for the dictionaries of so many columns. Nothing may have been reserved yet.
-    pub fn add_for_dictionaries(&mut self, bytes: usize, columns: usize) {
+    pub fn add_dictionary_memory(&mut self, bytes: usize, columns: usize) {
         self.decode_ahead = ScanBudget::decode_ahead(bytes, columns);
         let bytes = bytes - self.decode_ahead * columns;
         self.all = Allowance::new(self.limits.total - self.batch + bytes);
-        self.optional = Allowance::new(self.limits.spillable() + bytes);
+        self.spillable = Allowance::new(self.limits.spillable() + bytes);
     }
 
     /// For the client, which looks at a little of many files.
-    pub fn for_a_glance() -> Self {
+    pub fn for_sampling() -> Self {
         Self {
             read_ahead: 1 << 20,
-            reads_on: false,
-            optional: Allowance::new(3 << 20),
+            reads_to_end: false,
+            spillable: Allowance::new(3 << 20),
             ..Self::new(32 << 20)
         }
     }
 
     /// Whether the machine can spare some page cache, for bytes that need then never reach its disk.
-    pub fn is_roomy(&self) -> bool {
+    pub fn may_use_page_cache(&self) -> bool {
         self.limits.may_use_page_cache()
     }
 
     /// For a slice of this size whose decoding needs little memory: about twice the read-ahead, on
     /// huge pages. The disk then moves it a third faster.
-    pub fn reading_faster(&self, slice_bytes: u64) -> Self {
+    pub fn with_read_slab(&self, slice_bytes: u64) -> Self {
         let useful =
-            if !self.reads_on || slice_bytes < SMALLEST_SLICE { 0 } else { 1 << slice_bytes.ilog2() };
+            if !self.reads_to_end || slice_bytes < MIN_SLAB_SLICE_BYTES { 0 } else { 1 << slice_bytes.ilog2() };
         let bytes = (self.limits.read_slab() / HUGE_PAGE * HUGE_PAGE).min(useful);
         let Some(reserved) = self.all.try_reserve(bytes).filter(|_| bytes > 0) else {
             return self.clone();
@@ -117,21 +117,21 @@ impl Budget {
         self.all.try_reserve(bytes).ok_or_else(|| self.too_large(bytes, what))
     }
 
-    pub fn too_large(&self, bytes: usize, what: &'static str) -> Trouble {
-        Trouble::TooLarge { what, size: ByteCount(bytes as u64), room: ByteCount(self.limits.total as u64) }
+    pub fn too_large(&self, bytes: usize, what: &'static str) -> ScanError {
+        ScanError::TooLarge { what, size: ByteCount(bytes as u64), limit: ByteCount(self.limits.total as u64) }
     }
 
     /// For something that can be put on disk if the answer is no. The headroom, at first a quarter of the
     /// memory, is never given this way, but kept for what cannot: a decompressor's window, or one long value.
-    pub fn ask(&self, bytes: usize) -> Option<Granted> {
+    pub fn try_reserve_spillable(&self, bytes: usize) -> Option<SpillableReservation> {
         let _kept = self.all.try_reserve(self.headroom)?;
-        Some([self.optional.try_reserve(bytes)?, self.all.try_reserve(bytes)?])
+        Some([self.spillable.try_reserve(bytes)?, self.all.try_reserve(bytes)?])
     }
 
-    /// As [`Budget::ask`], but leaving room for dictionaries.
-    pub fn ask_to_stash(&self, bytes: usize) -> Option<(Granted, Reservation)> {
-        self.ask(bytes).zip(self.stashes.try_reserve(bytes))
+    /// As [`ScanMemory::try_reserve_spillable`], but leaving room for dictionaries.
+    pub fn try_reserve_page(&self, bytes: usize) -> Option<(SpillableReservation, Reservation)> {
+        self.try_reserve_spillable(bytes).zip(self.spillable_pages.try_reserve(bytes))
     }
 }
 
-pub(crate) type Granted = [Reservation; 2];
+pub(crate) type SpillableReservation = [Reservation; 2];

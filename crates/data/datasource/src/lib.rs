@@ -1,9 +1,9 @@
 //! Input and output files: Parquet and CSV, read and written within a cap.
 //!
-//! The client [`pin`]s a path to a list of files with one schema, takes a [`sample`] for the planner,
-//! and [`cut`]s the files into a job's input. Workers [`scan`] its splits, and write the result with
+//! The client [`resolve_table`]s a path to a list of files with one schema, takes a [`sample`] for the planner,
+//! and [`build_input`]s the files into a job's input. Workers [`scan`] its splits, and write the result with
 //! a [`ResultWriter`]. Bytes come through [`ReadAt`], so a file may be on another machine or in S3.
-//! A [`Sieve`] lets both ends pass over what a filter rules out: whole files, and row groups.
+//! A [`PruningFn`] lets both ends pass over what a filter rules out: whole files, and row groups.
 //!
 //! Invariants:
 //!
@@ -12,31 +12,31 @@
 //!   goes to disk, or is refused before it is allocated.
 //! - No bytes can cause a panic. Bad ones give an error that names the file, and the column or line.
 
-mod allowed;
+mod allowed_paths;
 mod budget;
 mod csv;
-mod folders;
-mod lane;
+mod partition_columns;
+mod range_reader;
 mod listing;
 mod open;
 mod parallel;
 mod parquet;
-mod prefetch;
-mod read_ahead;
+mod staging;
+mod read_pool;
 mod sample;
 mod scan;
 mod schema;
-mod source;
-mod stash;
-mod stream;
-mod trouble;
+mod table;
+mod spillable;
+mod byte_stream;
+mod error;
 mod writer;
 
-pub use allowed::Allowed;
-pub use listing::{STARTED, SUCCESS};
-pub use open::{Open, Paths, ReadAt};
-pub use sample::{Sample, has_room_for_columns, sample};
-pub use scan::{RowFilter, Scan, Scanned, Sieve, scan};
-pub use schema::{conform, decode_schema, encode_schema, longest_value};
-pub use source::{Source, cut, pin, pin_for};
+pub use allowed_paths::AllowedPaths;
+pub use listing::{STARTED_MARKER, SUCCESS_MARKER};
+pub use open::{FileOpener, PathOpener, ReadAt};
+pub use sample::{InputSample, columns_fit_in_memory, sample};
+pub use scan::{RowFilter, SplitScan, ScanOutput, PruningFn, scan};
+pub use schema::{cast_to_schema, decode_schema, encode_schema, max_value_len};
+pub use table::{InputTable, build_input, resolve_table, resolve_table_with};
 pub use writer::{ResultWriter, WRITER_BYTES_PER_COLUMN};

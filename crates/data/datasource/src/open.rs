@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_s3::{Object, Url};
+use tidewater_s3::{S3Object, S3Url};
 use tidewater_sys::DirectFile;
 use tidewater_types::{Failure, InputFile, Location, TaskError};
 
@@ -23,56 +23,56 @@ pub trait ReadAt: Send + Sync {
     }
 
     /// What it reads, if that is in S3.
-    fn object(&self) -> Option<&Object> {
+    fn object(&self) -> Option<&S3Object> {
         None
     }
 }
 
-pub trait Open: Send + Sync {
+pub trait FileOpener: Send + Sync {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError>;
 }
 
 /// Opens files that were pinned by their path or `s3://` location, and refuses one that has changed since.
 #[derive(Clone, Copy, Debug)]
-pub struct Paths;
+pub struct PathOpener;
 
-impl Open for Paths {
+impl FileOpener for PathOpener {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         if let Location::Object { url, etag } = &file.location
-            && let Some(url) = Url::parse(url)?
+            && let Some(url) = S3Url::parse(url)?
         {
-            return Ok(Arc::new(Object { url, size: file.size.0, etag: etag.to_string() }));
+            return Ok(Arc::new(S3Object { url, size: file.size.0, etag: etag.to_string() }));
         }
-        open_pinned(file, Path::new(&file.name()))
+        open_unchanged(file, Path::new(&file.name()))
     }
 }
 
-impl ReadAt for Object {
+impl ReadAt for S3Object {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        let place = DirectFile::place_of(&bytes);
-        Object::read(self, bytes.start, &mut buffer[place.clone()])?;
-        Ok(place)
+        let filled = DirectFile::place_of(&bytes);
+        S3Object::read(self, bytes.start, &mut buffer[filled.clone()])?;
+        Ok(filled)
     }
 
-    fn object(&self) -> Option<&Object> {
+    fn object(&self) -> Option<&S3Object> {
         Some(self)
     }
 }
 
-/// Opens the file by way of `route`, which need not be the path that it was pinned by.
-pub(crate) fn open_pinned(file: &InputFile, route: &Path) -> Result<Arc<dyn ReadAt>, TaskError> {
+/// Opens the file by way of `actual_path`, which need not be the path that it was pinned by.
+pub(crate) fn open_unchanged(file: &InputFile, actual_path: &Path) -> Result<Arc<dyn ReadAt>, TaskError> {
     let Location::Path { path, modified_ns } = &file.location else {
         return Err(Failure::internal(format!("{} has no path", file.name())).into());
     };
     let failed = |error| unreadable(path, &error);
-    let direct = DirectFile::open(route).map_err(failed)?;
-    let cached = DirectFile::open_cached(route).map_err(failed)?;
-    let pinned = Pinned { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
-    pinned.check_unchanged()?;
-    Ok(Arc::new(pinned))
+    let direct = DirectFile::open(actual_path).map_err(failed)?;
+    let cached = DirectFile::open_cached(actual_path).map_err(failed)?;
+    let local = LocalFile { direct, cached, path: path.clone(), size: file.size.0, modified_ns: *modified_ns };
+    local.check_unchanged()?;
+    Ok(Arc::new(local))
 }
 
-struct Pinned {
+struct LocalFile {
     direct: DirectFile,
     /// Input never fills the page cache, but what someone else has put there saves a read of the disk.
     cached: DirectFile,
@@ -81,7 +81,7 @@ struct Pinned {
     modified_ns: i64,
 }
 
-impl Pinned {
+impl LocalFile {
     fn check_unchanged(&self) -> Result<(), TaskError> {
         for file in [&self.direct, &self.cached] {
             let now = file.file().metadata().map_err(|error| unreadable(&self.path, &error))?;
@@ -94,7 +94,7 @@ impl Pinned {
     }
 }
 
-impl ReadAt for Pinned {
+impl ReadAt for LocalFile {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
         let file = if self.cached.is_cached(&bytes) { &self.cached } else { &self.direct };
         let read = file.read(bytes, buffer);

@@ -6,7 +6,7 @@ use std::thread;
 pub(crate) const THREADS: usize = 16;
 
 /// Works on each item on a thread of its own. The answers, and the error if any, are in their order.
-pub(crate) fn in_parallel<I: Send, T: Send, E: Send>(
+pub(crate) fn parallel_map<I: Send, T: Send, E: Send>(
     items: impl Iterator<Item = I>,
     work: impl Fn(I) -> Result<T, E> + Sync,
 ) -> Result<Vec<T>, E> {

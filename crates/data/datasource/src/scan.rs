@@ -9,24 +9,24 @@ use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use tidewater_types::{Failure, Folders, Format, Input, InputFile, Split, TaskError};
 
-use crate::budget::Budget;
+use crate::budget::ScanMemory;
 use crate::csv::CsvSlice;
-use crate::folders;
-use crate::lane::{OpenFile, PendingTail};
-use crate::open::Open;
-use crate::parallel::in_parallel;
+use crate::partition_columns;
+use crate::range_reader::{OpenFile, PendingTail};
+use crate::open::FileOpener;
+use crate::parallel::parallel_map;
 use crate::parquet::ParquetSlice;
-use crate::read_ahead::ReadAhead;
-use crate::trouble::Result;
+use crate::read_pool::ReadPool;
+use crate::error::Result;
 
 /// A small object takes one request to read, so this many are asked for together.
-const OBJECTS_AT_ONCE: usize = 6;
+const CONCURRENT_OBJECT_OPENS: usize = 6;
 
 /// Says whether any row could be wanted of a file or a row group, from the *extent* of each wanted column.
 ///
 /// An extent has a value no greater than any of the column's, one no less, and a NULL if the column may
 /// have any. An extent of one row is the column's only value. None says that nothing is known.
-pub type Sieve<'a> = dyn Fn(&[Option<ArrayRef>]) -> bool + Send + 'a;
+pub type PruningFn<'a> = dyn Fn(&[Option<ArrayRef>]) -> bool + Send + 'a;
 
 /// Lets a scan decode the columns of a filter first, and skip the others where it rejects a whole batch
 /// (late materialization). This helps where statistics cannot, as with Spark's INT96 timestamps.
@@ -41,7 +41,7 @@ pub struct RowFilter<'a> {
 type MayKeepAny<'a> = dyn Fn(usize, &[Option<ArrayRef>]) -> bool + 'a;
 
 /// Some consecutive rows of a scan.
-pub enum Scanned<T = RecordBatch> {
+pub enum ScanOutput<T = RecordBatch> {
     Rows(T),
     /// This many were all rejected by the [`RowFilter`].
     Skipped(usize),
@@ -52,34 +52,34 @@ pub enum Scanned<T = RecordBatch> {
 /// Batches have up to 4,096 rows, and fewer when rows are wide. Where it is cheaper, a column comes
 /// as `Dictionary(Int32, _)`, with the same values from batch to batch, or as `Decimal32` or
 /// `Decimal64`. The form can change from one batch to the next. After an error there is nothing.
-pub fn scan(input: &Input, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn Open>) -> Scan {
+pub fn scan(input: &Input, split: Split, columns: SchemaRef, memory: usize, open: Arc<dyn FileOpener>) -> SplitScan {
     let slices = split.into_iter().map(|slice| (input.files.get(slice.file), slice.bytes));
-    let slices = Slices::new(input.format, slices.collect(), columns, &input.folders, Budget::new(memory));
-    Scan { slices, open }
+    let slices = SliceSequence::new(input.format, slices.collect(), columns, &input.folders, ScanMemory::new(memory));
+    SplitScan { slices, open }
 }
 
-pub struct Scan {
-    slices: Slices,
-    open: Arc<dyn Open>,
+pub struct SplitScan {
+    slices: SliceSequence,
+    open: Arc<dyn FileOpener>,
 }
 
-impl Scan {
+impl SplitScan {
     /// Where a page or dictionary that is too large for memory goes, as a file with no name.
     /// By default, that is the system's folder for temporary files.
-    pub fn spilling_to(mut self, folder: &Path) -> Self {
-        self.slices.budget.spill_folder = folder.into();
+    pub fn with_spill_dir(mut self, folder: &Path) -> Self {
+        self.slices.budget.spill_dir = folder.into();
         self
     }
 
     /// Gives it more memory, for dictionaries. Without that, they are sure of about a fifth of it.
-    pub fn with_room_for_dictionaries(mut self, bytes: usize) -> Self {
-        self.slices.budget.add_for_dictionaries(bytes, self.slices.logical.fields().len());
+    pub fn with_dictionary_memory(mut self, bytes: usize) -> Self {
+        self.slices.budget.add_dictionary_memory(bytes, self.slices.logical.fields().len());
         self
     }
 
     /// Passes over the row groups that the sieve rules out. Its extents are of the scan's columns.
-    pub fn pruning_by(mut self, sieve: Box<Sieve<'static>>) -> Self {
-        self.slices.sieve = Some(sieve);
+    pub fn with_pruning(mut self, pruning: Box<PruningFn<'static>>) -> Self {
+        self.slices.pruning = Some(pruning);
         self
     }
 
@@ -89,25 +89,25 @@ impl Scan {
     }
 
     /// As [`Iterator::next`], but rows that the filter rejects may be skipped. Others of them are still returned.
-    pub fn next_filtered(&mut self, filter: Option<RowFilter>) -> Option<Result<Scanned, TaskError>> {
+    pub fn next_filtered(&mut self, filter: Option<RowFilter>) -> Option<Result<ScanOutput, TaskError>> {
         let next = self.slices.next_filtered(&*self.open, filter);
-        let next = next.map_err(|trouble| trouble.in_file(&self.slices.name));
+        let next = next.map_err(|error| error.in_file(&self.slices.name));
         if next.is_err() {
-            (self.slices.current, self.slices.waiting) = (None, Vec::new().into_iter());
+            (self.slices.current, self.slices.pending) = (None, Vec::new().into_iter());
         }
         next.transpose()
     }
 }
 
-impl Iterator for Scan {
+impl Iterator for SplitScan {
     type Item = Result<RecordBatch, TaskError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.next_filtered(None)?.map(Scanned::unfiltered))
+        Some(self.next_filtered(None)?.map(ScanOutput::unfiltered))
     }
 }
 
-impl<T> Scanned<T> {
+impl<T> ScanOutput<T> {
     /// The rows of a scan that was given no filter.
     pub(crate) fn unfiltered(self) -> T {
         match self {
@@ -117,14 +117,14 @@ impl<T> Scanned<T> {
     }
 }
 
-pub(crate) struct Columns {
+pub(crate) struct DecodedColumns {
     pub rows: usize,
     pub arrays: Vec<ArrayRef>,
 }
 
 /// So many bytes of input were seen to hold so many rows, and so many bytes of the wanted columns.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Density {
+pub(crate) struct ScanStats {
     pub file_bytes: u64,
     pub rows: u64,
     pub wanted_bytes: u64,
@@ -134,8 +134,8 @@ pub(crate) struct Density {
     pub row_group_bytes: Option<u64>,
 }
 
-impl Density {
-    pub fn plus(self, other: Self) -> Self {
+impl ScanStats {
+    pub fn merge(self, other: Self) -> Self {
         Self {
             file_bytes: self.file_bytes + other.file_bytes,
             rows: self.rows.saturating_add(other.rows),
@@ -149,148 +149,148 @@ impl Density {
 /// One slice of a file, in its format.
 pub(crate) trait SliceReader: Send {
     /// The filter is for the columns that are read from the file. A reader is free to ignore it.
-    fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<Scanned<Columns>>>;
+    fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>>;
 
-    fn density(&self) -> Density;
+    fn stats(&self) -> ScanStats;
 }
 
 /// Slices, read one after another.
-pub(crate) struct Slices {
+pub(crate) struct SliceSequence {
     format: Format,
-    waiting: std::vec::IntoIter<(InputFile, Range<u64>)>,
+    pending: std::vec::IntoIter<(InputFile, Range<u64>)>,
     current: Option<Box<dyn SliceReader>>,
     /// Of the file that was opened last.
     pub name: String,
-    read_ahead: ReadAhead,
+    read_pool: ReadPool,
     /// The next files, where they were opened before their turn.
     opened: VecDeque<OpenFile>,
     /// The next file on a disk, whose footer is read while the current one is decoded.
     next_footer: Option<PendingTail>,
     logical: SchemaRef,
-    folder_columns: Vec<String>,
+    partition_names: Vec<String>,
     /// For each column that is in the names of folders, its value in the current file.
-    from_folders: Vec<Option<ArrayRef>>,
-    sieve: Option<Box<Sieve<'static>>>,
+    partition_values: Vec<Option<ArrayRef>>,
+    pruning: Option<Box<PruningFn<'static>>>,
     pruned_row_groups: u64,
     /// The forms of the last batch.
     physical: SchemaRef,
-    budget: Budget,
-    ended: Density,
+    budget: ScanMemory,
+    finished_stats: ScanStats,
 }
 
-impl Slices {
+impl SliceSequence {
     pub fn new(
         format: Format,
         slices: Vec<(InputFile, Range<u64>)>,
         columns: SchemaRef,
         folders: &Folders,
-        budget: Budget,
+        budget: ScanMemory,
     ) -> Self {
         Self {
             format,
-            waiting: slices.into_iter(),
+            pending: slices.into_iter(),
             current: None,
             name: String::new(),
-            read_ahead: ReadAhead::default(),
+            read_pool: ReadPool::default(),
             opened: VecDeque::new(),
             next_footer: None,
-            folder_columns: folders.columns.clone(),
-            from_folders: Vec::new(),
-            sieve: None,
+            partition_names: folders.columns.clone(),
+            partition_values: Vec::new(),
+            pruning: None,
             pruned_row_groups: 0,
             physical: Arc::new(Schema::empty()),
             logical: columns,
             budget,
-            ended: Density::default(),
+            finished_stats: ScanStats::default(),
         }
     }
 
-    pub fn next(&mut self, open: &dyn Open) -> Result<Option<RecordBatch>> {
-        Ok(self.next_filtered(open, None)?.map(Scanned::unfiltered))
+    pub fn next(&mut self, open: &dyn FileOpener) -> Result<Option<RecordBatch>> {
+        Ok(self.next_filtered(open, None)?.map(ScanOutput::unfiltered))
     }
 
-    fn next_filtered(&mut self, open: &dyn Open, filter: Option<RowFilter>) -> Result<Option<Scanned>> {
+    fn next_filtered(&mut self, open: &dyn FileOpener, filter: Option<RowFilter>) -> Result<Option<ScanOutput>> {
         loop {
             if let Some(reader) = &mut self.current {
-                match next_in_slice(&mut **reader, &self.from_folders, filter)? {
-                    Some(Scanned::Rows(columns)) => return Ok(Some(Scanned::Rows(self.batch(columns)?))),
-                    Some(Scanned::Skipped(rows)) => return Ok(Some(Scanned::Skipped(rows))),
+                match next_in_slice(&mut **reader, &self.partition_values, filter)? {
+                    Some(ScanOutput::Rows(columns)) => return Ok(Some(ScanOutput::Rows(self.batch(columns)?))),
+                    Some(ScanOutput::Skipped(rows)) => return Ok(Some(ScanOutput::Skipped(rows))),
                     None => {}
                 }
-                self.ended = self.density();
+                self.finished_stats = self.stats();
                 self.current = None;
             }
-            let Some((file, bytes)) = self.waiting.next() else { return Ok(None) };
+            let Some((file, bytes)) = self.pending.next() else { return Ok(None) };
             self.name = file.name();
             self.current = Some(self.open(&file, &bytes, open)?);
         }
     }
 
     /// Of all that has been opened so far.
-    pub fn density(&self) -> Density {
-        self.current.as_ref().map_or(self.ended, |reader| self.ended.plus(reader.density()))
+    pub fn stats(&self) -> ScanStats {
+        self.current.as_ref().map_or(self.finished_stats, |reader| self.finished_stats.merge(reader.stats()))
     }
 
     fn open(
         &mut self,
         file: &InputFile,
         bytes: &Range<u64>,
-        open: &dyn Open,
+        open: &dyn FileOpener,
     ) -> Result<Box<dyn SliceReader>> {
-        self.from_folders = folders::values(file, &self.logical, &self.folder_columns)?;
-        let fields = self.logical.fields().iter().zip(&self.from_folders);
+        self.partition_values = partition_columns::values(file, &self.logical, &self.partition_names)?;
+        let fields = self.logical.fields().iter().zip(&self.partition_values);
         let fields = fields.filter(|(_, value)| value.is_none()).map(|(field, _)| field.clone());
         let in_file = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let (file, budget) = (self.open_file(file, open)?, &self.budget);
         if self.format == Format::Csv {
             return Ok(Box::new(CsvSlice::open(&file, bytes, &in_file, budget)?));
         }
-        let sieve = self.sieve.as_ref().map(|sieve| {
-            |extents: Vec<Option<ArrayRef>>| {
-                sieve(&interleave(&self.from_folders, extents, |value| Some(value.clone())))
+        let pruning = self.pruning.as_ref().map(|pruning| {
+            |bounds: Vec<Option<ArrayRef>>| {
+                pruning(&interleave(&self.partition_values, bounds, |value| Some(value.clone())))
             }
         });
-        let slice = ParquetSlice::open(file, bytes, &in_file, sieve.as_ref().map(|it| it as _), budget)?;
+        let slice = ParquetSlice::open(file, bytes, &in_file, pruning.as_ref().map(|it| it as _), budget)?;
         self.pruned_row_groups += slice.pruned_row_groups;
         self.next_footer = self.request_next_footer(open);
         Ok(Box::new(slice))
     }
 
     /// A failure is met again, and reported, when it is that file's turn.
-    fn request_next_footer(&self, open: &dyn Open) -> Option<PendingTail> {
+    fn request_next_footer(&self, open: &dyn FileOpener) -> Option<PendingTail> {
         /// A scan of more columns may need all of its memory for them.
         const MAX_COLUMNS: usize = 32;
-        let (file, _) = self.waiting.as_slice().first()?;
-        if !self.budget.reads_on || file.is_far() || self.logical.fields().len() > MAX_COLUMNS {
+        let (file, _) = self.pending.as_slice().first()?;
+        if !self.budget.reads_to_end || file.is_far() || self.logical.fields().len() > MAX_COLUMNS {
             return None;
         }
-        OpenFile::new(file, open, &self.read_ahead).ok()?.request_tail(&self.budget).ok()
+        OpenFile::new(file, open, &self.read_pool).ok()?.request_tail(&self.budget).ok()
     }
 
-    fn open_file(&mut self, file: &InputFile, open: &dyn Open) -> Result<OpenFile> {
+    fn open_file(&mut self, file: &InputFile, open: &dyn FileOpener) -> Result<OpenFile> {
         if let Some(pending) = self.next_footer.take() {
             return pending.wait();
         }
-        let read_ahead = &self.read_ahead;
+        let read_pool = &self.read_pool;
         if self.opened.is_empty() && file.is_far() {
-            let next = self.waiting.as_slice().iter().map(|(file, _)| file);
+            let next = self.pending.as_slice().iter().map(|(file, _)| file);
             let with_tail = |file| -> Result<OpenFile> {
-                let mut opened = OpenFile::new(file, open, read_ahead)?;
-                opened.hold_tail(&self.budget)?;
+                let mut opened = OpenFile::new(file, open, read_pool)?;
+                opened.load_tail(&self.budget)?;
                 Ok(opened)
             };
             self.opened =
-                in_parallel([file].into_iter().chain(next).take(OBJECTS_AT_ONCE), with_tail)?.into();
+                parallel_map([file].into_iter().chain(next).take(CONCURRENT_OBJECT_OPENS), with_tail)?.into();
         }
-        Ok(self.opened.pop_front().map_or_else(|| OpenFile::new(file, open, read_ahead), Ok)?)
+        Ok(self.opened.pop_front().map_or_else(|| OpenFile::new(file, open, read_pool), Ok)?)
     }
 
-    fn batch(&mut self, Columns { rows, arrays }: Columns) -> Result<RecordBatch, TaskError> {
-        let arrays = interleave(&self.from_folders, arrays, |value| folders::repeat(value, rows));
-        let forms = arrays.iter().map(|array| array.data_type());
-        if !forms.clone().eq(self.physical.fields().iter().map(|field| field.data_type())) {
-            let fields = self.logical.fields().iter().zip(forms);
-            let fields = fields.map(|(field, form)| Field::new(field.name(), form.clone(), true));
+    fn batch(&mut self, DecodedColumns { rows, arrays }: DecodedColumns) -> Result<RecordBatch, TaskError> {
+        let arrays = interleave(&self.partition_values, arrays, |value| partition_columns::repeat(value, rows));
+        let physical_types = arrays.iter().map(|array| array.data_type());
+        if !physical_types.clone().eq(self.physical.fields().iter().map(|field| field.data_type())) {
+            let fields = self.logical.fields().iter().zip(physical_types);
+            let fields = fields.map(|(field, physical_type)| Field::new(field.name(), physical_type.clone(), true));
             self.physical = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         }
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
@@ -302,21 +302,21 @@ impl Slices {
 /// Gives the reader the filter in terms of its own columns, without those that come from folders.
 fn next_in_slice(
     reader: &mut dyn SliceReader,
-    from_folders: &[Option<ArrayRef>],
+    partition_values: &[Option<ArrayRef>],
     filter: Option<RowFilter>,
-) -> Result<Option<Scanned<Columns>>> {
+) -> Result<Option<ScanOutput<DecodedColumns>>> {
     let Some(filter) = filter else { return reader.next(None) };
-    let in_file = filter.reads.iter().zip(from_folders).filter(|(_, value)| value.is_none());
+    let in_file = filter.reads.iter().zip(partition_values).filter(|(_, value)| value.is_none());
     let reads = Vec::from_iter(in_file.map(|(reads, _)| *reads));
     let may_keep_any = |rows: usize, own: &[Option<ArrayRef>]| {
-        let columns = interleave(from_folders, own.to_vec(), |value| Some(folders::repeat(value, rows)));
+        let columns = interleave(partition_values, own.to_vec(), |value| Some(partition_columns::repeat(value, rows)));
         (filter.may_keep_any)(rows, &columns)
     };
     reader.next(Some(RowFilter { reads: &reads, may_keep_any: &may_keep_any }))
 }
 
 /// Something for each wanted column: made from its folder's value, or else the next of the file's own.
-fn interleave<T>(from_folders: &[Option<ArrayRef>], own: Vec<T>, make: impl Fn(&ArrayRef) -> T) -> Vec<T> {
+fn interleave<T>(partition_values: &[Option<ArrayRef>], own: Vec<T>, make: impl Fn(&ArrayRef) -> T) -> Vec<T> {
     let mut own = own.into_iter();
-    from_folders.iter().filter_map(|value| value.as_ref().map(&make).or_else(|| own.next())).collect()
+    partition_values.iter().filter_map(|value| value.as_ref().map(&make).or_else(|| own.next())).collect()
 }

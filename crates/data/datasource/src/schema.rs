@@ -24,7 +24,7 @@ pub fn decode_schema(bytes: &[u8]) -> Result<SchemaRef, Failure> {
 }
 
 /// Gives a batch exactly these types: a scan's dictionaries and narrow decimals become logical ones.
-pub fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
+pub fn cast_to_schema(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, Failure> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let columns = batch.columns().iter().zip(schema.fields()).map(|(column, field)| {
         cast_with_options(column, field.data_type(), &strict)
@@ -36,11 +36,11 @@ pub fn conform(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch, F
 }
 
 /// The length of an array's longest string, or zero if it does not hold strings. Every value of a dictionary counts.
-pub fn longest_value(array: &dyn Array) -> usize {
+pub fn max_value_len(array: &dyn Array) -> usize {
     let offsets = match array.data_type() {
         DataType::Utf8 => array.as_string::<i32>().offsets(),
         DataType::Binary => array.as_binary::<i32>().offsets(),
-        DataType::Dictionary(..) => return longest_value(array.as_any_dictionary().values()),
+        DataType::Dictionary(..) => return max_value_len(array.as_any_dictionary().values()),
         _ => return 0,
     };
     offsets.lengths().max().unwrap_or(0)

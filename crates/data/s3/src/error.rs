@@ -2,46 +2,46 @@
 
 use tidewater_types::{Failure, FailureKind, TaskError};
 
-use crate::Url;
+use crate::S3Url;
 
-pub type Result<T, E = Error> = std::result::Result<T, E>;
+pub type Result<T, E = S3Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
-pub struct Error {
-    pub kind: ErrorKind,
+pub struct S3Error {
+    pub kind: S3ErrorKind,
     message: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ErrorKind {
+pub enum S3ErrorKind {
     /// No such object, or no such bucket.
-    Missing,
+    NotFound,
     /// The credentials or the settings are wrong, so trying again cannot help.
-    Refused,
+    Rejected,
     /// The object is not the one that was listed, or it exists and was to be new.
     Changed,
     /// No sound answer came in time. One may come later, or to another machine.
     Unavailable,
 }
 
-const CREDENTIALS: &str = ". Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL: \
+const CREDENTIALS_HINT: &str = ". Check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL: \
                            the client and every worker each use their own";
 
-impl Error {
-    pub(crate) fn new(kind: ErrorKind, url: &Url, detail: &str) -> Self {
+impl S3Error {
+    pub(crate) fn new(kind: S3ErrorKind, url: &S3Url, detail: &str) -> Self {
         let message = match kind {
-            ErrorKind::Missing => format!("{url} does not exist ({detail})"),
-            ErrorKind::Refused => format!("{url} was refused ({detail}){CREDENTIALS}"),
-            ErrorKind::Changed => format!("{url} changed while the job was running ({detail})"),
-            ErrorKind::Unavailable => format!("{url} is not available ({detail})"),
+            S3ErrorKind::NotFound => format!("{url} does not exist ({detail})"),
+            S3ErrorKind::Rejected => format!("{url} was refused ({detail}){CREDENTIALS_HINT}"),
+            S3ErrorKind::Changed => format!("{url} changed while the job was running ({detail})"),
+            S3ErrorKind::Unavailable => format!("{url} is not available ({detail})"),
         };
         Self { kind, message }
     }
 
     /// A refusal quotes the request that it refuses, session token and all. So of the store's own words,
     /// only the status and the code are kept.
-    pub(crate) fn of(error: &object_store::Error, url: &Url) -> Self {
+    pub(crate) fn from_store(error: &object_store::Error, url: &S3Url) -> Self {
         use object_store::Error::{AlreadyExists, NotFound, NotImplemented, Precondition};
         let text = error.to_string();
         // For a listing, the library tells the status only in its text.
@@ -49,20 +49,20 @@ impl Error {
         let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split('<').next());
         let kind = match (error, status.and_then(|status| status.get(..3)?.parse::<u16>().ok())) {
             // A range that was within the object when it was listed is now past its end.
-            (Precondition { .. } | AlreadyExists { .. }, _) | (_, Some(416)) => ErrorKind::Changed,
-            (NotFound { .. }, _) | (_, Some(404)) => ErrorKind::Missing,
-            (_, Some(408 | 409 | 429 | 500..)) => ErrorKind::Unavailable,
-            _ if code == Some("RequestTimeout") => ErrorKind::Unavailable,
-            (NotImplemented { .. }, _) | (_, Some(_)) => ErrorKind::Refused,
-            _ if text.contains("incorrectly configured region") => ErrorKind::Refused,
-            _ => ErrorKind::Unavailable,
+            (Precondition { .. } | AlreadyExists { .. }, _) | (_, Some(416)) => S3ErrorKind::Changed,
+            (NotFound { .. }, _) | (_, Some(404)) => S3ErrorKind::NotFound,
+            (_, Some(408 | 409 | 429 | 500..)) => S3ErrorKind::Unavailable,
+            _ if code == Some("RequestTimeout") => S3ErrorKind::Unavailable,
+            (NotImplemented { .. }, _) | (_, Some(_)) => S3ErrorKind::Rejected,
+            _ if text.contains("incorrectly configured region") => S3ErrorKind::Rejected,
+            _ => S3ErrorKind::Unavailable,
         };
         let detail = match (status, code) {
             (Some(status), Some(code)) => format!("{status}: {code}"),
-            (Some(said), None) | (None, Some(said)) => said.into(),
+            (Some(reason), None) | (None, Some(reason)) => reason.into(),
             (None, None) if text.contains("/latest/api/token") => {
                 return Self::new(
-                    ErrorKind::Refused,
+                    S3ErrorKind::Rejected,
                     url,
                     "no credentials are set, and the machine has no role",
                 );
@@ -75,16 +75,16 @@ impl Error {
     }
 
     /// For the client, before anything has run.
-    pub fn of_argument(self) -> Failure {
-        let is_passing = self.kind == ErrorKind::Unavailable;
-        Failure::new(if is_passing { FailureKind::Faults } else { FailureKind::Invalid }, self.message)
+    pub fn into_client_failure(self) -> Failure {
+        let is_transient = self.kind == S3ErrorKind::Unavailable;
+        Failure::new(if is_transient { FailureKind::Faults } else { FailureKind::Invalid }, self.message)
     }
 }
 
-impl From<Error> for TaskError {
-    fn from(error: Error) -> Self {
+impl From<S3Error> for TaskError {
+    fn from(error: S3Error) -> Self {
         match error.kind {
-            ErrorKind::Unavailable => Self::Outage(error.message),
+            S3ErrorKind::Unavailable => Self::Outage(error.message),
             // This worker may have other credentials or another endpoint than the rest.
             _ => Self::Unfit(Failure::data(error.message)),
         }

@@ -6,25 +6,25 @@ use futures::TryStreamExt;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
 
-use crate::bucket::Way;
-use crate::{Error, ErrorKind, Result, Url};
+use crate::bucket::Direction;
+use crate::{S3Error, S3ErrorKind, Result, S3Url};
 
 /// A longer listing would not fit a job's plan many times over.
-const MOST_LISTED: usize = 2_000_000;
+const MAX_LISTED_OBJECTS: usize = 2_000_000;
 /// The library retries a request, but not a listing whose body is cut short.
-const TRIES_OF_A_PAGE: usize = 2;
+const LIST_PAGE_ATTEMPTS: usize = 2;
 
 #[derive(Clone, Debug)]
-pub struct Listed {
-    pub url: Url,
+pub struct ListedObject {
+    pub url: S3Url,
     pub size: u64,
-    /// Some stores leave it out of a listing. [`Url::head`] then gives it.
+    /// Some stores leave it out of a listing. [`S3Url::head`] then gives it.
     pub etag: Option<String>,
 }
 
 /// The names of the objects and folders that are directly in a folder.
 #[derive(Clone, Debug)]
-pub struct Children {
+pub struct FolderListing {
     pub names: Vec<String>,
     /// False if the folder has more children than one page of a listing holds.
     pub is_complete: bool,
@@ -32,27 +32,27 @@ pub struct Children {
 
 /// One version of an object.
 #[derive(Clone, Debug)]
-pub struct Object {
-    pub url: Url,
+pub struct S3Object {
+    pub url: S3Url,
     pub size: u64,
     pub etag: String,
 }
 
-impl Url {
+impl S3Url {
     /// The objects in this folder and below, in the order of their keys.
-    pub fn list(&self) -> Result<Vec<Listed>> {
-        self.list_from(&if self.key().is_empty() { String::new() } else { format!("{}/", self.key) })
+    pub fn list(&self) -> Result<Vec<ListedObject>> {
+        self.list_prefix(&if self.key().is_empty() { String::new() } else { format!("{}/", self.key) })
     }
 
     /// The objects in this bucket whose keys start with `prefix`, which may end in the middle of a name.
-    pub fn list_from(&self, prefix: &str) -> Result<Vec<Listed>> {
+    pub fn list_prefix(&self, prefix: &str) -> Result<Vec<ListedObject>> {
         let (mut listed, mut page_token) = (Vec::new(), None);
-        for _ in 0..MOST_LISTED {
+        for _ in 0..MAX_LISTED_OBJECTS {
             let options = PaginatedListOptions { page_token, ..PaginatedListOptions::default() };
-            let page = persist(TRIES_OF_A_PAGE, || {
-                self.call(Way::Down, async |store| store.list_paginated(Some(prefix), options.clone()).await)
+            let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
+                self.call(Direction::Download, async |store| store.list_paginated(Some(prefix), options.clone()).await)
             })?;
-            listed.extend(page.result.objects.into_iter().map(|object| Listed {
+            listed.extend(page.result.objects.into_iter().map(|object| ListedObject {
                 url: self.at(object.location),
                 size: object.size,
                 etag: object.e_tag,
@@ -60,63 +60,63 @@ impl Url {
             page_token = page.page_token;
             if page_token.is_none() {
                 return Ok(listed);
-            } else if listed.len() > MOST_LISTED {
+            } else if listed.len() > MAX_LISTED_OBJECTS {
                 break;
             }
         }
-        Err(Error::new(ErrorKind::Unavailable, self, "it has too many objects to list: name fewer"))
+        Err(S3Error::new(S3ErrorKind::Unavailable, self, "it has too many objects to list: name fewer"))
     }
 
     /// Lists one page of a folder of this bucket. `folder` is empty, or ends in a slash.
-    pub fn first_children(&self, folder: &str) -> Result<Children> {
+    pub fn list_children(&self, folder: &str) -> Result<FolderListing> {
         assert!(folder.is_empty() || folder.ends_with('/'), "{folder} is not a folder's prefix");
         let options = PaginatedListOptions { delimiter: Some("/".into()), ..PaginatedListOptions::default() };
-        let page = persist(TRIES_OF_A_PAGE, || {
-            self.call(Way::Down, async |store| store.list_paginated(Some(folder), options.clone()).await)
+        let page = retry_unavailable(LIST_PAGE_ATTEMPTS, || {
+            self.call(Direction::Download, async |store| store.list_paginated(Some(folder), options.clone()).await)
         })?;
         let objects = page.result.objects.iter().map(|object| &object.location);
         let keys = objects.chain(&page.result.common_prefixes);
         let names = keys.filter_map(|key| key.as_ref().strip_prefix(folder)?.split('/').next());
-        Ok(Children { names: names.map(String::from).collect(), is_complete: page.page_token.is_none() })
+        Ok(FolderListing { names: names.map(String::from).collect(), is_complete: page.page_token.is_none() })
     }
 
     /// The object as it is now.
-    pub fn head(&self) -> Result<Object> {
-        let found = self.call(Way::Down, async |store| store.head(&self.key).await)?;
-        let etag = found.e_tag.ok_or_else(|| Error::new(ErrorKind::Refused, self, "it has no ETag"))?;
-        Ok(Object { url: self.clone(), size: found.size, etag })
+    pub fn head(&self) -> Result<S3Object> {
+        let found = self.call(Direction::Download, async |store| store.head(&self.key).await)?;
+        let etag = found.e_tag.ok_or_else(|| S3Error::new(S3ErrorKind::Rejected, self, "it has no ETag"))?;
+        Ok(S3Object { url: self.clone(), size: found.size, etag })
     }
 }
 
-impl Listed {
-    pub fn pin(self) -> Result<Object> {
+impl ListedObject {
+    pub fn into_object(self) -> Result<S3Object> {
         match self.etag {
-            Some(etag) => Ok(Object { url: self.url, size: self.size, etag }),
+            Some(etag) => Ok(S3Object { url: self.url, size: self.size, etag }),
             None => self.url.head(),
         }
     }
 }
 
-impl From<Object> for Listed {
-    fn from(Object { url, size, etag }: Object) -> Self {
+impl From<S3Object> for ListedObject {
+    fn from(S3Object { url, size, etag }: S3Object) -> Self {
         Self { url, size, etag: Some(etag) }
     }
 }
 
-impl Object {
+impl S3Object {
     /// Fills `buffer` with the bytes from `offset` on.
     pub fn read(&self, offset: u64, mut buffer: &mut [u8]) -> Result<()> {
-        self.pour(offset..offset + buffer.len() as u64, |piece| {
-            buffer.split_off_mut(..piece.len()).expect("no more than was asked for").copy_from_slice(piece);
+        self.read_streaming(offset..offset + buffer.len() as u64, |chunk| {
+            buffer.split_off_mut(..chunk.len()).expect("no more than was asked for").copy_from_slice(chunk);
             Ok(())
         })
     }
 
     /// Hands over exactly these bytes, as they arrive. One request does it, unless that is cut short.
-    pub fn pour<E: From<Error>>(
+    pub fn read_streaming<E: From<S3Error>>(
         &self,
         bytes: Range<u64>,
-        mut take: impl FnMut(&[u8]) -> Result<(), E>,
+        mut consume: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         if bytes.is_empty() {
             return Ok(());
@@ -127,35 +127,35 @@ impl Object {
             range: Some(bytes.into()),
             ..GetOptions::default()
         };
-        let fail = |kind, detail| Ok(Err(Error::new(kind, &self.url, detail).into()));
-        self.url.call(Way::Down, async |store| {
-            let answer = store.get_opts(&self.url.key, options).await?;
+        let fail = |kind, detail| Ok(Err(S3Error::new(kind, &self.url, detail).into()));
+        self.url.call(Direction::Download, async |store| {
+            let response = store.get_opts(&self.url.key, options).await?;
             // Not every store heeds If-Match.
-            let etag = answer.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
-            if (answer.meta.size, etag) != (self.size, Some(self.etag.trim_matches('"'))) {
-                return fail(ErrorKind::Changed, "it has another size or ETag");
+            let etag = response.meta.e_tag.as_deref().map(|etag| etag.trim_matches('"'));
+            if (response.meta.size, etag) != (self.size, Some(self.etag.trim_matches('"'))) {
+                return fail(S3ErrorKind::Changed, "it has another size or ETag");
             }
-            let mut body = answer.into_stream();
-            while let Some(piece) = body.try_next().await? {
-                if piece.len() as u64 > left {
-                    return fail(ErrorKind::Unavailable, "the answer is too long");
+            let mut body = response.into_stream();
+            while let Some(chunk) = body.try_next().await? {
+                if chunk.len() as u64 > left {
+                    return fail(S3ErrorKind::Unavailable, "the answer is too long");
                 }
-                left -= piece.len() as u64;
-                if let Err(error) = take(&piece) {
+                left -= chunk.len() as u64;
+                if let Err(error) = consume(&chunk) {
                     return Ok(Err(error));
                 }
             }
-            if left == 0 { Ok(Ok(())) } else { fail(ErrorKind::Unavailable, "the answer is too short") }
+            if left == 0 { Ok(Ok(())) } else { fail(S3ErrorKind::Unavailable, "the answer is too short") }
         })?
     }
 }
 
 /// Calls again while the store is unavailable, up to this many times in all.
-pub(crate) fn persist<T>(tries: usize, mut call: impl FnMut() -> Result<T>) -> Result<T> {
-    for _ in 1..tries {
+pub(crate) fn retry_unavailable<T>(attempts: usize, mut call: impl FnMut() -> Result<T>) -> Result<T> {
+    for _ in 1..attempts {
         match call() {
-            Err(error) if error.kind == ErrorKind::Unavailable => {}
-            ended => return ended,
+            Err(error) if error.kind == S3ErrorKind::Unavailable => {}
+            result => return result,
         }
     }
     call()

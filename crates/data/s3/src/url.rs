@@ -9,13 +9,13 @@ const SCHEME: &str = "s3://";
 
 /// An object, or the folder of those below it. Its key is taken as written, with no unescaping.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Url {
+pub struct S3Url {
     pub(crate) bucket: String,
     /// It has no empty, `.` or `..` part, so a prefix of its text is a prefix of what is asked for.
     pub(crate) key: Path,
 }
 
-impl Url {
+impl S3Url {
     /// None for what is not meant as one, such as a local path.
     pub fn parse(text: &str) -> Result<Option<Self>, Failure> {
         let refuse = |why: String| Failure::invalid(format!("{text} is not like s3://bucket/key: {why}"));
@@ -57,7 +57,7 @@ impl Url {
     }
 }
 
-impl fmt::Display for Url {
+impl fmt::Display for S3Url {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{SCHEME}{}/{}", self.bucket, self.key)
     }
@@ -69,13 +69,13 @@ mod tests {
 
     #[test]
     fn a_url_cannot_leave_its_bucket_or_its_prefix() {
-        let text = |given| Url::parse(given).unwrap().map(|url| url.to_string());
+        let text = |given| S3Url::parse(given).unwrap().map(|url| url.to_string());
         assert_eq!(text("s3://lake/city=A%2FB/").as_deref(), Some("s3://lake/city=A%2FB"));
         assert_eq!(text("s3://lake").as_deref(), Some("s3://lake/"));
         assert_eq!(text("scans/s3://x"), None);
         for bad in ["s3://", "s3://../a", "s3://a?b/c", "s3://a/b/../c", "s3://a/b//c", "s3a://a/b"] {
-            assert!(Url::parse(bad).is_err(), "{bad}");
+            assert!(S3Url::parse(bad).is_err(), "{bad}");
         }
-        assert!(!Url::parse("s3://key:hush@lake/a").unwrap_err().message.contains("hush"));
+        assert!(!S3Url::parse("s3://key:hush@lake/a").unwrap_err().message.contains("hush"));
     }
 }

@@ -2,33 +2,33 @@
 
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 
-use crate::bucket::Way;
-use crate::read::persist;
-use crate::{Error, ErrorKind, Result, Url};
+use crate::bucket::Direction;
+use crate::read::retry_unavailable;
+use crate::{S3Error, S3ErrorKind, Result, S3Url};
 
 /// What an upload holds in memory, unless that would take more than the most parts that S3 allows.
 const PART_BYTES: u64 = 8 << 20;
-const MOST_PARTS: u64 = 10_000;
+const MAX_PARTS: u64 = 10_000;
 /// The library does not repeat a request to create an object, if it may have arrived.
-const TRIES: usize = 3;
+const CREATE_ATTEMPTS: usize = 3;
 
-impl Url {
+impl S3Url {
     /// Makes a small object unless there is one already, and gives the one that is there now.
     pub fn create(&self, text: &str) -> Result<String> {
         let put = || {
             let body = text.to_owned().into();
-            self.call(Way::Up, async |store| store.put_opts(&self.key, body, PutMode::Create.into()).await)
+            self.call(Direction::Upload, async |store| store.put_opts(&self.key, body, PutMode::Create.into()).await)
         };
-        match persist(TRIES, put) {
+        match retry_unavailable(CREATE_ATTEMPTS, put) {
             Ok(_) => Ok(text.into()),
             // That may also be this very call's, if its first answer was lost.
-            Err(error) if error.kind == ErrorKind::Changed => self.text(),
+            Err(error) if error.kind == S3ErrorKind::Changed => self.read_text(),
             Err(error) => Err(error),
         }
     }
 
     /// A small object, or the start of a large one.
-    pub fn text(&self) -> Result<String> {
+    pub fn read_text(&self) -> Result<String> {
         let object = self.head()?;
         let mut bytes = vec![0; object.size.min(PART_BYTES) as usize];
         object.read(0, &mut bytes)?;
@@ -36,34 +36,34 @@ impl Url {
     }
 
     /// Writes an object of `size` bytes. `source` gives those from an offset on, as many as it is asked for.
-    pub fn upload<E: From<Error>>(
+    pub fn upload<E: From<S3Error>>(
         &self,
         size: u64,
         source: impl Fn(u64, usize) -> Result<Vec<u8>, E>,
     ) -> Result<(), E> {
-        let part_bytes = PART_BYTES.max(size.div_ceil(MOST_PARTS));
+        let part_bytes = PART_BYTES.max(size.div_ceil(MAX_PARTS));
         if size <= part_bytes {
             let body = source(0, size as usize)?.into();
-            self.call(Way::Up, async |store| store.put(&self.key, body).await)?;
+            self.call(Direction::Upload, async |store| store.put(&self.key, body).await)?;
             return Ok(());
         }
-        let mut upload = self.call(Way::Up, async |store| store.put_multipart(&self.key).await)?;
+        let mut upload = self.call(Direction::Upload, async |store| store.put_multipart(&self.key).await)?;
         let sent = (0..size).step_by(part_bytes as usize).try_for_each(|offset| {
             let body = source(offset, part_bytes.min(size - offset) as usize)?.into();
-            Ok(self.call(Way::Up, async |_| upload.put_part(body).await)?)
+            Ok(self.call(Direction::Upload, async |_| upload.put_part(body).await)?)
         });
-        let ended =
-            sent.and_then(|()| Ok(self.call(Way::Up, async |_| upload.complete().await).map(drop)?));
-        if ended.is_err() {
+        let result =
+            sent.and_then(|()| Ok(self.call(Direction::Upload, async |_| upload.complete().await).map(drop)?));
+        if result.is_err() {
             // No listing shows the parts, but they are paid for.
-            let _ = self.call(Way::Up, async |_| upload.abort().await);
+            let _ = self.call(Direction::Upload, async |_| upload.abort().await);
         }
-        ended
+        result
     }
 
     pub fn delete(&self) -> Result<()> {
-        match self.call(Way::Up, async |store| store.delete(&self.key).await) {
-            Err(error) if error.kind != ErrorKind::Missing => Err(error),
+        match self.call(Direction::Upload, async |store| store.delete(&self.key).await) {
+            Err(error) if error.kind != S3ErrorKind::NotFound => Err(error),
             _ => Ok(()),
         }
     }

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_datasource::{Open, Paths, ReadAt};
+use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_rpc::{Connection, Dialer, PATIENCE, Service};
 use tidewater_sys::align_down;
 use tidewater_types::{FileId, InputFile, Location, StoredFile, TaskError, WorkerId};
@@ -240,10 +240,10 @@ impl ReadAt for RemoteFile {
     }
 }
 
-impl Open for Remote {
+impl FileOpener for Remote {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         match &file.location {
-            Location::Path { .. } | Location::Object { .. } => Paths.open(file),
+            Location::Path { .. } | Location::Object { .. } => PathOpener.open(file),
             Location::Stored { id, holders } => Ok(self.file(*id, holders)),
         }
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_datasource::{Open, ReadAt};
+use tidewater_datasource::{FileOpener, ReadAt};
 use tidewater_rpc::{Connection, Dialer, PATIENCE};
 use tidewater_sys::{ALIGN, Cancel};
 use tidewater_types::{ByteCount, FileId, InputFile, JobId, Location, StoredFile, TaskError, WorkerId};
@@ -299,7 +299,7 @@ impl ReadAt for NearFile {
     }
 }
 
-impl Open for Store {
+impl FileOpener for Store {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         let Location::Stored { id, holders } = &file.location else { return self.remote.open(file) };
         let holders = self.remote.file(*id, self.relocated.lock().get(id).unwrap_or(holders));

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewater_datasource::Open;
+use tidewater_datasource::FileOpener;
 use tidewater_rpc::{ClusterId, Dialer, Identity, Listener, Service};
 use tidewater_storage::{Change, FileWriter, Remote, Store, StoreConfig, Tag};
 use tidewater_sys::{Cancel, DirectFile, Pages};
@@ -112,7 +112,7 @@ fn save(store: &Store, bytes: &[u8], copies: &[u64]) -> Result<StoredFile, TaskE
     writer.save(1)
 }
 
-fn check_ranges(open: &dyn Open, file: &StoredFile, bytes: &[u8]) {
+fn check_ranges(open: &dyn FileOpener, file: &StoredFile, bytes: &[u8]) {
     let location = Location::Stored { id: file.id, holders: file.holders.clone() };
     let reader = open.open(&InputFile { location, size: file.size, cuts: vec![] }).unwrap();
     let size = bytes.len();

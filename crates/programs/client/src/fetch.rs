@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use tidewater_control::protocol::{Readable, Reader, Reply, Request, Version};
-use tidewater_datasource::{Open, Source, conform, decode_schema, scan};
+use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema, scan};
 use tidewater_sql::PruningPredicate;
 use tidewater_types::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
 
@@ -75,13 +75,13 @@ impl Snapshot {
         planner.open_table(self.source(), self.client.remote.clone()).await
     }
 
-    pub(crate) fn source(&self) -> Source {
+    pub(crate) fn source(&self) -> InputTable {
         let files = self.manifest.files.iter().map(|file| InputFile {
             location: Location::Stored { id: file.id, holders: file.holders.clone() },
             size: file.size,
             cuts: Vec::new(),
         });
-        Source {
+        InputTable {
             format: Format::Parquet,
             files: files.collect(),
             schema: self.schema(),
@@ -92,11 +92,11 @@ impl Snapshot {
 
 /// The files one after another, in the logical types of the source's columns.
 pub(crate) fn read(
-    source: Source,
+    source: InputTable,
     sieve: Option<PruningPredicate>,
-    open: Arc<dyn Open>,
+    open: Arc<dyn FileOpener>,
 ) -> impl Iterator<Item = Result<RecordBatch, Failure>> + Send {
-    let Source { format, files, schema, folders } = source;
+    let InputTable { format, files, schema, folders } = source;
     let sieve = sieve.map(Arc::new);
     files.into_iter().flat_map(move |file| {
         let whole = vec![Slice { file: 0, bytes: 0..file.size.0 }];
@@ -110,9 +110,9 @@ pub(crate) fn read(
         let memory = READER_MEMORY.max(READER_MEMORY_PER_COLUMN * schema.fields().len());
         let mut scan = scan(&input, whole, schema.clone(), memory, open.clone());
         if let Some(sieve) = sieve.clone() {
-            scan = scan.pruning_by(Box::new(move |extents| sieve.may_match(extents)));
+            scan = scan.with_pruning(Box::new(move |extents| sieve.may_match(extents)));
         }
-        scan.spilling_to(&std::env::temp_dir())
-            .map(move |batch| conform(&batch.map_err(failure_of)?, &schema))
+        scan.with_spill_dir(&std::env::temp_dir())
+            .map(move |batch| cast_to_schema(&batch.map_err(failure_of)?, &schema))
     })
 }

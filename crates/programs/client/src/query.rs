@@ -6,7 +6,7 @@ use tidewater_control::protocol::{
     Fingerprint, InputState, Readable, Request, Submission, Version, WorkerState,
 };
 use tidewater_datagen::DatasetSpec;
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_plan::{CostEstimate, PlanOverrides, PlannedJob};
 use tidewater_sql::ExplainMode;
 use tidewater_types::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
@@ -70,14 +70,14 @@ pub struct Prepared {
 impl Query {
     /// `paths` gives tables by name and path, and hides any cluster table of the same name.
     pub async fn check(sql: String, paths: Vec<(String, String)>, planner: Planner) -> Result<Self> {
-        Self::check_within(sql, paths, Allowed::anything(), planner).await
+        Self::check_within(sql, paths, AllowedPaths::unrestricted(), planner).await
     }
 
     /// As [`Query::check`], on behalf of somebody who may read less than this process can.
     pub async fn check_within(
         sql: String,
         paths: Vec<(String, String)>,
-        allowed: Allowed,
+        allowed: AllowedPaths,
         planner: Planner,
     ) -> Result<Self> {
         let table = planner.table_name(&sql).await?;

@@ -8,7 +8,7 @@ use std::path::{self, PathBuf};
 
 use tidewater_control::protocol::{Fingerprint, InputState, Reply, Request};
 use tidewater_plan::PlanOverrides;
-use tidewater_s3::Url;
+use tidewater_s3::S3Url;
 use tidewater_types::{InputFile, JobId};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -109,10 +109,10 @@ fn holds_nothing(path: &str) -> bool {
         Some(wildcard) => path[..wildcard].rsplit_once('/').map_or(".", |(folder, _)| folder),
         None => path,
     };
-    match Url::parse(folder) {
+    match S3Url::parse(folder) {
         Ok(Some(url)) => {
             url.list().is_ok_and(|listed| listed.is_empty())
-                && url.head().is_err_and(|error| error.kind != tidewater_s3::ErrorKind::Unavailable)
+                && url.head().is_err_and(|error| error.kind != tidewater_s3::S3ErrorKind::Unavailable)
         }
         Ok(None) => match std::fs::read_dir(folder) {
             Ok(mut entries) => entries.next().is_none(),

@@ -1,7 +1,7 @@
 //! A table of either kind, to look at its columns or to pick its rows without a job.
 
 use arrow::datatypes::SchemaRef;
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_types::ByteCount;
 
 use crate::table_names::find_path;
@@ -22,7 +22,7 @@ impl Client {
         &self,
         name: &str,
         paths: &[(String, String)],
-        allowed: &Allowed,
+        allowed: &AllowedPaths,
         planner: &Planner,
     ) -> Result<Table> {
         let Some(path) = find_path(paths, name)? else {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::{Reply, Request, Upload};
-use tidewater_datasource::{Open, Paths, ResultWriter, cut, encode_schema, pin, scan};
+use tidewater_datasource::{FileOpener, PathOpener, ResultWriter, build_input, encode_schema, resolve_table, scan};
 use tidewater_storage::Tag;
 use tidewater_sys::{Cancel, ScratchFile};
 use tidewater_types::{
@@ -97,8 +97,8 @@ impl Client {
     ) -> Result<(Manifest, Option<QuorumRisk>)> {
         let path = path.to_owned();
         let (input, schema) = blocking(move || {
-            let source = pin(&path)?;
-            Ok((cut(&source, FILE_SIZE, &Paths)?, source.schema))
+            let source = resolve_table(&path)?;
+            Ok((build_input(&source, FILE_SIZE, &PathOpener)?, source.schema))
         })
         .await?;
         let (id, as_of) = (JobId(rand::random()), self.cluster().await?.as_of);
@@ -152,8 +152,8 @@ impl Uploading {
         };
         let memory = READER_OR_WRITER_MEMORY.max(READER_MEMORY_PER_COLUMN * self.schema.fields().len());
         let mut rows = 0;
-        let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(Paths))
-            .spilling_to(&temp_dir())
+        let mut batches = scan(&self.input, split, self.schema.clone(), memory, Arc::new(PathOpener))
+            .with_spill_dir(&temp_dir())
             .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch })
             .inspect(|batch| rows += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64));
         let origin = match whole {
@@ -187,7 +187,7 @@ impl Uploading {
                 Ok(()) => {
                     if let Origin::Given(file, _) = &*checked.origin {
                         // This fails if what was sent may differ from what was checked.
-                        Paths.open(file)?;
+                        PathOpener.open(file)?;
                     }
                     return Ok(StoredFile { id, size, rows: checked.rows, holders });
                 }

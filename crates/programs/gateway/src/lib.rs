@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tidewater_client::{Client, PlannerLimits};
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_types::JobReport;
 
 pub use listen::GatewayListener;
@@ -25,7 +25,7 @@ pub struct Gateway {
     /// Tables outside the cluster, by name and path. They hide any cluster table of the same name.
     pub tables: Vec<(String, String)>,
     /// Where those tables' files may really be.
-    pub allowed: Allowed,
+    pub allowed: AllowedPaths,
     /// How many Flight SQL queries may be under way at once, from planning to the last row.
     pub max_queries: u16,
     /// For the process in which each query is planned, and is answered if it needs no job.

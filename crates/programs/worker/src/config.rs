@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Credentials, NOBODY};
 use tidewater_types::{ByteCount, Failure, Member};
 
@@ -39,7 +39,7 @@ pub struct Config {
     /// With none, anyone who can reach `listen` is believed.
     pub credentials: Option<Credentials>,
     /// The paths that jobs may read here.
-    pub allowed: Allowed,
+    pub allowed: AllowedPaths,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use hashbrown::HashSet;
 use tidewater_aggregate::{BATCH_BYTES, ColumnarBatch, EncodedInput, InputEncoder, RecordKind, hash_vectors};
-use tidewater_datasource::{RowFilter, Scanned};
+use tidewater_datasource::{RowFilter, ScanOutput};
 use tidewater_plan::{PhysicalPlan, DistinctRoute, Shares};
 use tidewater_sql::{RowEvaluator, EvaluatedRows, PruningPredicate};
 use tidewater_types::{Failure, TaskError, TaskStats};
@@ -31,9 +31,9 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
         budget.input,
         inputs,
     );
-    let mut scan = scan.spilling_to(attempt.temp_dir).with_room_for_dictionaries(budget.dictionaries);
+    let mut scan = scan.with_spill_dir(attempt.temp_dir).with_dictionary_memory(budget.dictionaries);
     if let Some(sieve) = PruningPredicate::new(&physical.query) {
-        scan = scan.pruning_by(Box::new(move |extents| sieve.may_match(extents)));
+        scan = scan.with_pruning(Box::new(move |extents| sieve.may_match(extents)));
     }
     let may_keep_any = |rows, columns: &[_]| evaluator.may_keep_any(rows, columns);
     let reads = evaluator.filter_columns();
@@ -45,8 +45,8 @@ pub fn run(attempt: &TaskContext) -> Result<TaskStats, TaskError> {
         attempt.report_progress();
         let kept_before = mapper.stats.kept_rows;
         match scanned? {
-            Scanned::Rows(batch) => mapper.map(&evaluator, &batch)?,
-            Scanned::Skipped(rows) => mapper.stats.input_rows += rows as u64,
+            ScanOutput::Rows(batch) => mapper.map(&evaluator, &batch)?,
+            ScanOutput::Skipped(rows) => mapper.stats.input_rows += rows as u64,
         }
         kept_nothing = mapper.stats.kept_rows == kept_before;
     }

@@ -7,14 +7,14 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tidewater_datasource::Open;
+use tidewater_datasource::FileOpener;
 use tidewater_run::{Buckets, SpillSink};
 use tidewater_types::{AttemptId, TaskError, WorkerId};
 
 /// The services for one attempt.
 pub trait WorkerServices {
     /// Opens the files of the job's input.
-    fn input_files(&self) -> Arc<dyn Open>;
+    fn input_files(&self) -> Arc<dyn FileOpener>;
 
     /// Asks the task's sources for the sizes of `buckets`, and checks their coverage. The worker's next tasks are
     /// likely to want the buckets up to `ahead`.

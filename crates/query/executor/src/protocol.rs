@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_run::{Buckets, SpillSummary};
 use tidewater_shuffle::RunSegment;
 use tidewater_sys::{ALIGN, DISK_METER_BYTES};
@@ -17,7 +17,7 @@ use tidewater_types::{ByteCount, FileId, InputFile, MemoryPlan, Task, TaskError,
 pub struct ExecutorSetup {
     /// The worker's memory plan when it holds no job's plan.
     pub memory: MemoryPlan,
-    pub allowed: Allowed,
+    pub allowed: AllowedPaths,
     /// A folder for temporary files, which the worker removes when the executor ends.
     pub temp_dir: PathBuf,
 }

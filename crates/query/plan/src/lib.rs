@@ -20,7 +20,7 @@ mod shape;
 mod strategy;
 
 use serde::{Deserialize, Serialize};
-use tidewater_datasource::{Open, Source};
+use tidewater_datasource::{FileOpener, InputTable};
 use tidewater_sql::AggregateQuery;
 use tidewater_types::{
     ByteCount, Destination, Expected, Failure, FileList, JobPlan, JobReport, LEADER_RESTS_FROM, Member,
@@ -60,8 +60,8 @@ pub struct PlanOverrides {
 pub struct PlanRequest<'a> {
     pub sql: &'a str,
     pub query: AggregateQuery,
-    pub source: &'a Source,
-    pub open: &'a dyn Open,
+    pub source: &'a InputTable,
+    pub open: &'a dyn FileOpener,
     /// The workers that are up, with the leader first.
     pub workers: &'a [Member],
     /// The limits that the operator has stated for a typical worker.
@@ -120,7 +120,7 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
     let split_size = overrides.split_size.unwrap_or_else(|| {
         cluster.split_size(size, sample.input_rows, task_memory).max(sample.min_split_size)
     });
-    let input = tidewater_datasource::cut(source, split_size, open)?;
+    let input = tidewater_datasource::build_input(source, split_size, open)?;
     let splits = match overrides.input_size {
         Some(size) => size.0.div_ceil(split_size.0).clamp(1, u32::MAX.into()) as u32,
         None => Splits::of(&input).count(),
@@ -186,8 +186,8 @@ pub fn plan(request: PlanRequest) -> Result<PlannedJob, Failure> {
 /// Refuses a query that cannot run on workers with this `cap`. `memory_with` divides any cap as they would.
 fn check_memory(
     query: &AggregateQuery,
-    source: &Source,
-    open: &dyn Open,
+    source: &InputTable,
+    open: &dyn FileOpener,
     cap: ByteCount,
     memory_with: impl Fn(ByteCount) -> MemoryPlan,
 ) -> Result<(), Failure> {
@@ -198,7 +198,7 @@ fn check_memory(
     let input_with = |cap| task_budget(memory_with(cap).task, query, reads_object_store).max_input();
     let is_ample = |cap| input_with(cap) >= TaskBudget::ample_input(columns.fields().len());
     // Columns with small pages need far less than the ample amount, and only the file's metadata shows that.
-    if is_ample(cap) || tidewater_datasource::has_room_for_columns(source, &columns, input_with(cap), open) {
+    if is_ample(cap) || tidewater_datasource::columns_fit_in_memory(source, &columns, input_with(cap), open) {
         return Ok(());
     }
     let is_enough = |cap| overhead.fits(memory_with(cap).task) && is_ample(cap);

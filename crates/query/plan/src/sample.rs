@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use arrow::array::RecordBatch;
 use tidewater_aggregate::{ColumnarBatch, KeyDictionary, EncodedInput, InputEncoder, Grouping, RecordKind, hash_vectors};
-use tidewater_datasource::{Open, Source, longest_value};
+use tidewater_datasource::{FileOpener, InputTable, max_value_len};
 use tidewater_sql::{AggregateQuery, RowEvaluator, EvaluatedRows};
 use tidewater_types::{ByteCount, Failure, Hottest};
 
@@ -166,8 +166,8 @@ impl SampleStats {
     /// Samples the input, and gives the physical plan its dictionaries.
     pub fn take(
         physical: &mut PhysicalPlan,
-        source: &Source,
-        open: &dyn Open,
+        source: &InputTable,
+        open: &dyn FileOpener,
         workers: u32,
     ) -> Result<Self, Failure> {
         let computed = physical.query.keys().len() + physical.query.arguments().len();
@@ -251,10 +251,10 @@ fn max_row_bytes(query: &AggregateQuery, input: &[RecordBatch], evaluated: &[Eva
     let held = Vec::from_iter(holders.flat_map(|aggregate| &aggregate.arguments));
     let of_group = |rows: &EvaluatedRows| {
         let arguments = held.iter().map(|&&at| &rows.arguments[at]);
-        rows.keys.iter().chain(arguments).map(|array| longest_value(array)).sum::<usize>()
+        rows.keys.iter().chain(arguments).map(|array| max_value_len(array)).sum::<usize>()
     };
     let of_input =
-        |batch: &RecordBatch| batch.columns().iter().map(|array| longest_value(array)).sum::<usize>();
+        |batch: &RecordBatch| batch.columns().iter().map(|array| max_value_len(array)).sum::<usize>();
     evaluated.iter().map(of_group).chain(input.iter().map(of_input)).max().unwrap_or(0)
 }
 

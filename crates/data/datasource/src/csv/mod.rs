@@ -17,32 +17,32 @@ use std::ops::Range;
 use arrow::array::BinaryBuilder;
 use arrow::datatypes::{DataType, SchemaRef};
 
-use self::records::Records;
-pub(crate) use self::records::find_cuts;
-pub(crate) use self::types::{Evidence, parse};
-use crate::budget::{BATCH_ROWS, Budget};
-use crate::lane::OpenFile;
-use crate::scan::{Columns, Density, RowFilter, Scanned, SliceReader};
-use crate::trouble::{Result, Trouble};
+use self::records::RecordReader;
+pub(crate) use self::records::find_split_points;
+pub(crate) use self::types::{TypeEvidence, parse};
+use crate::budget::{BATCH_ROWS, ScanMemory};
+use crate::range_reader::OpenFile;
+use crate::scan::{DecodedColumns, ScanStats, RowFilter, ScanOutput, SliceReader};
+use crate::error::{Result, ScanError};
 
 /// For a lane that reads only a file's first lines.
-const GLANCE_BYTES: usize = 128 << 10;
+const HEADER_READ_BYTES: usize = 128 << 10;
 
 /// A file's column names, and what its first `rows` show of their types.
-pub(crate) fn glance(file: &OpenFile, rows: usize, budget: &Budget) -> Result<Vec<(String, Evidence)>> {
-    let mut records = Records::open(file, 0..file.size, GLANCE_BYTES, budget)?;
+pub(crate) fn infer_columns(file: &OpenFile, rows: usize, budget: &ScanMemory) -> Result<Vec<(String, TypeEvidence)>> {
+    let mut records = RecordReader::open(file, 0..file.size, HEADER_READ_BYTES, budget)?;
     let remaining_bytes = file.size - records.position();
     let start = records.peek()?;
     sniff::check_content(start, start.len() as u64 == remaining_bytes)?;
     let names = names(&mut records)?;
-    let mut evidence = vec![Evidence::default(); names.len()];
+    let mut evidence = vec![TypeEvidence::default(); names.len()];
     let mut first_line = evidence.clone();
-    first_line.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
+    first_line.iter_mut().enumerate().for_each(|(index, column)| column.observe(records.field(index)));
     for _ in 0..rows {
         if !next_sampled_row(&mut records, names.len())? {
             break;
         }
-        evidence.iter_mut().enumerate().for_each(|(index, column)| column.see(records.field(index)));
+        evidence.iter_mut().enumerate().for_each(|(index, column)| column.observe(records.field(index)));
     }
     sniff::check_header(&first_line, &evidence)?;
     Ok(names.into_iter().zip(evidence).collect())
@@ -54,21 +54,21 @@ pub(crate) fn find_values(
     file: &OpenFile,
     columns: &[String],
     values: usize,
-    budget: &Budget,
-) -> Result<Vec<(String, Evidence)>> {
+    budget: &ScanMemory,
+) -> Result<Vec<(String, TypeEvidence)>> {
     let mut budget = budget.clone();
-    budget.reads_on = true;
+    budget.reads_to_end = true;
     let all = 0..file.size;
     let mut records =
-        Records::open(&file.expecting([[all.clone()]], &budget)?, all, budget.read_ahead, &budget)?;
+        RecordReader::open(&file.stage_ranges([[all.clone()]], &budget)?, all, budget.read_ahead, &budget)?;
     let names = names(&mut records)?;
     let positions = (0..names.len()).filter(|&position| columns.contains(&names[position]));
-    let mut found = Vec::from_iter(positions.map(|position| (position, Evidence::default())));
+    let mut found = Vec::from_iter(positions.map(|position| (position, TypeEvidence::default())));
     while found.iter().any(|(_, evidence)| !evidence.is_conclusive(values))
         && next_sampled_row(&mut records, names.len())?
     {
         for (position, evidence) in found.iter_mut().filter(|(_, evidence)| !evidence.is_conclusive(values)) {
-            evidence.see(records.field(*position));
+            evidence.observe(records.field(*position));
         }
     }
     Ok(found.into_iter().map(|(position, evidence)| (names[position].clone(), evidence)).collect())
@@ -76,27 +76,27 @@ pub(crate) fn find_values(
 
 /// A line that is too long ends the sample. Whether it fails the job is for the workers to say, who may have
 /// more memory.
-fn next_sampled_row(records: &mut Records, columns: usize) -> Result<bool> {
+fn next_sampled_row(records: &mut RecordReader, columns: usize) -> Result<bool> {
     match next_row(records, columns) {
-        Err(trouble) if trouble.is_too_large() => Ok(false),
+        Err(error) if error.is_too_large() => Ok(false),
         outcome => outcome,
     }
 }
 
 /// The column names, and the records after them.
-fn read_header(file: &OpenFile, budget: &Budget) -> Result<(Vec<String>, Records)> {
-    let mut records = Records::open(file, 0..file.size, GLANCE_BYTES, budget)?;
+fn read_header(file: &OpenFile, budget: &ScanMemory) -> Result<(Vec<String>, RecordReader)> {
+    let mut records = RecordReader::open(file, 0..file.size, HEADER_READ_BYTES, budget)?;
     Ok((names(&mut records)?, records))
 }
 
-fn names(records: &mut Records) -> Result<Vec<String>> {
-    if !records.advance().map_err(|trouble| records.blame(records.start, trouble))? {
+fn names(records: &mut RecordReader) -> Result<Vec<String>> {
+    if !records.advance().map_err(|error| records.with_line_number(records.start, error))? {
         return Ok(Vec::new());
     }
     records.keeps_empty_lines = records.fields == 1;
     let fields = (0..records.fields).map(|index| str::from_utf8(records.field(index).trim_ascii()));
     let given = fields.collect::<Result<Vec<_>, _>>();
-    let given = given.map_err(|_| Trouble::WrongFormat("its header is not text in UTF-8".into()))?;
+    let given = given.map_err(|_| ScanError::WrongFormat("its header is not text in UTF-8".into()))?;
     Ok(unique_names(&given))
 }
 
@@ -116,32 +116,32 @@ fn unique_names(given: &[&str]) -> Vec<String> {
     given.iter().enumerate().map(unique_name).collect()
 }
 
-fn next_row(records: &mut Records, columns: usize) -> Result<bool> {
-    let trouble = match records.advance() {
+fn next_row(records: &mut RecordReader, columns: usize) -> Result<bool> {
+    let error = match records.advance() {
         Ok(true) if records.fields != columns => {
             let (fields, plural) = (records.fields, if records.fields == 1 { "" } else { "s" });
-            Trouble::Unfit(format!("it has {fields} field{plural}, but the header has {columns}"))
+            ScanError::InvalidData(format!("it has {fields} field{plural}, but the header has {columns}"))
         }
         Ok(is_row) => return Ok(is_row),
-        Err(trouble) => trouble,
+        Err(error) => error,
     };
-    Err(records.blame(records.start, trouble))
+    Err(records.with_line_number(records.start, error))
 }
 
 pub(crate) struct CsvSlice {
-    records: Records,
+    records: RecordReader,
     columns: usize,
     wanted: SchemaRef,
     /// Of the wanted columns, among the file's.
     positions: Vec<usize>,
     batch_bytes: usize,
-    density: Density,
+    stats: ScanStats,
 }
 
 impl CsvSlice {
-    pub fn open(file: &OpenFile, slice: &Range<u64>, wanted: &SchemaRef, budget: &Budget) -> Result<Self> {
-        let mut records = Records::open(
-            &file.expecting([[slice.clone()]], budget)?,
+    pub fn open(file: &OpenFile, slice: &Range<u64>, wanted: &SchemaRef, budget: &ScanMemory) -> Result<Self> {
+        let mut records = RecordReader::open(
+            &file.stage_ranges([[slice.clone()]], budget)?,
             slice.clone(),
             budget.read_ahead,
             budget,
@@ -152,7 +152,7 @@ impl CsvSlice {
             wanted.fields().iter().map(|field| match names.iter().position(|name| name == field.name()) {
                 // A file with no header has no rows either.
                 None if names.is_empty() => Ok(0),
-                None => Err(Trouble::Unfit("the file has no such column".into()).in_column(field.name())),
+                None => Err(ScanError::InvalidData("the file has no such column".into()).in_column(field.name())),
                 Some(position) => Ok(position),
             });
         Ok(Self {
@@ -161,13 +161,13 @@ impl CsvSlice {
             columns: names.len(),
             wanted: wanted.clone(),
             batch_bytes: budget.batch / 3,
-            density: Density::default(),
+            stats: ScanStats::default(),
         })
     }
 }
 
 impl SliceReader for CsvSlice {
-    fn next(&mut self, _: Option<RowFilter>) -> Result<Option<Scanned<Columns>>> {
+    fn next(&mut self, _: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
         let mut texts: Vec<_> = self.positions.iter().map(|_| BinaryBuilder::with_capacity(0, 0)).collect();
         let (mut starts, mut bytes, from) = (Vec::new(), 0, self.records.position());
         while starts.len() < BATCH_ROWS
@@ -182,34 +182,34 @@ impl SliceReader for CsvSlice {
             }
         }
         let (rows, file_bytes) = (starts.len(), self.records.position() - from);
-        let read = Density { file_bytes, rows: rows as u64, wanted_bytes: file_bytes, ..Density::default() };
-        self.density = self.density.plus(read);
+        let read = ScanStats { file_bytes, rows: rows as u64, wanted_bytes: file_bytes, ..ScanStats::default() };
+        self.stats = self.stats.merge(read);
         let arrays = texts.iter_mut().zip(self.wanted.fields()).map(|(text, field)| {
-            let (text, kind) = (text.finish(), field.data_type());
-            types::parse(text.clone(), kind).map_err(|row| {
+            let (text, data_type) = (text.finish(), field.data_type());
+            types::parse(text.clone(), data_type).map_err(|row| {
                 let value = String::from_utf8_lossy(&text.value(row)[..text.value(row).len().min(80)]);
-                let unfit = match kind {
+                let message = match data_type {
                     DataType::Utf8 => format!("{value:?} is not text in UTF-8"),
                     _ if !types::has_lossless_type(text.value(row)) => format!(
                         "{value:?} is a number that neither DOUBLE nor a DECIMAL of 38 digits holds exactly. \
                          Round it or, if the column is an identifier, give its first value a letter"
                     ),
                     _ => format!(
-                        "{value:?} is not a value of type {kind}, which the first rows gave the column, \
+                        "{value:?} is not a value of type {data_type}, which the first rows gave the column, \
                          or would change if it were read as one. Correct it, or move its line to just \
                          after the header so that the column gets a type that holds it. If it is there already, \
                          no type holds all of the column's values exactly"
                     ),
                 };
-                self.records.blame(starts[row], Trouble::Unfit(unfit).in_column(field.name()))
+                self.records.with_line_number(starts[row], ScanError::InvalidData(message).in_column(field.name()))
             })
         });
-        Ok(Some(Columns { rows, arrays: arrays.collect::<Result<_>>()? })
+        Ok(Some(DecodedColumns { rows, arrays: arrays.collect::<Result<_>>()? })
             .filter(|_| rows > 0)
-            .map(Scanned::Rows))
+            .map(ScanOutput::Rows))
     }
 
-    fn density(&self) -> Density {
-        self.density
+    fn stats(&self) -> ScanStats {
+        self.stats
     }
 }

@@ -5,7 +5,7 @@
 
 use memchr::memchr;
 
-use crate::trouble::{Result, Trouble};
+use crate::error::{Result, ScanError};
 
 #[derive(Clone, Copy)]
 pub(super) enum QuoteState {
@@ -25,7 +25,7 @@ impl QuoteState {
                 (Self::FieldStart | Self::Closed, b'"') => (Self::Quoted, 1),
                 (Self::Closed, b',' | b'\r' | b'\n') => (Self::FieldStart, 1),
                 (Self::Closed, _) => {
-                    return Err(Trouble::Unfit(
+                    return Err(ScanError::InvalidData(
                         "text follows a closing quote. Write a quote inside a quoted field as \"\", not as \\\""
                             .into(),
                     ));

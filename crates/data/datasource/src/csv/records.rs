@@ -6,16 +6,16 @@ use csv_core::{ReadRecordResult, Reader};
 use tidewater_sys::Reservation;
 
 use super::quotes::QuoteState;
-use crate::budget::Budget;
-use crate::lane::{Lane, OpenFile};
-use crate::stream::{LOOK_AHEAD, Stream};
-use crate::trouble::{Result, Trouble};
+use crate::budget::ScanMemory;
+use crate::range_reader::{RangeReader, OpenFile};
+use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream};
+use crate::error::{Result, ScanError};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
 /// The records of some bytes of a file, which start at the start of one.
-pub(super) struct Records {
-    lane: Lane,
+pub(super) struct RecordReader {
+    reader: RangeReader,
     parser: Box<Reader>,
     /// Whether an empty line is a record. It is when there is only one column, which it leaves NULL.
     pub keeps_empty_lines: bool,
@@ -26,17 +26,17 @@ pub(super) struct Records {
     bytes: Vec<u8>,
     ends: Vec<usize>,
     pub fields: usize,
-    budget: Budget,
+    budget: ScanMemory,
     reserved: Option<Reservation>,
 }
 
-impl Records {
-    pub fn open(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &Budget) -> Result<Self> {
+impl RecordReader {
+    pub fn open(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &ScanMemory) -> Result<Self> {
         let mut parser = Box::new(Reader::new());
         // The parser would drop a byte order mark at the start of any slice, had it read nothing yet.
         parser.read_record(b"\n", &mut [0], &mut [0]);
         Ok(Self {
-            lane: open_text(file, bytes, memory, budget)?,
+            reader: open_text(file, bytes, memory, budget)?,
             parser,
             keeps_empty_lines: false,
             after_return: false,
@@ -50,12 +50,12 @@ impl Records {
     }
 
     pub fn position(&self) -> u64 {
-        self.lane.rest().start
+        self.reader.remaining().start
     }
 
     /// The next bytes, without consuming them. This is usually a whole block of the file.
     pub fn peek(&mut self) -> Result<&[u8]> {
-        self.lane.fill(LOOK_AHEAD)
+        self.reader.fill(MAX_LOOKAHEAD)
     }
 
     pub fn field(&self, index: usize) -> &[u8] {
@@ -66,12 +66,12 @@ impl Records {
     pub fn advance(&mut self) -> Result<bool> {
         loop {
             self.start = self.position();
-            let byte = match self.lane.fill(1)?.first() {
+            let byte = match self.reader.fill(1)?.first() {
                 None => return Ok(false),
                 Some(&byte @ (b'\r' | b'\n')) => byte,
                 Some(_) => return self.parse().map(|()| true),
             };
-            self.lane.consume(1);
+            self.reader.consume(1);
             let is_empty_line = !(self.after_return && byte == b'\n');
             self.after_return = byte == b'\r';
             if is_empty_line && self.keeps_empty_lines {
@@ -87,20 +87,20 @@ impl Records {
         self.fields = 0;
         loop {
             // The last line may lack its ending.
-            let at_hand = self.lane.fill(1)?;
-            let (input, is_end) = if at_hand.is_empty() { (&b"\n"[..], true) } else { (at_hand, false) };
+            let buffered = self.reader.fill(1)?;
+            let (input, is_end) = if buffered.is_empty() { (&b"\n"[..], true) } else { (buffered, false) };
             let (result, used, written, ended) =
                 self.parser.read_record(input, &mut self.bytes[filled..], &mut self.ends[self.fields..]);
             quotes = quotes.after(&input[..used])?;
             self.after_return = input[..used].last() == Some(&b'\r');
-            self.lane.consume(if is_end { 0 } else { used });
+            self.reader.consume(if is_end { 0 } else { used });
             (filled, self.fields) = (filled + written, self.fields + ended);
             match result {
                 ReadRecordResult::Record | ReadRecordResult::End => return Ok(()),
                 ReadRecordResult::OutputFull => self.grow(self.bytes.len() / 4, 0)?,
                 ReadRecordResult::OutputEndsFull => self.grow(0, self.ends.len())?,
                 ReadRecordResult::InputEmpty if is_end => {
-                    return Err(Trouble::Unfit("a quote is never closed: the file may be truncated".into()));
+                    return Err(ScanError::InvalidData("a quote is never closed: the file may be truncated".into()));
                 }
                 ReadRecordResult::InputEmpty => {}
             }
@@ -123,54 +123,54 @@ impl Records {
 
     /// Names the line of the record that starts at `offset`. Only an error is worth the count, which
     /// has to read the file from its start.
-    pub fn blame(&self, offset: u64, trouble: Trouble) -> Trouble {
+    pub fn with_line_number(&self, offset: u64, error: ScanError) -> ScanError {
         let count_lines = || {
             let mut lines = 1;
-            self.lane.file.lane(0..offset, 512 << 10, &Budget::new(0))?.pour(offset as usize, |piece| {
+            self.reader.file.reader_at(0..offset, 512 << 10, &ScanMemory::new(0))?.for_each_chunk(offset as usize, |piece| {
                 lines += memchr::memchr_iter(b'\n', piece).count() as u64;
                 Ok(())
             })?;
             Ok(lines)
         };
-        match trouble {
-            Trouble::Task(_) => trouble,
-            _ => count_lines().map_or_else(|other| other, |line| Trouble::OnLine(line, Box::new(trouble))),
+        match error {
+            ScanError::Task(_) => error,
+            _ => count_lines().map_or_else(|other| other, |line| ScanError::OnLine(line, Box::new(error))),
         }
     }
 }
 
-fn open_text(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &Budget) -> Result<Lane> {
-    let mut lane = file.lane(bytes.clone(), memory, budget)?;
-    if bytes.start == 0 && lane.fill(BYTE_ORDER_MARK.len())?.starts_with(BYTE_ORDER_MARK) {
-        lane.consume(BYTE_ORDER_MARK.len());
+fn open_text(file: &OpenFile, bytes: Range<u64>, memory: usize, budget: &ScanMemory) -> Result<RangeReader> {
+    let mut reader = file.reader_at(bytes.clone(), memory, budget)?;
+    if bytes.start == 0 && reader.fill(BYTE_ORDER_MARK.len())?.starts_with(BYTE_ORDER_MARK) {
+        reader.consume(BYTE_ORDER_MARK.len());
     }
-    Ok(lane)
+    Ok(reader)
 }
 
 /// The starts of records about `spacing` apart, after the header.
 ///
 /// Whether a line feed ends a record depends on every quote before it, so a guess from nearby bytes
 /// could be wrong, and all are looked at. As in the parser, a quote opens only at a field's start.
-pub(crate) fn find_cuts(file: &OpenFile, spacing: u64, budget: &Budget) -> Result<Vec<u64>> {
+pub(crate) fn find_split_points(file: &OpenFile, spacing: u64, budget: &ScanMemory) -> Result<Vec<u64>> {
     let header_end = super::read_header(file, budget)?.1.position();
     let (all, mut budget) = (0..file.size, budget.clone());
-    budget.reads_on = true;
-    let mut lane = open_text(&file.expecting([[all.clone()]], &budget)?, all, 2 << 20, &budget)?;
-    let (mut cuts, mut due) = (Vec::new(), header_end.max(spacing));
+    budget.reads_to_end = true;
+    let mut reader = open_text(&file.stage_ranges([[all.clone()]], &budget)?, all, 2 << 20, &budget)?;
+    let (mut split_points, mut next_target) = (Vec::new(), header_end.max(spacing));
     // A quote right after a closing one is an escaped quote, which opens the field again.
     let (mut is_quoted, mut closed_at, mut before) = (false, None, b'\n');
-    while due + spacing / 2 < file.size {
-        let start = lane.rest().start;
-        let block = lane.fill(1)?;
+    while next_target + spacing / 2 < file.size {
+        let start = reader.remaining().start;
+        let block = reader.fill(1)?;
         let Some(&last) = block.last() else { break };
         let mut unquoted_from = 0;
         for quote in memchr::memchr_iter(b'"', block).chain([block.len()]) {
-            while !is_quoted && due < start + quote as u64 {
-                let from = unquoted_from.max(due.saturating_sub(start) as usize);
+            while !is_quoted && next_target < start + quote as u64 {
+                let from = unquoted_from.max(next_target.saturating_sub(start) as usize);
                 let Some(feed) = memchr::memchr(b'\n', &block[from..quote]) else { break };
-                let cut = start + (from + feed + 1) as u64;
-                cuts.extend((cut < file.size).then_some(cut));
-                due = cut + spacing;
+                let split_point = start + (from + feed + 1) as u64;
+                split_points.extend((split_point < file.size).then_some(split_point));
+                next_target = split_point + spacing;
             }
             if quote < block.len() {
                 let (at, previous) =
@@ -183,7 +183,7 @@ pub(crate) fn find_cuts(file: &OpenFile, spacing: u64, budget: &Budget) -> Resul
         }
         before = last;
         let length = block.len();
-        lane.consume(length);
+        reader.consume(length);
     }
-    Ok(cuts)
+    Ok(split_points)
 }

@@ -3,8 +3,8 @@
 //! Almost any bytes parse as CSV, so without these checks a JSON or tab-separated file would give a wrong
 //! answer and no error. The checks run in the client, on every file, before a job is submitted.
 
-use super::types::Evidence;
-use crate::trouble::{Result, Trouble};
+use super::types::TypeEvidence;
+use crate::error::{Result, ScanError};
 
 /// The number of rows in which delimiters are counted.
 const MAX_SNIFFED_ROWS: usize = 32;
@@ -57,10 +57,10 @@ pub(super) fn check_content(start: &[u8], is_whole_file: bool) -> Result<()> {
     let is_binary = !is_text(header) || has_control_character(header) || (has_one_column && !is_text(start));
     let format = if is_binary { Some(binary_format(start)) } else { text_format(start.trim_ascii_start()) };
     if let Some((what, advice)) = format {
-        return Err(Trouble::WrongFormat(format!("it is {what}: {advice}")));
+        return Err(ScanError::WrongFormat(format!("it is {what}: {advice}")));
     }
     match OTHER_DELIMITERS.iter().find(|(delimiter, _)| is_delimited_by(*delimiter, header, rows)) {
-        Some((_, name)) => Err(Trouble::WrongFormat(format!(
+        Some((_, name)) => Err(ScanError::WrongFormat(format!(
             "its fields are separated by {name}, and only commas are supported: {CONVERT}. \
              If the character is part of a column's name, put that name in double quotes"
         ))),
@@ -72,7 +72,7 @@ pub(super) fn check_content(start: &[u8], is_whole_file: bool) -> Result<()> {
 ///
 /// A first field that has its column's type suggests a row. Text above typed values proves a header.
 /// Columns of text show nothing, so a file that has only those is always taken to have a header.
-pub(super) fn check_header(first_line: &[Evidence], rows: &[Evidence]) -> Result<()> {
+pub(super) fn check_header(first_line: &[TypeEvidence], rows: &[TypeEvidence]) -> Result<()> {
     assert_eq!(first_line.len(), rows.len(), "both describe the same columns");
     let mut suggests_row = false;
     for (first, rest) in first_line.iter().zip(rows) {
@@ -84,7 +84,7 @@ pub(super) fn check_header(first_line: &[Evidence], rows: &[Evidence]) -> Result
         suggests_row |= first.is_typed() && whole_column.is_typed();
     }
     if suggests_row {
-        return Err(Trouble::WrongFormat(
+        return Err(ScanError::WrongFormat(
             "it seems to have no header, because its first line has the same types as the rows. \
              Add a line of column names or, if that line is one, start its numeric names with a letter"
                 .into(),

@@ -50,7 +50,7 @@ const CANDIDATES: [Candidate; 13] = [
 ];
 
 impl Candidate {
-    fn admits(self, text: &str, numeral: Option<&Numeral>) -> bool {
+    fn accepts(self, text: &str, numeral: Option<&Numeral>) -> bool {
         match self {
             Self::Boolean => values::boolean(text).is_some(),
             Self::Integer => values::integer(text).is_some(),
@@ -66,7 +66,7 @@ impl Candidate {
     }
 
     /// The type for a column whose every value was admitted, unless the values do not fit it together.
-    fn data_type(self, evidence: &Evidence) -> Option<DataType> {
+    fn data_type(self, evidence: &TypeEvidence) -> Option<DataType> {
         Some(match self {
             Self::Boolean => DataType::Boolean,
             Self::Integer => DataType::Int64,
@@ -89,7 +89,7 @@ impl Candidate {
 
 /// What a column's values have shown of its type.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Evidence {
+pub(crate) struct TypeEvidence {
     values: usize,
     has_numerals: bool,
     max_whole_digits: usize,
@@ -98,8 +98,8 @@ pub(crate) struct Evidence {
     ruled_out: [bool; CANDIDATES.len()],
 }
 
-impl Evidence {
-    pub fn see(&mut self, field: &[u8]) {
+impl TypeEvidence {
+    pub fn observe(&mut self, field: &[u8]) {
         if field.is_empty() {
             return;
         }
@@ -113,7 +113,7 @@ impl Evidence {
             self.max_significant_scale = self.max_significant_scale.max(numeral.significant_scale());
         }
         for (ruled_out, candidate) in self.ruled_out.iter_mut().zip(CANDIDATES) {
-            *ruled_out = *ruled_out || !text.is_ok_and(|text| candidate.admits(text, numeral.as_ref()));
+            *ruled_out = *ruled_out || !text.is_ok_and(|text| candidate.accepts(text, numeral.as_ref()));
         }
     }
 
@@ -150,13 +150,13 @@ impl Evidence {
 
 /// Whether some type preserves this field. Text does, unless the field is a numeral.
 pub(super) fn has_lossless_type(field: &[u8]) -> bool {
-    let mut evidence = Evidence::default();
-    evidence.see(field);
+    let mut evidence = TypeEvidence::default();
+    evidence.observe(field);
     parse(BinaryArray::from_iter_values([field]), &evidence.data_type()).is_ok()
 }
 
 /// A column's fields as values of its type, or the first row whose field is not one.
-pub(crate) fn parse(fields: BinaryArray, kind: &DataType) -> Result<ArrayRef, usize> {
+pub(crate) fn parse(fields: BinaryArray, data_type: &DataType) -> Result<ArrayRef, usize> {
     fn each<'a, T>(
         text: &'a StringArray,
         parse: impl Fn(&str) -> Option<T> + 'a,
@@ -167,36 +167,36 @@ pub(crate) fn parse(fields: BinaryArray, kind: &DataType) -> Result<ArrayRef, us
     }
     fn numbers<T: ArrowPrimitiveType>(
         text: &StringArray,
-        kind: &DataType,
+        data_type: &DataType,
         parse: impl Fn(&str) -> Option<T::Native>,
     ) -> Result<ArrayRef, usize> {
         let values = each(text, parse).collect::<Result<PrimitiveArray<T>, _>>()?;
-        Ok(Arc::new(values.with_data_type(kind.clone())))
+        Ok(Arc::new(values.with_data_type(data_type.clone())))
     }
     let is_text = |field: Option<&[u8]>| field.is_none_or(|field| str::from_utf8(field).is_ok());
     let text = StringArray::try_from_binary(fields.clone());
     let text = text.map_err(|_| fields.iter().take_while(|&field| is_text(field)).count())?;
-    match *kind {
+    match *data_type {
         DataType::Boolean => Ok(Arc::new(each(&text, values::boolean).collect::<Result<BooleanArray, _>>()?)),
-        DataType::Int64 => numbers::<Int64Type>(&text, kind, values::integer),
-        DataType::Float64 => numbers::<Float64Type>(&text, kind, values::double),
+        DataType::Int64 => numbers::<Int64Type>(&text, data_type, values::integer),
+        DataType::Float64 => numbers::<Float64Type>(&text, data_type, values::double),
         DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale @ 0..) => {
-            numbers::<Decimal128Type>(&text, kind, |field| values::decimal(field, scale as usize))
+            numbers::<Decimal128Type>(&text, data_type, |field| values::decimal(field, scale as usize))
         }
-        DataType::Date32 => numbers::<Date32Type>(&text, kind, values::date),
+        DataType::Date32 => numbers::<Date32Type>(&text, data_type, values::date),
         DataType::Time64(Microsecond) => {
-            numbers::<Time64MicrosecondType>(&text, kind, |field| values::time(field, Microsecond))
+            numbers::<Time64MicrosecondType>(&text, data_type, |field| values::time(field, Microsecond))
         }
         DataType::Time64(Nanosecond) => {
-            numbers::<Time64NanosecondType>(&text, kind, |field| values::time(field, Nanosecond))
+            numbers::<Time64NanosecondType>(&text, data_type, |field| values::time(field, Nanosecond))
         }
         DataType::Timestamp(Microsecond, ref zone) => {
             let parse = |field: &str| values::timestamp(field, Microsecond, zone.is_some());
-            numbers::<TimestampMicrosecondType>(&text, kind, parse)
+            numbers::<TimestampMicrosecondType>(&text, data_type, parse)
         }
         DataType::Timestamp(Nanosecond, ref zone) => {
             let parse = |field: &str| values::timestamp(field, Nanosecond, zone.is_some());
-            numbers::<TimestampNanosecondType>(&text, kind, parse)
+            numbers::<TimestampNanosecondType>(&text, data_type, parse)
         }
         _ => Ok(Arc::new(text)),
     }

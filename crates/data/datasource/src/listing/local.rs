@@ -8,18 +8,18 @@ use std::path::{Path, PathBuf};
 use tidewater_types::{ByteCount, Failure, Format, InputFile, Location};
 
 use super::table_format::{self, MARKERS, Marker};
-use super::{Found, WILDCARDS, check_skippable, format_of, is_hidden, wildcards};
+use super::{ListedFile, WILDCARDS, check_skippable, format_of, is_hidden, wildcards};
 use crate::open::modified_ns;
 use crate::parquet::MAGIC;
 
 /// Folders within folders. A loop of links ends here.
-const DEEPEST_FOLDER: u32 = 32;
+const MAX_FOLDER_DEPTH: u32 = 32;
 
-pub(super) fn list(given: &str) -> Result<Vec<Found>, Failure> {
+pub(super) fn list(given: &str) -> Result<Vec<ListedFile>, Failure> {
     let path = Path::new(given);
     if path.is_file() {
         let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
-        return Ok(vec![pin_file(path, &metadata, format_of_file(path)?.unwrap_or(Format::Csv))?]);
+        return Ok(vec![listed_file(path, &metadata, format_of_file(path)?.unwrap_or(Format::Csv))?]);
     }
     let mut walker = Walker::default();
     if path.exists() || !given.contains(WILDCARDS) {
@@ -40,7 +40,7 @@ pub(super) fn list(given: &str) -> Result<Vec<Found>, Failure> {
 
 #[derive(Default)]
 struct Walker {
-    found: Vec<Found>,
+    found: Vec<ListedFile>,
     /// The position in `found` of each file, by its canonical path.
     positions: HashMap<PathBuf, usize>,
     /// The canonical paths of folders that are known not to be in a table format, nor below one.
@@ -49,11 +49,11 @@ struct Walker {
 }
 
 impl Walker {
-    /// Adds the data files at or below `path`, whose canonical form is `real`.
-    fn visit(&mut self, path: &Path, real: &Path, depth: u32) -> Result<(), Failure> {
+    /// Adds the data files at or below `path`, whose canonical form is `canonical_path`.
+    fn visit(&mut self, path: &Path, canonical_path: &Path, depth: u32) -> Result<(), Failure> {
         let metadata = fs::metadata(path).map_err(|error| unreadable(path, &error))?;
         if !metadata.is_dir() {
-            return self.visit_file(path, real, &metadata);
+            return self.visit_file(path, canonical_path, &metadata);
         }
         check_depth(path, depth)?;
         let entries = fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
@@ -61,31 +61,31 @@ impl Walker {
         // The listing shows which markers could be here, which saves a failed lookup for each of the others.
         let names = Vec::from_iter(entries.iter().map(fs::DirEntry::file_name));
         let has_entry = |marker: &Marker| names.iter().any(|name| name.eq_ignore_ascii_case(marker.folder));
-        self.check_plain(real, has_entry)?;
+        self.check_not_table_format(canonical_path, has_entry)?;
         entries.retain(|entry| !is_hidden(&entry.file_name().to_string_lossy()));
         // The same folder then always gives the same error.
         entries.sort_by_cached_key(fs::DirEntry::file_name);
         for entry in entries {
             let child = entry.path();
             let is_link = entry.file_type().map_err(|error| unreadable(&child, &error))?.is_symlink();
-            let real_child = if is_link { canonical(&child)? } else { real.join(entry.file_name()) };
-            self.visit(&child, &real_child, depth + 1)?;
+            let canonical_child = if is_link { canonical(&child)? } else { canonical_path.join(entry.file_name()) };
+            self.visit(&child, &canonical_child, depth + 1)?;
         }
         Ok(())
     }
 
-    fn visit_file(&mut self, path: &Path, real: &Path, metadata: &Metadata) -> Result<(), Failure> {
+    fn visit_file(&mut self, path: &Path, canonical_path: &Path, metadata: &Metadata) -> Result<(), Failure> {
         if !metadata.is_file() {
             return Err(Failure::invalid(format!("{} is not a regular file", path.display())));
         }
-        self.check_plain(real.parent().expect("a file is in a folder"), |_| true)?;
-        table_format::check_data_file(&real.to_string_lossy())?;
+        self.check_not_table_format(canonical_path.parent().expect("a file is in a folder"), |_| true)?;
+        table_format::check_data_file(&canonical_path.to_string_lossy())?;
         let Some(format) = format_of_file(path)? else {
             self.has_skipped_files = true;
             return check_skippable(&path.to_string_lossy(), metadata.len());
         };
-        let found = pin_file(path, metadata, format)?;
-        match self.positions.get(real).map(|&position| &self.found[position]) {
+        let found = listed_file(path, metadata, format)?;
+        match self.positions.get(canonical_path).map(|&position| &self.found[position]) {
             // A glob such as `**/*` matches a file both by itself and through its folder.
             Some(earlier) if earlier.file.name() == found.file.name() => Ok(()),
             Some(earlier) => Err(Failure::invalid(format!(
@@ -93,7 +93,7 @@ impl Walker {
                 earlier.path, found.path
             ))),
             None => {
-                self.positions.insert(real.into(), self.found.len());
+                self.positions.insert(canonical_path.into(), self.found.len());
                 self.found.push(found);
                 Ok(())
             }
@@ -102,12 +102,12 @@ impl Walker {
 
     /// Refuses a folder that is the root of a table format, or lies below one. `may_have` says which markers
     /// to look for in the folder itself.
-    fn check_plain(&mut self, real: &Path, may_have: impl Fn(&Marker) -> bool) -> Result<(), Failure> {
-        for folder in real.ancestors() {
+    fn check_not_table_format(&mut self, canonical_path: &Path, may_have: impl Fn(&Marker) -> bool) -> Result<(), Failure> {
+        for folder in canonical_path.ancestors() {
             if self.plain_folders.contains(folder) {
                 break;
             }
-            let mut markers = MARKERS.iter().filter(|marker| folder != real || may_have(marker));
+            let mut markers = MARKERS.iter().filter(|marker| folder != canonical_path || may_have(marker));
             if let Some(marker) = markers.find(|marker| has_marker(folder, marker)) {
                 return Err(table_format::refusal(folder.display(), marker.format));
             }
@@ -128,7 +128,7 @@ fn has_marker(root: &Path, marker: &Marker) -> bool {
 }
 
 pub(super) fn check_depth(folder: &Path, depth: u32) -> Result<(), Failure> {
-    if depth == DEEPEST_FOLDER {
+    if depth == MAX_FOLDER_DEPTH {
         return Err(Failure::invalid(format!("{} is too deep: its links may form a loop", folder.display())));
     }
     Ok(())
@@ -146,14 +146,14 @@ fn format_of_file(path: &Path) -> Result<Option<Format>, Failure> {
     })
 }
 
-fn pin_file(path: &Path, metadata: &Metadata, format: Format) -> Result<Found, Failure> {
+fn listed_file(path: &Path, metadata: &Metadata, format: Format) -> Result<ListedFile, Failure> {
     // Workers do not share the client's working folder.
     let absolute: PathBuf = std::path::absolute(path).map_err(|error| unreadable(path, &error))?;
     let name =
         absolute.to_str().ok_or_else(|| Failure::invalid(format!("{} is not UTF-8", path.display())))?;
     let location = Location::Path { path: name.into(), modified_ns: modified_ns(metadata) };
     let file = InputFile { location, size: ByteCount(metadata.len()), cuts: Vec::new() };
-    Ok(Found { format, file, path: path.to_string_lossy().into() })
+    Ok(ListedFile { format, file, path: path.to_string_lossy().into() })
 }
 
 pub(super) fn unreadable(path: &Path, error: &io::Error) -> Failure {

@@ -11,22 +11,22 @@ mod table_format;
 mod wildcards;
 
 use glob::{MatchOptions, Pattern};
-use tidewater_s3::Url;
+use tidewater_s3::S3Url;
 use tidewater_types::{Failure, Format, InputFile};
 
 use crate::parquet::MAGIC;
 
-/// In S3, an export writes this before its files, and [`SUCCESS`] after them.
-pub const STARTED: &str = "_STARTED";
-pub const SUCCESS: &str = "_SUCCESS";
+/// In S3, an export writes this before its files, and [`SUCCESS_MARKER`] after them.
+pub const STARTED_MARKER: &str = "_STARTED";
+pub const SUCCESS_MARKER: &str = "_SUCCESS";
 
 const COMPRESSION_SUFFIXES: [&str; 10] =
     ["gz", "gzip", "zst", "bz2", "xz", "zip", "lz4", "deflate", "snappy", "br"];
 const WILDCARDS: [char; 3] = ['*', '?', '['];
-const AS_A_SHELL: MatchOptions =
+const SHELL_MATCH_OPTIONS: MatchOptions =
     MatchOptions { case_sensitive: true, require_literal_separator: true, require_literal_leading_dot: true };
 
-pub(crate) struct Found {
+pub(crate) struct ListedFile {
     pub format: Format,
     pub file: InputFile,
     /// Its path as it was given or found, without the working folder.
@@ -34,8 +34,8 @@ pub(crate) struct Found {
 }
 
 /// In the order of their names.
-pub(crate) fn list(given: &str) -> Result<Vec<Found>, Failure> {
-    let mut found = match Url::parse(given)? {
+pub(crate) fn list(given: &str) -> Result<Vec<ListedFile>, Failure> {
+    let mut found = match S3Url::parse(given)? {
         Some(url) => objects::list(&url)?,
         None => local::list(given)?,
     };

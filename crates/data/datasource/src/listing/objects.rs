@@ -3,45 +3,45 @@
 use std::collections::{HashMap, HashSet};
 
 use glob::Pattern;
-use tidewater_s3::{ErrorKind, Listed, Url};
+use tidewater_s3::{S3ErrorKind, ListedObject, S3Url};
 use tidewater_types::{ByteCount, Failure, Format, InputFile, Location};
 
 use super::table_format::{self, MARKERS, Marker};
 use super::{
-    AS_A_SHELL, Found, STARTED, SUCCESS, WILDCARDS, check_skippable, format_by_suffix, format_of,
+    SHELL_MATCH_OPTIONS, ListedFile, STARTED_MARKER, SUCCESS_MARKER, WILDCARDS, check_skippable, format_by_suffix, format_of,
     is_hidden_by_wildcard,
 };
-use crate::parallel::{THREADS, in_parallel};
+use crate::parallel::{THREADS, parallel_map};
 use crate::parquet::MAGIC;
 
-pub(super) fn list(url: &Url) -> Result<Vec<Found>, Failure> {
+pub(super) fn list(url: &S3Url) -> Result<Vec<ListedFile>, Failure> {
     let key = url.key();
     let prefix = match key.find(WILDCARDS) {
         Some(wildcard) => key[..wildcard].to_owned(),
         None if key.is_empty() => String::new(),
         None => format!("{key}/"),
     };
-    let listed = url.list_from(&prefix);
+    let listed = url.list_prefix(&prefix);
     // An object's own name lists nothing, and some may read an object who may not list its bucket.
     let may_be_an_object = match &listed {
         Ok(listed) => listed.is_empty(),
-        Err(error) => error.kind == ErrorKind::Refused,
+        Err(error) => error.kind == S3ErrorKind::Rejected,
     };
     if may_be_an_object && !key.is_empty() {
         match url.head() {
-            Ok(object) => return Ok(Vec::from_iter(pin_object(object.into(), Some(Format::Csv))?)),
-            Err(error) if error.kind == ErrorKind::Unavailable => return Err(error.of_argument()),
+            Ok(object) => return Ok(Vec::from_iter(listed_object(object.into(), Some(Format::Csv))?)),
+            Err(error) if error.kind == S3ErrorKind::Unavailable => return Err(error.into_client_failure()),
             Err(_) => {}
         }
     }
-    let listed = listed.map_err(tidewater_s3::Error::of_argument)?;
+    let listed = listed.map_err(tidewater_s3::S3Error::into_client_failure)?;
     let table_roots = table_roots(url, &prefix, &listed)?;
     let matched = matching(url, listed)?;
-    matched.iter().try_for_each(|listed| check_plain(&listed.url, &table_roots))?;
-    let shares = in_parallel(matched.chunks(matched.len().div_ceil(THREADS).max(1)), |share| {
-        share.iter().map(|listed| pin_object(listed.clone(), None)).collect::<Result<Vec<_>, _>>()
+    matched.iter().try_for_each(|listed| check_not_table_format(&listed.url, &table_roots))?;
+    let chunks = parallel_map(matched.chunks(matched.len().div_ceil(THREADS).max(1)), |chunk| {
+        chunk.iter().map(|listed| listed_object(listed.clone(), None)).collect::<Result<Vec<_>, _>>()
     });
-    let found: Vec<Found> = shares?.into_iter().flatten().flatten().collect();
+    let found: Vec<ListedFile> = chunks?.into_iter().flatten().flatten().collect();
     if found.is_empty() {
         return Err(Failure::invalid(format!("no Parquet or CSV file is at {url}")));
     }
@@ -49,30 +49,30 @@ pub(super) fn list(url: &Url) -> Result<Vec<Found>, Failure> {
 }
 
 /// The objects that a folder or a glob stands for, unless one is part of an export that has not ended.
-fn matching(url: &Url, mut listed: Vec<Listed>) -> Result<Vec<Listed>, Failure> {
-    fn folder(listed: &Listed) -> &str {
+fn matching(url: &S3Url, mut listed: Vec<ListedObject>) -> Result<Vec<ListedObject>, Failure> {
+    fn folder(listed: &ListedObject) -> &str {
         listed.url.key().strip_suffix(listed.url.name()).unwrap_or_default()
     }
     let folders_with = |name| listed.iter().filter(move |listed| listed.url.name() == name).map(folder);
-    let ended: HashSet<&str> = folders_with(SUCCESS).collect();
-    let unended: HashSet<String> =
-        folders_with(STARTED).filter(|folder| !ended.contains(folder)).map(String::from).collect();
+    let complete: HashSet<&str> = folders_with(SUCCESS_MARKER).collect();
+    let incomplete: HashSet<String> =
+        folders_with(STARTED_MARKER).filter(|folder| !complete.contains(folder)).map(String::from).collect();
 
     let pattern = Pattern::new(url.key()).map_err(|error| Failure::invalid(format!("{url}: {error}")))?;
     let parents: HashSet<&str> = listed.iter().flat_map(|listed| folders_of(listed.url.key())).collect();
     let parents: HashSet<String> = parents.iter().map(|folder| folder.trim_end_matches('/').into()).collect();
-    listed.retain(|Listed { url: object, size, .. }| {
+    listed.retain(|ListedObject { url: object, size, .. }| {
         let key = object.key();
         let mut ends = key.match_indices('/').map(|(slash, _)| slash).chain([0, key.len()]);
         // Tools stand an empty object in for a folder. An empty Parquet file is a truncated one.
         let is_truncated = || format_by_suffix(key) == Some(Format::Parquet) && !parents.contains(key);
         (*size > 0 || is_truncated())
-            && ends.any(|end| pattern.matches_with(&key[..end], AS_A_SHELL))
+            && ends.any(|end| pattern.matches_with(&key[..end], SHELL_MATCH_OPTIONS))
             && !is_hidden_by_wildcard(url.key(), key)
     });
-    match listed.iter().find(|listed| unended.contains(folder(listed))) {
+    match listed.iter().find(|listed| incomplete.contains(folder(listed))) {
         Some(part) => Err(Failure::invalid(format!(
-            "{} is part of an output that is not whole: it has no {SUCCESS} beside it yet",
+            "{} is part of an output that is not whole: it has no {SUCCESS_MARKER} beside it yet",
             part.url
         ))),
         None => Ok(listed),
@@ -80,19 +80,19 @@ fn matching(url: &Url, mut listed: Vec<Listed>) -> Result<Vec<Listed>, Failure> 
 }
 
 /// `otherwise` is the format of an object that shows none.
-fn pin_object(listed: Listed, otherwise: Option<Format>) -> Result<Option<Found>, Failure> {
-    let object = listed.pin().map_err(tidewater_s3::Error::of_argument)?;
+fn listed_object(listed: ListedObject, otherwise: Option<Format>) -> Result<Option<ListedFile>, Failure> {
+    let object = listed.into_object().map_err(tidewater_s3::S3Error::into_client_failure)?;
     let path = object.url.to_string();
     let format = format_of(&path, || {
         let mut start = vec![0; object.size.min(MAGIC.len() as u64) as usize];
-        object.read(0, &mut start).map(|()| start).map_err(tidewater_s3::Error::of_argument)
+        object.read(0, &mut start).map(|()| start).map_err(tidewater_s3::S3Error::into_client_failure)
     })?;
     let Some(format) = format.or(otherwise) else {
         return check_skippable(&path, object.size).map(|()| None);
     };
     let location = Location::Object { url: path.as_str().into(), etag: object.etag.into() };
     let file = InputFile { location, size: ByteCount(object.size), cuts: Vec::new() };
-    Ok(Some(Found { format, file, path }))
+    Ok(Some(ListedFile { format, file, path }))
 }
 
 /// The folders that hold a key, from the bucket's root (`""`) inwards. Each but the root ends in a slash.
@@ -102,9 +102,9 @@ fn folders_of(key: &str) -> impl Iterator<Item = &str> {
 
 /// The roots of table formats that a listing of `prefix` may reach into, with the marker of each.
 fn table_roots(
-    url: &Url,
+    url: &S3Url,
     prefix: &str,
-    listed: &[Listed],
+    listed: &[ListedObject],
 ) -> Result<HashMap<String, &'static Marker>, Failure> {
     let mut roots = HashMap::new();
     for key in listed.iter().map(|listed| listed.url.key()) {
@@ -118,7 +118,7 @@ fn table_roots(
     // The listing shows nothing else of the folders above the prefix, so each is asked for its markers.
     let above: Vec<&str> = folders_of(prefix).filter(|folder| *folder != prefix).collect();
     for folders in above.chunks(THREADS) {
-        let markers = in_parallel(folders.iter(), |folder| find_marker(url, folder))?;
+        let markers = parallel_map(folders.iter(), |folder| find_marker(url, folder))?;
         let found = folders.iter().zip(markers);
         roots.extend(found.filter_map(|(folder, marker)| Some(((*folder).to_owned(), marker?))));
     }
@@ -127,11 +127,11 @@ fn table_roots(
 
 /// Usually makes one request. A folder that the credentials may not list counts as having no marker,
 /// because a policy that allows only one prefix is common.
-fn find_marker(url: &Url, folder: &str) -> Result<Option<&'static Marker>, Failure> {
-    let children_of = |folder: &str| match url.first_children(folder) {
+fn find_marker(url: &S3Url, folder: &str) -> Result<Option<&'static Marker>, Failure> {
+    let children_of = |folder: &str| match url.list_children(folder) {
         Ok(children) => Ok(Some(children)),
-        Err(error) if error.kind == ErrorKind::Refused => Ok(None),
-        Err(error) => Err(error.of_argument()),
+        Err(error) if error.kind == S3ErrorKind::Rejected => Ok(None),
+        Err(error) => Err(error.into_client_failure()),
     };
     let all_children = children_of(folder)?.filter(|children| children.is_complete);
     for marker in &MARKERS {
@@ -146,7 +146,7 @@ fn find_marker(url: &Url, folder: &str) -> Result<Option<&'static Marker>, Failu
     Ok(None)
 }
 
-fn check_plain(object: &Url, table_roots: &HashMap<String, &Marker>) -> Result<(), Failure> {
+fn check_not_table_format(object: &S3Url, table_roots: &HashMap<String, &Marker>) -> Result<(), Failure> {
     let location = object.to_string();
     let bucket = location.strip_suffix(object.key()).expect("a location ends in its key");
     match folders_of(object.key()).find_map(|folder| table_roots.get_key_value(folder)) {

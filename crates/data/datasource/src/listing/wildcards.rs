@@ -11,7 +11,7 @@ use glob::Pattern;
 use tidewater_types::Failure;
 
 use super::local::{check_depth, unreadable};
-use super::{AS_A_SHELL, WILDCARDS, is_hidden_by_wildcard};
+use super::{SHELL_MATCH_OPTIONS, WILDCARDS, is_hidden_by_wildcard};
 
 /// The paths that match, except hidden ones that the pattern does not spell out. A path may repeat.
 pub(super) fn expand(pattern: &str) -> Result<Vec<PathBuf>, Failure> {
@@ -26,7 +26,7 @@ pub(super) fn expand(pattern: &str) -> Result<Vec<PathBuf>, Failure> {
             if part == "**" {
                 add_folders(folder, pattern, 0, &mut matches)?;
             } else if part.contains(WILDCARDS) {
-                matches.extend(children(&folder, pattern, |name| matcher.matches_with(name, AS_A_SHELL))?);
+                matches.extend(children(&folder, pattern, |name| matcher.matches_with(name, SHELL_MATCH_OPTIONS))?);
             } else if exists(&folder.join(part))? {
                 matches.push(folder.join(part));
             }

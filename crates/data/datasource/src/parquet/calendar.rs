@@ -15,9 +15,9 @@ use arrow::datatypes::{DataType, Date32Type, Int64Type, TimeUnit};
 use parquet::basic::Type;
 
 use super::statistics::short_bytes;
-use super::thrift::{Kind, Thrift};
-use crate::lane::Lane;
-use crate::trouble::{Result, Trouble, corrupt};
+use super::thrift::{FieldType, ThriftReader};
+use crate::range_reader::RangeReader;
+use crate::error::{Result, ScanError, corrupt};
 
 /// 1582-10-15, in days since 1970.
 const FIRST_GREGORIAN_DAY: i64 = -141_427;
@@ -35,15 +35,15 @@ pub(super) struct Calendar {
 
 impl Calendar {
     /// Reads the footer's `key_value_metadata`.
-    pub fn read(lane: &mut Lane) -> Result<Self> {
+    pub fn read(reader: &mut RangeReader) -> Result<Self> {
         let mut calendar = Self::default();
-        for _ in 0..lane.list()?.0 {
+        for _ in 0..reader.list()?.0 {
             let mut key = None;
             let mut value = None;
-            lane.fields(|lane, id, kind| match (id, kind) {
-                (1, Kind::BINARY) => short_bytes(lane).map(|bytes| key = bytes),
-                (2, Kind::BINARY) => short_bytes(lane).map(|bytes| value = bytes),
-                _ => lane.pass(kind),
+            reader.fields(|reader, id, kind| match (id, kind) {
+                (1, FieldType::BINARY) => short_bytes(reader).map(|bytes| key = bytes),
+                (2, FieldType::BINARY) => short_bytes(reader).map(|bytes| value = bytes),
+                _ => reader.skip_value(kind),
             })?;
             calendar.add(&key.unwrap_or_default(), &String::from_utf8_lossy(&value.unwrap_or_default()));
         }
@@ -99,7 +99,7 @@ impl Rebase {
         let first_day = if self.is_possible { FIRST_GREGORIAN_DAY } else { FIRST_UNAMBIGUOUS_DAY };
         cast(values, &DataType::Int64).is_ok_and(|numbers| {
             min(numbers.as_primitive::<Int64Type>())
-                .is_none_or(|least| least >= first_day * self.units_per_day)
+                .is_none_or(|earliest| earliest >= first_day * self.units_per_day)
         })
     }
 
@@ -108,7 +108,7 @@ impl Rebase {
             return Ok(values);
         }
         if !self.is_possible {
-            return Err(Trouble::Unfit(
+            return Err(ScanError::InvalidData(
                 "it has a timestamp before 1900 in Spark's legacy calendar, whose meaning depends on the \
                  writer's time zone: rewrite the file with Spark 3.1 or later, with \
                  spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED"

@@ -8,73 +8,73 @@ use arrow::datatypes::DataType;
 use parquet::basic::Type;
 
 use super::convert::{check_precision, decimal_from_bytes};
-use super::encodings::{Encoded, PLAIN, PLAIN_DICTIONARY, RLE};
-use super::footer::{Chunk, Leaf};
-use super::hybrid::Presence;
-use super::inflate::{Codec, Page};
-use super::thrift::{Kind, Thrift, required};
-use super::values::{Rows, Values, values_for};
-use crate::budget::Budget;
-use crate::lane::Lane;
+use super::encodings::{ValueEncoding, PLAIN, PLAIN_DICTIONARY, RLE};
+use super::footer::{ColumnChunk, LeafColumn};
+use super::rle::DefinitionLevels;
+use super::page::{Codec, PageStream};
+use super::thrift::{FieldType, ThriftReader, required};
+use super::values::{PageRows, ValueDecoder, value_decoder};
+use crate::budget::ScanMemory;
+use crate::range_reader::RangeReader;
 use crate::schema::stored_type;
-use crate::stream::{Stream, ends_early};
-use crate::trouble::{Result, Trouble, corrupt};
+use crate::byte_stream::{ByteStream, unexpected_eof};
+use crate::error::{Result, ScanError, corrupt};
 
 /// Rows that share a page with wanted ones are decoded and dropped, this many at a time.
 const SKIP_STEP_ROWS: u64 = 1024;
 
-pub(super) struct Column {
-    leaf: Leaf,
+pub(super) struct ColumnReader {
+    leaf: LeafColumn,
     logical: DataType,
-    chunks: Box<dyn Iterator<Item = Chunk> + Send>,
+    chunks: Box<dyn Iterator<Item = ColumnChunk> + Send>,
     /// What is left of the current chunk, after the current page.
-    chunk: Chunk,
+    chunk: ColumnChunk,
     /// Whether the file's writer compressed version 2 pages whatever their headers say.
     always_compressed: bool,
-    page: Page,
+    page: PageStream,
     checksum: Option<u32>,
-    presence: Option<Presence>,
-    encoded: Encoded,
-    values: Box<dyn Values>,
+    definition_levels: Option<DefinitionLevels>,
+    encoding_state: ValueEncoding,
+    values: Box<dyn ValueDecoder>,
     /// Rows whose presence has been read, and whose values have not.
-    marked: Rows,
+    with_levels: PageRows,
     /// The page's rows after those.
-    unmarked: usize,
+    without_levels: usize,
     /// Values that were decoded ahead, or for a batch that a wider column then cut short.
-    surplus: Option<ArrayRef>,
+    excess: Option<ArrayRef>,
     /// Rows to pass over before the next that is read.
     rows_to_skip: u64,
     /// The bytes of the largest dictionary so far.
     pub largest_dictionary: usize,
 }
 
-impl Column {
+impl ColumnReader {
     pub fn new(
-        leaf: Leaf,
+        leaf: LeafColumn,
         logical: &DataType,
-        chunks: impl Iterator<Item = Chunk> + Clone + Send + 'static,
+        chunks: impl Iterator<Item = ColumnChunk> + Clone + Send + 'static,
         always_compressed: bool,
-        lane: Lane,
-        share: usize,
-        budget: &Budget,
+        reader: RangeReader,
+        max_batch_bytes: usize,
+        budget: &ScanMemory,
     ) -> Result<Self> {
         // The window is taken now, before any column's dictionary can have the memory.
-        let mut page = Page::new(lane, budget.clone());
-        page.make_room(chunks.clone().map(|chunk| chunk.inflated_size).max().unwrap_or(0))?;
+        let mut page = PageStream::new(reader, budget.clone());
+        page.ensure_capacity(chunks.clone().map(|chunk| chunk.uncompressed_size).max().unwrap_or(0))?;
         Ok(Self {
-            values: values_for(&leaf, &stored_type(logical), share, budget)?,
+            values: value_decoder(&leaf, &stored_type(logical), max_batch_bytes, budget)?,
             leaf,
             logical: logical.clone(),
             chunks: Box::new(chunks),
-            chunk: Chunk { bytes: 0..0, codec: Codec::None, inflated_size: 0, dictionary_size: 0, rows: 0 },
+            chunk: ColumnChunk { bytes: 0..0, codec: Codec::Uncompressed, uncompressed_size: 0, dictionary_size: 0, rows: 0 },
             always_compressed,
             page,
             checksum: None,
-            presence: None,
-            encoded: Encoded::Plain,
-            marked: Rows { count: 0, nulls: None },
-            unmarked: 0,
-            surplus: None,
+            definition_levels: None,
+            encoding_state: ValueEncoding::Plain,
+            with_levels: PageRows { count: 0, nulls: None },
+            without_levels: 0,
+            excess: None,
             rows_to_skip: 0,
             largest_dictionary: 0,
         })
@@ -87,11 +87,11 @@ impl Column {
 
     /// Takes a step towards the next row that is wanted.
     fn skip_some(&mut self) -> Result<()> {
-        let in_page = (self.marked.count + self.unmarked) as u64;
-        if self.surplus.is_some() || in_page > self.rows_to_skip {
+        let in_page = (self.with_levels.count + self.without_levels) as u64;
+        if self.excess.is_some() || in_page > self.rows_to_skip {
             let mut array = self.read(self.rows_to_skip.min(SKIP_STEP_ROWS) as usize)?;
             let count = self.rows_to_skip.min(array.len() as u64);
-            self.keep_surplus(&mut array, count as usize);
+            self.push_back_excess(&mut array, count as usize);
             self.rows_to_skip -= count;
             return Ok(());
         }
@@ -99,42 +99,42 @@ impl Column {
             return self.next_page();
         }
         self.rows_to_skip -= in_page;
-        self.marked = Rows { count: 0, nulls: None };
-        self.unmarked = 0;
+        self.with_levels = PageRows { count: 0, nulls: None };
+        self.without_levels = 0;
         self.end_page()
     }
 
     /// How many rows it can give without starting another page. It must have rows left.
-    pub fn ready(&mut self) -> Result<usize> {
+    pub fn available_rows(&mut self) -> Result<usize> {
         while self.rows_to_skip > 0 {
             self.skip_some()?;
         }
-        if let Some(surplus) = &self.surplus {
-            return Ok(surplus.len());
+        if let Some(excess) = &self.excess {
+            return Ok(excess.len());
         }
-        while self.marked.count + self.unmarked == 0 {
+        while self.with_levels.count + self.without_levels == 0 {
             self.next_page()?;
         }
-        Ok(if self.marked.count > 0 { self.marked.count } else { self.unmarked })
+        Ok(if self.with_levels.count > 0 { self.with_levels.count } else { self.without_levels })
     }
 
-    /// At least one row, and usually `count`, which is no more than is [`Column::ready`].
+    /// At least one row, and usually `count`, which is no more than is [`ColumnReader::available_rows`].
     pub fn read(&mut self, mut count: usize) -> Result<ArrayRef> {
-        if let Some(surplus) = self.surplus.take() {
-            return Ok(surplus);
+        if let Some(excess) = self.excess.take() {
+            return Ok(excess);
         }
-        if self.marked.count == 0 {
+        if self.with_levels.count == 0 {
             if self.values.reads_in_bulk() {
                 let width = self.logical.primitive_width().unwrap_or(0).max(size_of::<u64>());
-                count = count.max(self.page.budget.decode_ahead / width).min(self.unmarked);
+                count = count.max(self.page.budget.decode_ahead / width).min(self.without_levels);
             }
-            let nulls = self.presence.as_mut().map_or(Ok(None), |presence| presence.read(count))?;
-            (self.marked, self.unmarked) = (Rows { count, nulls }, self.unmarked - count);
+            let nulls = self.definition_levels.as_mut().map_or(Ok(None), |definition_levels| definition_levels.read(count))?;
+            (self.with_levels, self.without_levels) = (PageRows { count, nulls }, self.without_levels - count);
         }
-        let array = self.values.read(&mut self.page, &mut self.encoded, &self.marked)?;
-        self.marked.count -= array.len();
-        self.marked.nulls = self.marked.nulls.take().map(|nulls| nulls.slice(array.len(), self.marked.count));
-        if self.marked.count + self.unmarked == 0 {
+        let array = self.values.read(&mut self.page, &mut self.encoding_state, &self.with_levels)?;
+        self.with_levels.count -= array.len();
+        self.with_levels.nulls = self.with_levels.nulls.take().map(|nulls| nulls.slice(array.len(), self.with_levels.count));
+        if self.with_levels.count + self.without_levels == 0 {
             self.end_page()?;
         }
         let array = self.as_logical(array)?;
@@ -146,9 +146,9 @@ impl Column {
     }
 
     /// Cuts what was just read to `count` rows, and keeps the rest for the next batch.
-    pub fn keep_surplus(&mut self, array: &mut ArrayRef, count: usize) {
+    pub fn push_back_excess(&mut self, array: &mut ArrayRef, count: usize) {
         if array.len() > count {
-            self.surplus = Some(array.slice(count, array.len() - count));
+            self.excess = Some(array.slice(count, array.len() - count));
             *array = array.slice(0, count);
         }
     }
@@ -169,37 +169,37 @@ impl Column {
 
     fn next_page(&mut self) -> Result<()> {
         if self.chunk.rows == 0 {
-            self.chunk = self.chunks.next().ok_or_else(ends_early)?;
+            self.chunk = self.chunks.next().ok_or_else(unexpected_eof)?;
             self.values.forget_dictionary();
         }
         if self.rows_to_skip >= self.chunk.rows {
             self.rows_to_skip -= std::mem::take(&mut self.chunk.rows);
             return Ok(());
         }
-        let lane = &mut self.page.lane;
-        lane.enter(self.chunk.bytes.clone())?;
-        let header = Header::read(lane)?;
-        let body = lane.rest().start..lane.rest().start + header.packed_size;
+        let reader = &mut self.page.reader;
+        reader.seek(self.chunk.bytes.clone())?;
+        let header = PageHeader::read(reader)?;
+        let body = reader.remaining().start..reader.remaining().start + header.compressed_size;
         if body.end > self.chunk.bytes.end {
             return Err(corrupt("a page runs past its column chunk"));
         }
         self.chunk.bytes.start = body.end;
         // The chunk has more rows than are to be skipped, so such a page is not its last.
-        if let Contents::Data(Data { rows: rows @ 1.., .. }) = header.contents
+        if let PageType::Data(DataPageHeader { rows: rows @ 1.., .. }) = header.page_type
             && rows as u64 <= self.rows_to_skip
         {
             self.rows_to_skip -= rows as u64;
             self.chunk.rows -= rows as u64;
             return Ok(());
         }
-        lane.enter(body)?;
-        (self.checksum, lane.checksum) = (header.checksum, header.checksum.map(|_| crc32fast::Hasher::new()));
-        match header.contents {
-            Contents::Dictionary { count, encoding } => self.load_dictionary(header.size, count, encoding)?,
-            Contents::Data(data) => self.start_data(header.size, &data)?,
-            Contents::Other => {}
+        reader.seek(body)?;
+        (self.checksum, reader.checksum) = (header.checksum, header.checksum.map(|_| crc32fast::Hasher::new()));
+        match header.page_type {
+            PageType::Dictionary { count, encoding } => self.load_dictionary(header.size, count, encoding)?,
+            PageType::Data(data) => self.start_data(header.size, &data)?,
+            PageType::Other => {}
         }
-        if self.unmarked == 0 { self.end_page() } else { Ok(()) }
+        if self.without_levels == 0 { self.end_page() } else { Ok(()) }
     }
 
     fn load_dictionary(&mut self, size: usize, count: usize, encoding: u64) -> Result<()> {
@@ -208,48 +208,48 @@ impl Column {
             return Err(corrupt("a dictionary has a bad header"));
         }
         if self.leaf.physical == Type::BOOLEAN {
-            return Err(Trouble::Unsupported("a dictionary of booleans".into()));
+            return Err(ScanError::Unsupported("a dictionary of booleans".into()));
         }
         self.largest_dictionary = self.largest_dictionary.max(size);
         self.page.start(self.chunk.codec, size)?;
         self.values.load_dictionary(&mut self.page, count)
     }
 
-    fn start_data(&mut self, size: usize, data: &Data) -> Result<()> {
+    fn start_data(&mut self, size: usize, data: &DataPageHeader) -> Result<()> {
         let rows_left = self.chunk.rows.checked_sub(data.rows as u64);
         self.chunk.rows = rows_left.ok_or_else(too_many_rows)?;
         let (budget, page) = (&self.page.budget.clone(), &mut self.page);
         match data.levels {
-            Levels::Within { encoding } => {
+            LevelLayout::V1 { encoding } => {
                 page.start(self.chunk.codec, size)?;
                 if self.leaf.is_optional && encoding != RLE {
-                    return Err(Trouble::Unsupported(format!("encoding {encoding} of NULLs")));
+                    return Err(ScanError::Unsupported(format!("encoding {encoding} of NULLs")));
                 } else if self.leaf.is_optional {
                     let length = u32::from_le_bytes(page.array()?) as usize;
-                    self.presence = Some(Presence::load(page, length.min(page.left()), budget)?);
+                    self.definition_levels = Some(DefinitionLevels::load(page, length.min(page.remaining_len()), budget)?);
                 }
             }
-            Levels::Before { repetition, definition, is_compressed } => {
-                let size = size.checked_sub(repetition + definition).ok_or_else(ends_early)?;
-                page.lane.skip(repetition)?;
-                let presence = Presence::load(&mut page.lane, definition, budget)?;
-                self.presence = self.leaf.is_optional.then_some(presence);
+            LevelLayout::V2 { repetition, definition, is_compressed } => {
+                let size = size.checked_sub(repetition + definition).ok_or_else(unexpected_eof)?;
+                page.reader.skip(repetition)?;
+                let definition_levels = DefinitionLevels::load(&mut page.reader, definition, budget)?;
+                self.definition_levels = self.leaf.is_optional.then_some(definition_levels);
                 let codec =
-                    if is_compressed || self.always_compressed { self.chunk.codec } else { Codec::None };
+                    if is_compressed || self.always_compressed { self.chunk.codec } else { Codec::Uncompressed };
                 page.start(codec, size)?;
             }
         }
-        self.encoded = Encoded::start(data.encoding, &self.leaf, data.rows, page)?;
-        self.unmarked = data.rows;
+        self.encoding_state = ValueEncoding::start(data.encoding, &self.leaf, data.rows, page)?;
+        self.without_levels = data.rows;
         Ok(())
     }
 
     /// Earlier rows of the page have been handed out by now, but a task that fails keeps nothing.
     fn end_page(&mut self) -> Result<()> {
-        (self.presence, self.encoded) = (None, Encoded::Plain);
-        let lane = &mut self.page.lane;
-        lane.skip((lane.rest().end - lane.rest().start) as usize)?;
-        if lane.checksum.take().map(crc32fast::Hasher::finalize) != self.checksum {
+        (self.definition_levels, self.encoding_state) = (None, ValueEncoding::Plain);
+        let reader = &mut self.page.reader;
+        reader.skip((reader.remaining().end - reader.remaining().start) as usize)?;
+        if reader.checksum.take().map(crc32fast::Hasher::finalize) != self.checksum {
             return Err(corrupt("a page does not match its checksum"));
         }
         if self.chunk.rows == 0 { self.check_no_rows_follow() } else { Ok(()) }
@@ -258,16 +258,16 @@ impl Column {
     /// If the chunk has more rows after its row group's last, then one of the counts is wrong, and the
     /// columns may not line up. Trailing bytes that are not a page are only padding.
     fn check_no_rows_follow(&mut self) -> Result<()> {
-        let lane = &mut self.page.lane;
+        let reader = &mut self.page.reader;
         let mut rest = self.chunk.bytes.clone();
         while !rest.is_empty() {
-            lane.enter(rest.clone())?;
-            match Header::read(lane) {
-                Ok(Header { contents: Contents::Data(Data { rows: 1.., .. }), .. }) => {
+            reader.seek(rest.clone())?;
+            match PageHeader::read(reader) {
+                Ok(PageHeader { page_type: PageType::Data(DataPageHeader { rows: 1.., .. }), .. }) => {
                     return Err(too_many_rows());
                 }
-                Ok(header) => rest.start = lane.rest().start + header.packed_size,
-                Err(Trouble::Corrupt(_)) => break,
+                Ok(header) => rest.start = reader.remaining().start + header.compressed_size,
+                Err(ScanError::Corrupt(_)) => break,
                 Err(other) => return Err(other),
             }
         }
@@ -275,72 +275,72 @@ impl Column {
     }
 }
 
-fn too_many_rows() -> Trouble {
+fn too_many_rows() -> ScanError {
     corrupt("a column chunk has more rows than its row group")
 }
 
-struct Header {
+struct PageHeader {
     size: usize,
-    packed_size: u64,
+    compressed_size: u64,
     checksum: Option<u32>,
-    contents: Contents,
+    page_type: PageType,
 }
 
-enum Contents {
+enum PageType {
     Dictionary { count: usize, encoding: u64 },
-    Data(Data),
+    Data(DataPageHeader),
     Other,
 }
 
-struct Data {
+struct DataPageHeader {
     rows: usize,
     encoding: u64,
-    levels: Levels,
+    levels: LevelLayout,
 }
 
 /// Where a page marks its NULLs: the first version compresses the marks, and the second does not.
-enum Levels {
-    Within { encoding: u64 },
-    Before { repetition: usize, definition: usize, is_compressed: bool },
+enum LevelLayout {
+    V1 { encoding: u64 },
+    V2 { repetition: usize, definition: usize, is_compressed: bool },
 }
 
-impl Header {
-    fn read(lane: &mut Lane) -> Result<Self> {
-        let mut own = [None; 5];
+impl PageHeader {
+    fn read(reader: &mut RangeReader) -> Result<Self> {
+        let mut common = [None; 5];
         // Each type of page has a nested header in a field of its own.
         let mut data = [None; 8];
         let mut dictionary = [None; 8];
         let mut data_v2 = [None; 8];
-        lane.fields(|lane, id, kind| match (id, kind) {
-            (1..=4, _) => lane.zigzag().map(|number| own[id as usize] = Some(number)),
-            (5, Kind::STRUCT) => lane.numbers().map(|numbers| data = numbers),
-            (7, Kind::STRUCT) => lane.numbers().map(|numbers| dictionary = numbers),
-            (8, Kind::STRUCT) => lane.numbers().map(|numbers| data_v2 = numbers),
-            _ => lane.pass(kind),
+        reader.fields(|reader, id, kind| match (id, kind) {
+            (1..=4, _) => reader.zigzag().map(|number| common[id as usize] = Some(number)),
+            (5, FieldType::STRUCT) => reader.numbers().map(|numbers| data = numbers),
+            (7, FieldType::STRUCT) => reader.numbers().map(|numbers| dictionary = numbers),
+            (8, FieldType::STRUCT) => reader.numbers().map(|numbers| data_v2 = numbers),
+            _ => reader.skip_value(kind),
         })?;
         // Each of these is an `i32` in a sound file.
         let size =
             |number: Option<i64>| required(number.filter(|&n| n <= i32::MAX.into())).map(|n| n as usize);
-        let [_, page_type, inflated, packed, checksum] = own;
-        let contents = match required(page_type)? {
+        let [_, page_type, uncompressed, compressed, checksum] = common;
+        let page_type = match required(page_type)? {
             0 => {
                 let [_, rows, encoding, levels, ..] = data;
-                let levels = Levels::Within { encoding: required(levels)? };
-                Contents::Data(Data { rows: size(rows)?, encoding: required(encoding)?, levels })
+                let levels = LevelLayout::V1 { encoding: required(levels)? };
+                PageType::Data(DataPageHeader { rows: size(rows)?, encoding: required(encoding)?, levels })
             }
             2 => {
                 let [_, count, encoding, ..] = dictionary;
-                Contents::Dictionary { count: size(count)?, encoding: required(encoding)? }
+                PageType::Dictionary { count: size(count)?, encoding: required(encoding)? }
             }
             3 => {
                 let [_, rows, _, _, encoding, definition, repetition, compressed] = data_v2;
                 let (repetition, definition) = (size(repetition)?, size(definition)?);
-                let levels = Levels::Before { repetition, definition, is_compressed: compressed != Some(0) };
-                Contents::Data(Data { rows: size(rows)?, encoding: required(encoding)?, levels })
+                let levels = LevelLayout::V2 { repetition, definition, is_compressed: compressed != Some(0) };
+                PageType::Data(DataPageHeader { rows: size(rows)?, encoding: required(encoding)?, levels })
             }
-            _ => Contents::Other,
+            _ => PageType::Other,
         };
         let checksum = checksum.map(|sum| sum as u32);
-        Ok(Self { size: size(inflated)?, packed_size: size(packed)? as u64, checksum, contents })
+        Ok(Self { size: size(uncompressed)?, compressed_size: size(compressed)? as u64, checksum, page_type })
     }
 }

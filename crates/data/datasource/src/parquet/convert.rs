@@ -5,7 +5,7 @@
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal32Type, Decimal64Type, Decimal128Type, DecimalType};
 
-use crate::trouble::{Result, Trouble, corrupt};
+use crate::error::{Result, ScanError, corrupt};
 
 const NANOSECONDS_PER_MICROSECOND: i64 = 1000;
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
@@ -131,8 +131,8 @@ fn int96_microseconds([nanoseconds @ .., a, b, c, d]: [u8; 12]) -> Result<i64> {
 }
 
 #[cold]
-fn finer_than_microseconds() -> Trouble {
-    Trouble::Unfit(
+fn finer_than_microseconds() -> ScanError {
+    ScanError::InvalidData(
         "an INT96 timestamp has nanoseconds, which would be lost because INT96 is read in microseconds: \
          write the column as a 64-bit TIMESTAMP(NANOS), or round it to microseconds"
             .into(),
@@ -140,6 +140,6 @@ fn finer_than_microseconds() -> Trouble {
 }
 
 #[cold]
-fn out_of_range() -> Trouble {
+fn out_of_range() -> ScanError {
     corrupt("a value is outside the range of its column's type")
 }

@@ -6,18 +6,18 @@
 use parquet::basic::Type;
 use tidewater_sys::Reservation;
 
-use super::footer::Leaf;
-use super::hybrid::Numbers;
-use super::inflate::Page;
-use crate::budget::Budget;
-use crate::stash::{Piece, Stash};
-use crate::stream::{Stream, ends_early};
-use crate::trouble::{Result, Trouble, corrupt};
+use super::footer::LeafColumn;
+use super::rle::RleDecoder;
+use super::page::PageStream;
+use crate::budget::ScanMemory;
+use crate::spillable::{GatherRange, SpillableBuffer};
+use crate::byte_stream::{ByteStream, unexpected_eof};
+use crate::error::{Result, ScanError, corrupt};
 
 /// How the values of the current page are to be read.
-pub(super) enum Encoded {
+pub(super) enum ValueEncoding {
     Plain,
-    Indices(Numbers),
+    DictionaryIndices(RleDecoder),
     Other(Box<dyn Decoder>),
 }
 
@@ -30,49 +30,49 @@ const DELTA_BYTE_ARRAY: u64 = 7;
 const RLE_DICTIONARY: u64 = 8;
 const BYTE_STREAM_SPLIT: u64 = 9;
 
-impl Encoded {
+impl ValueEncoding {
     /// Reads whatever comes before the first value of a page of so many rows.
-    pub fn start(encoding: u64, leaf: &Leaf, rows: usize, page: &mut Page) -> Result<Self> {
+    pub fn start(encoding: u64, leaf: &LeafColumn, rows: usize, page: &mut PageStream) -> Result<Self> {
         let other = |decoder: Box<dyn Decoder>| Ok(Self::Other(decoder));
         match (encoding, leaf.physical, leaf.width) {
             // Every row is NULL.
-            _ if page.left() == 0 => Ok(Self::Plain),
-            (PLAIN, Type::BOOLEAN, _) => other(Box::new(Booleans(Numbers::bare_bits()))),
+            _ if page.remaining_len() == 0 => Ok(Self::Plain),
+            (PLAIN, Type::BOOLEAN, _) => other(Box::new(BooleanDecoder(RleDecoder::plain_booleans()))),
             (PLAIN, ..) => Ok(Self::Plain),
             (PLAIN_DICTIONARY | RLE_DICTIONARY, ..) => {
-                Ok(Self::Indices(Numbers::new(page.array::<1>()?[0])?))
+                Ok(Self::DictionaryIndices(RleDecoder::new(page.array::<1>()?[0])?))
             }
-            (RLE, Type::BOOLEAN, _) => other(Box::new(Booleans(page.skip(4).and(Numbers::new(1))?))),
+            (RLE, Type::BOOLEAN, _) => other(Box::new(BooleanDecoder(page.skip(4).and(RleDecoder::new(1))?))),
             (DELTA_BINARY_PACKED, Type::INT32 | Type::INT64, Some(width)) => {
-                other(Box::new(Deltas::start(page, width)?))
+                other(Box::new(DeltaBinaryPackedDecoder::start(page, width)?))
             }
-            (DELTA_LENGTH_BYTE_ARRAY, Type::BYTE_ARRAY, _) => other(Box::new(Lengths::load(page, rows)?)),
+            (DELTA_LENGTH_BYTE_ARRAY, Type::BYTE_ARRAY, _) => other(Box::new(DeltaLengthByteArrayDecoder::load(page, rows)?)),
             (DELTA_BYTE_ARRAY, Type::BYTE_ARRAY | Type::FIXED_LEN_BYTE_ARRAY, _) => {
-                let (prefixes, suffixes) = (Lengths::load(page, rows)?, Lengths::load(page, rows)?);
-                other(Box::new(Prefixed { prefixes, suffixes, last: Scratch::new(64 << 10, &page.budget) }))
+                let (prefixes, suffixes) = (DeltaLengthByteArrayDecoder::load(page, rows)?, DeltaLengthByteArrayDecoder::load(page, rows)?);
+                other(Box::new(DeltaByteArrayDecoder { prefixes, suffixes, last: ValueBuffer::new(64 << 10, &page.budget) }))
             }
-            (BYTE_STREAM_SPLIT, _, Some(width @ 1..=256)) => other(Box::new(Transposed::load(page, width)?)),
-            _ => Err(Trouble::Unsupported(format!("encoding {encoding} of {} values", leaf.physical))),
+            (BYTE_STREAM_SPLIT, _, Some(width @ 1..=256)) => other(Box::new(ByteStreamSplitDecoder::load(page, width)?)),
+            _ => Err(ScanError::Unsupported(format!("encoding {encoding} of {} values", leaf.physical))),
         }
     }
 }
 
 pub(super) trait Decoder: Send {
     /// Appends the next value as the plain encoding has it, but with no length before it.
-    fn next(&mut self, page: &mut Page, out: &mut Scratch) -> Result<()>;
+    fn next(&mut self, page: &mut PageStream, out: &mut ValueBuffer) -> Result<()>;
 }
 
-/// Values' bytes. A value longer than `share` has to be reserved before it is added.
-pub(super) struct Scratch {
+/// Values' bytes. A value longer than `max_batch_bytes` has to be reserved before it is added.
+pub(super) struct ValueBuffer {
     pub bytes: Vec<u8>,
-    pub share: usize,
+    pub max_batch_bytes: usize,
     reserved: Option<Reservation>,
-    budget: Budget,
+    budget: ScanMemory,
 }
 
-impl Scratch {
-    pub fn new(share: usize, budget: &Budget) -> Self {
-        Self { bytes: Vec::new(), share, reserved: None, budget: budget.clone() }
+impl ValueBuffer {
+    pub fn new(max_batch_bytes: usize, budget: &ScanMemory) -> Self {
+        Self { bytes: Vec::new(), max_batch_bytes, reserved: None, budget: budget.clone() }
     }
 
     /// Starts afresh. Whoever took the bytes before has let go of them.
@@ -82,8 +82,8 @@ impl Scratch {
     }
 
     #[inline]
-    pub fn room_for(&mut self, length: usize) -> Result<&mut Vec<u8>> {
-        if length > self.share {
+    pub fn reserve(&mut self, length: usize) -> Result<&mut Vec<u8>> {
+        if length > self.max_batch_bytes {
             self.reserved = None;
             self.reserved = Some(self.budget.reserve(length, "a single value")?);
             self.bytes.reserve_exact(length);
@@ -94,48 +94,48 @@ impl Scratch {
 
 /// A plain byte array's length: its own, unless all have one width.
 #[inline]
-pub(super) fn plain_length(page: &mut Page, width: Option<usize>) -> Result<usize> {
+pub(super) fn plain_length(page: &mut PageStream, width: Option<usize>) -> Result<usize> {
     let length = width.map_or_else(|| page.array().map(|bytes| u32::from_le_bytes(bytes) as usize), Ok)?;
-    if length > page.left() { Err(ends_early()) } else { Ok(length) }
+    if length > page.remaining_len() { Err(unexpected_eof()) } else { Ok(length) }
 }
 
-struct Booleans(Numbers);
+struct BooleanDecoder(RleDecoder);
 
-impl Decoder for Booleans {
-    fn next(&mut self, page: &mut Page, out: &mut Scratch) -> Result<()> {
+impl Decoder for BooleanDecoder {
+    fn next(&mut self, page: &mut PageStream, out: &mut ValueBuffer) -> Result<()> {
         let mut bit = [0];
         self.0.read(page, &mut bit).map(|()| out.bytes.push(bit[0] as u8))
     }
 }
 
 /// Integers as differences. A block has a least difference, and parts that each have their own width.
-struct Deltas {
+struct DeltaBinaryPackedDecoder {
     width: usize,
     count: usize,
-    parts_per_block: usize,
-    groups_per_part: usize,
-    least: i64,
+    miniblocks_per_block: usize,
+    groups_per_miniblock: usize,
+    min_delta: i64,
     /// Of the block's parts that are not yet begun, the last first.
-    widths: Vec<u8>,
+    bit_widths: Vec<u8>,
     bits: usize,
     groups_left: usize,
     group: [i64; 8],
     group_left: usize,
 }
 
-impl Deltas {
-    fn start(page: &mut Page, width: usize) -> Result<Self> {
-        let [block, parts, count] = [page.varint()?, page.varint()?, page.varint()?].map(|n| n as usize);
-        if !(1..=1024).contains(&parts) || block == 0 || block % (8 * parts) != 0 {
+impl DeltaBinaryPackedDecoder {
+    fn start(page: &mut PageStream, width: usize) -> Result<Self> {
+        let [block, miniblocks, count] = [page.varint()?, page.varint()?, page.varint()?].map(|n| n as usize);
+        if !(1..=1024).contains(&miniblocks) || block == 0 || block % (8 * miniblocks) != 0 {
             return Err(corrupt("a page of differences has a bad header"));
         }
         Ok(Self {
             width,
             count,
-            parts_per_block: parts,
-            groups_per_part: block / parts / 8,
-            least: 0,
-            widths: Vec::new(),
+            miniblocks_per_block: miniblocks,
+            groups_per_miniblock: block / miniblocks / 8,
+            min_delta: 0,
+            bit_widths: Vec::new(),
             bits: 0,
             groups_left: 0,
             // The header holds the first value itself.
@@ -144,8 +144,8 @@ impl Deltas {
         })
     }
 
-    fn number(&mut self, page: &mut Page) -> Result<i64> {
-        self.count = self.count.checked_sub(1).ok_or_else(ends_early)?;
+    fn number(&mut self, page: &mut PageStream) -> Result<i64> {
+        self.count = self.count.checked_sub(1).ok_or_else(unexpected_eof)?;
         if self.group_left == 0 {
             self.next_group(page)?;
         }
@@ -153,27 +153,27 @@ impl Deltas {
         Ok(self.group[7 - self.group_left])
     }
 
-    fn next_group(&mut self, page: &mut Page) -> Result<()> {
+    fn next_group(&mut self, page: &mut PageStream) -> Result<()> {
         if self.groups_left == 0 {
-            if self.widths.is_empty() {
-                self.least = page.zigzag()?;
-                page.append_to(&mut self.widths, self.parts_per_block)?;
-                self.widths.reverse();
+            if self.bit_widths.is_empty() {
+                self.min_delta = page.zigzag()?;
+                page.append_to(&mut self.bit_widths, self.miniblocks_per_block)?;
+                self.bit_widths.reverse();
             }
-            let bits = self.widths.pop().filter(|&bits| bits <= 64);
+            let bits = self.bit_widths.pop().filter(|&bits| bits <= 64);
             self.bits = bits.ok_or_else(|| corrupt("differences are too wide"))?.into();
-            self.groups_left = self.groups_per_part;
+            self.groups_left = self.groups_per_miniblock;
         }
         // Some writers cut the last part short, after the last value.
         let mut packed = [0; 64 + 16];
         let needed = ((self.count.min(7) + 1) * self.bits).div_ceil(8);
-        let length = self.bits.min(page.left()).max(needed);
+        let length = self.bits.min(page.remaining_len()).max(needed);
         page.copy_to(&mut packed[..length])?;
         let mut value = self.group[7];
         for (index, slot) in self.group.iter_mut().enumerate() {
             let word = u128::from_le_bytes(*packed[index * self.bits / 8..].first_chunk().expect("padded"));
-            let difference = word >> (index * self.bits % 8) & ((1 << self.bits) - 1);
-            value = value.wrapping_add(self.least).wrapping_add(difference as i64);
+            let delta = word >> (index * self.bits % 8) & ((1 << self.bits) - 1);
+            value = value.wrapping_add(self.min_delta).wrapping_add(delta as i64);
             *slot = value;
         }
         (self.groups_left, self.group_left) = (self.groups_left - 1, 8);
@@ -181,8 +181,8 @@ impl Deltas {
     }
 }
 
-impl Decoder for Deltas {
-    fn next(&mut self, page: &mut Page, out: &mut Scratch) -> Result<()> {
+impl Decoder for DeltaBinaryPackedDecoder {
+    fn next(&mut self, page: &mut PageStream, out: &mut ValueBuffer) -> Result<()> {
         let number = self.number(page)?;
         match self.width {
             4 => out.bytes.extend_from_slice(&(number as i32).to_le_bytes()),
@@ -193,92 +193,92 @@ impl Decoder for Deltas {
 }
 
 /// Byte arrays whose lengths all come first.
-struct Lengths {
-    stash: Stash,
+struct DeltaLengthByteArrayDecoder {
+    buffer: SpillableBuffer,
     taken: usize,
 }
 
-impl Lengths {
-    fn load(page: &mut Page, rows: usize) -> Result<Self> {
-        let mut deltas = Deltas::start(page, 4)?;
+impl DeltaLengthByteArrayDecoder {
+    fn load(page: &mut PageStream, rows: usize) -> Result<Self> {
+        let mut deltas = DeltaBinaryPackedDecoder::start(page, 4)?;
         let count = deltas.count;
         if count > rows {
             return Err(corrupt("a page has more values than rows"));
         }
-        let mut stash = Stash::new(4 * count, &page.budget)?;
+        let mut buffer = SpillableBuffer::new(4 * count, &page.budget)?;
         for _ in 0..count {
-            stash.append(&(deltas.number(page)? as u32).to_le_bytes())?;
+            buffer.append(&(deltas.number(page)? as u32).to_le_bytes())?;
         }
-        page.skip(deltas.groups_left.saturating_mul(deltas.bits).min(page.left()))?;
-        Ok(Self { stash, taken: 0 })
+        page.skip(deltas.groups_left.saturating_mul(deltas.bits).min(page.remaining_len()))?;
+        Ok(Self { buffer, taken: 0 })
     }
 
     fn length(&mut self) -> Result<usize> {
         let mut length = [0; 4];
-        self.stash.read(4 * self.taken, &mut length)?;
+        self.buffer.read(4 * self.taken, &mut length)?;
         self.taken += 1;
         Ok(u32::from_le_bytes(length) as usize)
     }
 }
 
-impl Decoder for Lengths {
-    fn next(&mut self, page: &mut Page, out: &mut Scratch) -> Result<()> {
+impl Decoder for DeltaLengthByteArrayDecoder {
+    fn next(&mut self, page: &mut PageStream, out: &mut ValueBuffer) -> Result<()> {
         let length = plain_length(page, Some(self.length()?))?;
-        page.append_to(out.room_for(length)?, length)
+        page.append_to(out.reserve(length)?, length)
     }
 }
 
 /// Byte arrays that each start with some of the one before.
-struct Prefixed {
-    prefixes: Lengths,
-    suffixes: Lengths,
-    last: Scratch,
+struct DeltaByteArrayDecoder {
+    prefixes: DeltaLengthByteArrayDecoder,
+    suffixes: DeltaLengthByteArrayDecoder,
+    last: ValueBuffer,
 }
 
-impl Decoder for Prefixed {
-    fn next(&mut self, page: &mut Page, out: &mut Scratch) -> Result<()> {
+impl Decoder for DeltaByteArrayDecoder {
+    fn next(&mut self, page: &mut PageStream, out: &mut ValueBuffer) -> Result<()> {
         let (prefix, suffix) = (self.prefixes.length()?, plain_length(page, Some(self.suffixes.length()?))?);
         if prefix > self.last.bytes.len() {
             return Err(corrupt("a value's prefix is longer than the value before"));
         }
         self.last.bytes.truncate(prefix);
-        page.append_to(self.last.room_for(prefix + suffix)?, suffix)?;
-        out.room_for(prefix + suffix)?.extend_from_slice(&self.last.bytes);
+        page.append_to(self.last.reserve(prefix + suffix)?, suffix)?;
+        out.reserve(prefix + suffix)?.extend_from_slice(&self.last.bytes);
         Ok(())
     }
 }
 
 /// A stash may be on disk, so transposed values are gathered this many at a time.
-const RECENT: usize = 256;
+const GATHER_VALUES: usize = 256;
 
 /// The first byte of every value, then the second of every value, and so on.
-struct Transposed {
-    stash: Stash,
+struct ByteStreamSplitDecoder {
+    buffer: SpillableBuffer,
     width: usize,
     count: usize,
     taken: usize,
-    recent: Vec<[u8; RECENT]>,
+    gathered: Vec<[u8; GATHER_VALUES]>,
 }
 
-impl Transposed {
-    fn load(page: &mut Page, width: usize) -> Result<Self> {
-        let count = page.left() / width;
-        Ok(Self { stash: page.stash_rest()?, width, count, taken: 0, recent: vec![[0; RECENT]; width] })
+impl ByteStreamSplitDecoder {
+    fn load(page: &mut PageStream, width: usize) -> Result<Self> {
+        let count = page.remaining_len() / width;
+        Ok(Self { buffer: page.buffer_remaining()?, width, count, taken: 0, gathered: vec![[0; GATHER_VALUES]; width] })
     }
 }
 
-impl Decoder for Transposed {
-    fn next(&mut self, _: &mut Page, out: &mut Scratch) -> Result<()> {
+impl Decoder for ByteStreamSplitDecoder {
+    fn next(&mut self, _: &mut PageStream, out: &mut ValueBuffer) -> Result<()> {
         if self.taken == self.count {
-            return Err(ends_early());
+            return Err(unexpected_eof());
         }
-        if self.taken.is_multiple_of(RECENT) {
-            let length = RECENT.min(self.count - self.taken);
+        if self.taken.is_multiple_of(GATHER_VALUES) {
+            let length = GATHER_VALUES.min(self.count - self.taken);
             for byte in 0..self.width {
-                self.stash.read(byte * self.count + self.taken, &mut self.recent[byte][..length])?;
+                self.buffer.read(byte * self.count + self.taken, &mut self.gathered[byte][..length])?;
             }
         }
-        out.bytes.extend(self.recent.iter().map(|bytes| bytes[self.taken % RECENT]));
+        out.bytes.extend(self.gathered.iter().map(|bytes| bytes[self.taken % GATHER_VALUES]));
         self.taken += 1;
         Ok(())
     }
@@ -286,49 +286,49 @@ impl Decoder for Transposed {
 
 /// A dictionary that was refused memory. It costs up to two system calls a value, but any size works.
 pub(super) struct SpilledDictionary {
-    values: Stash,
+    values: SpillableBuffer,
     /// Where each value starts and where the last one ends, unless all have one width.
-    bounds: Stash,
+    offsets: SpillableBuffer,
     width: Option<usize>,
     count: usize,
-    pub longest: usize,
+    pub max_value_len: usize,
 }
 
 impl SpilledDictionary {
-    pub fn load(page: &mut Page, count: usize, width: Option<usize>) -> Result<Self> {
-        let mut bounds = Stash::new(if width.is_some() { 4 } else { 4 + 4 * count }, &page.budget)?;
-        if let Some(longest) = width {
-            return Ok(Self { values: page.stash_rest()?, bounds, width, count, longest });
+    pub fn load(page: &mut PageStream, count: usize, width: Option<usize>) -> Result<Self> {
+        let mut offsets = SpillableBuffer::new(if width.is_some() { 4 } else { 4 + 4 * count }, &page.budget)?;
+        if let Some(max_value_len) = width {
+            return Ok(Self { values: page.buffer_remaining()?, offsets, width, count, max_value_len });
         }
-        let (mut values, mut end, mut longest) = (Stash::new(page.left(), &page.budget)?, 0u32, 0);
-        bounds.append(&end.to_le_bytes())?;
+        let (mut values, mut end, mut max_value_len) = (SpillableBuffer::new(page.remaining_len(), &page.budget)?, 0u32, 0);
+        offsets.append(&end.to_le_bytes())?;
         for _ in 0..count {
             let length = plain_length(page, None)?;
-            page.pour(length, |piece| values.append(piece))?;
-            (end, longest) = (end + length as u32, longest.max(length));
-            bounds.append(&end.to_le_bytes())?;
+            page.for_each_chunk(length, |piece| values.append(piece))?;
+            (end, max_value_len) = (end + length as u32, max_value_len.max(length));
+            offsets.append(&end.to_le_bytes())?;
         }
-        Ok(Self { values, bounds, width, count, longest })
+        Ok(Self { values, offsets, width, count, max_value_len })
     }
 
     /// Makes `out` these values, end to end, and gives their lengths. They are read in the dictionary's
     /// order, so that many share each call to the system.
-    pub fn gather(&mut self, indices: &[u32], out: &mut Scratch) -> Result<Vec<usize>> {
+    pub fn gather(&mut self, indices: &[u32], out: &mut ValueBuffer) -> Result<Vec<usize>> {
         let mut sorted: Vec<u64> =
             (0..).zip(indices).map(|(row, &index)| u64::from(index) << 32 | row).collect();
         sorted.sort_unstable();
         if sorted.last().is_some_and(|last| (last >> 32) as usize >= self.count) {
-            return Err(bad_index());
+            return Err(invalid_dictionary_index());
         }
         let sorted = || sorted.iter().map(|&both| ((both >> 32) as usize, both as u32 as usize));
         let ranges: Vec<_> = if let Some(width) = self.width {
             indices.iter().map(|&index| index as usize * width..(index as usize + 1) * width).collect()
         } else {
-            let pieces = sorted().map(|(index, row)| Piece { from: 4 * index..4 * index + 8, to: 8 * row });
-            let mut bounds = vec![[[0; 4]; 2]; indices.len()];
-            self.bounds.gather(&Vec::from_iter(pieces), bounds.as_flattened_mut().as_flattened_mut())?;
+            let gathers = sorted().map(|(index, row)| GatherRange { from: 4 * index..4 * index + 8, to: 8 * row });
+            let mut offsets = vec![[[0; 4]; 2]; indices.len()];
+            self.offsets.gather(&Vec::from_iter(gathers), offsets.as_flattened_mut().as_flattened_mut())?;
             let offset = |bound| u32::from_le_bytes(bound) as usize;
-            bounds.into_iter().map(|[start, end]| offset(start)..offset(end)).collect()
+            offsets.into_iter().map(|[start, end]| offset(start)..offset(end)).collect()
         };
         let (lengths, mut total) = (Vec::from_iter(ranges.iter().map(|range| range.len())), 0);
         let starts = Vec::from_iter(lengths.iter().map(|length| {
@@ -336,14 +336,14 @@ impl SpilledDictionary {
             total - length
         }));
         out.clear();
-        out.room_for(total)?.resize(total, 0);
-        let pieces = sorted().map(|(_, row)| Piece { from: ranges[row].clone(), to: starts[row] });
-        self.values.gather(&Vec::from_iter(pieces), &mut out.bytes)?;
+        out.reserve(total)?.resize(total, 0);
+        let gathers = sorted().map(|(_, row)| GatherRange { from: ranges[row].clone(), to: starts[row] });
+        self.values.gather(&Vec::from_iter(gathers), &mut out.bytes)?;
         Ok(lengths)
     }
 }
 
 #[cold]
-pub(super) fn bad_index() -> Trouble {
+pub(super) fn invalid_dictionary_index() -> ScanError {
     corrupt("a value is not in its dictionary")
 }

@@ -16,21 +16,21 @@ use tidewater_sys::Reservation;
 
 use super::calendar::{Calendar, Rebase};
 use super::created_by::CreatedBy;
-use super::inflate::Codec;
+use super::page::Codec;
 use super::statistics::{Statistics, read_created_by, read_known_orders};
-use super::thrift::{Kind, Thrift, required};
-use crate::budget::Budget;
-use crate::lane::{Lane, OpenFile};
-use crate::stream::Stream;
-use crate::trouble::{Result, Trouble, corrupt};
+use super::thrift::{FieldType, ThriftReader, required};
+use crate::budget::ScanMemory;
+use crate::range_reader::{RangeReader, OpenFile};
+use crate::byte_stream::ByteStream;
+use crate::error::{Result, ScanError, corrupt};
 
 pub(crate) const MAGIC: &[u8; 4] = b"PAR1";
 /// About what the library allocates for each element of a schema.
 const ELEMENT_BYTES: usize = 640;
 /// What Spark calls the root of every schema.
-const SPARK: &str = "spark_schema";
+const SPARK_SCHEMA_ROOT: &str = "spark_schema";
 /// The library decodes a schema by recursion.
-const DEEPEST_SCHEMA: usize = 64;
+const MAX_SCHEMA_DEPTH: usize = 64;
 
 /// A longer schema is not cached, because the cache is outside any scan's budget.
 const MAX_CACHED_SCHEMA_BYTES: usize = 16 << 10;
@@ -49,11 +49,11 @@ pub(crate) struct FileColumn {
     pub name: String,
     pub logical: DataType,
     /// Absent for lists, maps and structures.
-    pub(super) leaf: Option<Leaf>,
+    pub(super) leaf: Option<LeafColumn>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Leaf {
+pub(super) struct LeafColumn {
     /// Its place among a row group's chunks.
     pub index: usize,
     pub physical: Type,
@@ -68,10 +68,10 @@ pub(super) struct Leaf {
 }
 
 #[derive(Clone)]
-pub(super) struct Chunk {
+pub(super) struct ColumnChunk {
     pub bytes: Range<u64>,
     pub codec: Codec,
-    pub inflated_size: usize,
+    pub uncompressed_size: usize,
     /// As it is stored, where the footer tells.
     pub dictionary_size: u64,
     pub rows: u64,
@@ -79,9 +79,9 @@ pub(super) struct Chunk {
 
 /// The row groups of one slice.
 #[derive(Default)]
-pub(super) struct Layout {
+pub(super) struct RowGroupSelection {
     /// For each wanted leaf, its chunks in the footer's order of row groups.
-    pub chunks: Vec<Vec<Chunk>>,
+    pub chunks: Vec<Vec<ColumnChunk>>,
     pub rows: u64,
     pub pruned_row_groups: u64,
     /// The remaining fields describe the whole file.
@@ -101,67 +101,67 @@ pub(crate) struct Footer {
     pub columns: Arc<[FileColumn]>,
     leaves: usize,
     /// Just past the schema.
-    lane: Lane,
+    reader: RangeReader,
     data: Range<u64>,
     _reserved: Reservation,
 }
 
 impl Footer {
-    pub fn read(file: &mut OpenFile, budget: &Budget) -> Result<Self> {
+    pub fn read(file: &mut OpenFile, budget: &ScanMemory) -> Result<Self> {
         let size = file.size;
-        let length = match file.hold_tail(budget)?.last_chunk::<8>() {
+        let length = match file.load_tail(budget)?.last_chunk::<8>() {
             Some(&[a, b, c, d, ref magic @ ..]) if magic == MAGIC => {
                 u64::from(u32::from_le_bytes([a, b, c, d]))
             }
             Some([.., b'P', b'A', b'R', b'E']) => {
-                return Err(Trouble::Unsupported("encrypted Parquet".into()));
+                return Err(ScanError::Unsupported("encrypted Parquet".into()));
             }
             _ => return Err(corrupt("it does not end as a Parquet file does")),
         };
         let start =
             (size - 8).checked_sub(length).ok_or_else(|| corrupt("its footer is longer than itself"))?;
-        let mut lane = file.lane(start..size - 8, budget.read_ahead / 2, budget)?;
+        let mut reader = file.reader_at(start..size - 8, budget.read_ahead / 2, budget)?;
         let mut last = 0;
         loop {
-            match lane.field(last)?.ok_or_else(|| corrupt("its footer has no schema"))? {
+            match reader.field(last)?.ok_or_else(|| corrupt("its footer has no schema"))? {
                 (2, _) => break,
-                (id, kind) => last = lane.pass(kind).map(|()| id)?,
+                (id, kind) => last = reader.skip_value(kind).map(|()| id)?,
             }
         }
-        let schema_start = lane.rest().start;
-        let elements = pass_schema(&mut lane)?;
-        let schema = schema_start..lane.rest().start;
+        let schema_start = reader.remaining().start;
+        let elements = skip_schema(&mut reader)?;
+        let schema = schema_start..reader.remaining().start;
         let length = (schema.end - schema.start) as usize;
         let reserved = budget.reserve(elements * ELEMENT_BYTES + 4 * length, "a schema")?;
         // The header of field 2, a list: the library then takes this for the start of a footer.
         let mut encoded = vec![0x29];
-        file.lane(schema, 0, budget)?.append_to(&mut encoded, length)?;
+        file.reader_at(schema, 0, budget)?.append_to(&mut encoded, length)?;
         let (columns, leaves) = decode_schema_cached(encoded)?;
-        Ok(Self { columns, leaves, lane, data: MAGIC.len() as u64..start, _reserved: reserved })
+        Ok(Self { columns, leaves, reader, data: MAGIC.len() as u64..start, _reserved: reserved })
     }
 
     /// Finds the row groups whose middle lies in `slice`, so that each belongs to exactly one.
-    pub(super) fn layout(
+    pub(super) fn select_row_groups(
         mut self,
-        wanted: &[Leaf],
+        wanted: &[LeafColumn],
         slice: &Range<u64>,
         is_needed: Option<IsNeeded>,
-        budget: &Budget,
-    ) -> Result<Layout> {
-        let mut layout = Layout { chunks: vec![Vec::new(); wanted.len()], ..Layout::default() };
+        budget: &ScanMemory,
+    ) -> Result<RowGroupSelection> {
+        let mut selection = RowGroupSelection { chunks: vec![Vec::new(); wanted.len()], ..RowGroupSelection::default() };
         let (mut last, mut stated_rows) = (2, None);
         let (mut chunks, mut statistics) = (Vec::new(), Vec::new());
         let mut known_orders = vec![false; wanted.len()];
         let mut has_row_groups = false;
-        while let Some((id, kind)) = self.lane.field(last)? {
+        while let Some((id, kind)) = self.reader.field(last)? {
             last = id;
             match (id, kind) {
-                (3, _) => stated_rows = Some(required(Some(self.lane.zigzag()?))?),
+                (3, _) => stated_rows = Some(required(Some(self.reader.zigzag()?))?),
                 (2, _) => return Err(corrupt("its footer has two schemas")),
                 (4, _) if has_row_groups => return Err(corrupt("its footer has two lists of row groups")),
                 (4, _) => {
                     has_row_groups = true;
-                    for _ in 0..self.lane.list()?.0 {
+                    for _ in 0..self.reader.list()?.0 {
                         statistics.clear();
                         statistics.resize(is_needed.map_or(0, |_| self.leaves), Statistics::default());
                         let Some((rows, middle)) = self.row_group(&mut chunks, &mut statistics)? else {
@@ -169,52 +169,52 @@ impl Footer {
                         };
                         let is_here = slice.contains(&middle);
                         let is_pruned = is_here && is_needed.is_some_and(|it| !it(&statistics, rows));
-                        layout.pruned_row_groups += u64::from(is_pruned);
-                        layout.add(wanted, &chunks, rows, is_here && !is_pruned)?;
+                        selection.pruned_row_groups += u64::from(is_pruned);
+                        selection.add(wanted, &chunks, rows, is_here && !is_pruned)?;
                         let kept_bytes =
-                            layout.chunks.iter().map(|kept| kept.capacity() * size_of::<Chunk>()).sum();
+                            selection.chunks.iter().map(|kept| kept.capacity() * size_of::<ColumnChunk>()).sum();
                         if kept_bytes > 2 * budget.read_ahead {
                             return Err(budget.too_large(kept_bytes, "a list of row groups"));
                         }
                     }
                 }
-                (5, Kind::LIST) => layout.calendar = Calendar::read(&mut self.lane)?,
-                (6, Kind::BINARY) => layout.created_by = read_created_by(&mut self.lane)?,
-                (7, Kind::LIST) if is_needed.is_some() => {
-                    known_orders = read_known_orders(&mut self.lane, wanted)?
+                (5, FieldType::LIST) => selection.calendar = Calendar::read(&mut self.reader)?,
+                (6, FieldType::BINARY) => selection.created_by = read_created_by(&mut self.reader)?,
+                (7, FieldType::LIST) if is_needed.is_some() => {
+                    known_orders = read_known_orders(&mut self.reader, wanted)?
                 }
-                _ => self.lane.pass(kind)?,
+                _ => self.reader.skip_value(kind)?,
             }
         }
         for (leaf, is_order_known) in wanted.iter().zip(known_orders) {
             // A leaf with no sort order has only its null count to offer, which needs none.
             let is_order_usable = is_order_known || !leaf.has_sort_order;
-            if !is_order_usable || !layout.created_by.has_reliable_statistics(leaf.physical) {
-                layout.unreliable_leaves.push(leaf.index);
+            if !is_order_usable || !selection.created_by.has_reliable_statistics(leaf.physical) {
+                selection.unreliable_leaves.push(leaf.index);
             }
         }
-        if stated_rows != Some(layout.file_rows) {
+        if stated_rows != Some(selection.file_rows) {
             return Err(corrupt("its row groups do not add up to its count of rows"));
         }
-        Ok(layout)
+        Ok(selection)
     }
 
     /// Reads a row group's chunks, and the statistics that there is a place for. Gives its rows and its
     /// middle, unless it is empty.
     fn row_group(
         &mut self,
-        chunks: &mut Vec<ChunkMetadata>,
+        chunks: &mut Vec<ColumnChunkMetadata>,
         statistics: &mut [Statistics],
     ) -> Result<Option<(u64, u64)>> {
         let (mut rows, leaves) = (None, self.leaves);
         chunks.clear();
-        self.lane.fields(|lane, id, kind| match id {
-            1 if lane.list()?.0 == leaves as u64 && chunks.is_empty() => (0..leaves).try_for_each(|leaf| {
-                column_chunk(lane, statistics.get_mut(leaf)).map(|chunk| chunks.push(chunk))
+        self.reader.fields(|reader, id, kind| match id {
+            1 if reader.list()?.0 == leaves as u64 && chunks.is_empty() => (0..leaves).try_for_each(|leaf| {
+                column_chunk(reader, statistics.get_mut(leaf)).map(|chunk| chunks.push(chunk))
             }),
             1 => Err(corrupt("a row group's columns are not the schema's")),
-            3 => lane.zigzag().map(|count| rows = Some(count)),
-            _ => lane.pass(kind),
+            3 => reader.zigzag().map(|count| rows = Some(count)),
+            _ => reader.skip_value(kind),
         })?;
         let rows = required(rows)?;
         if rows == 0 {
@@ -232,15 +232,15 @@ impl Footer {
     }
 }
 
-impl Layout {
-    fn add(&mut self, wanted: &[Leaf], chunks: &[ChunkMetadata], rows: u64, is_kept: bool) -> Result<()> {
+impl RowGroupSelection {
+    fn add(&mut self, wanted: &[LeafColumn], chunks: &[ColumnChunkMetadata], rows: u64, is_kept: bool) -> Result<()> {
         self.file_row_groups += 1;
         self.file_rows = self.file_rows.saturating_add(rows);
         self.rows = self.rows.saturating_add(if is_kept { rows } else { 0 });
         for (leaf, kept) in wanted.iter().zip(&mut self.chunks) {
             let metadata = &chunks[leaf.index];
             if metadata.is_encrypted {
-                return Err(Trouble::Unsupported("an encrypted column".into()));
+                return Err(ScanError::Unsupported("an encrypted column".into()));
             }
             let numbers = &metadata.numbers;
             if numbers[PHYSICAL_TYPE] != Some(leaf.physical as i64) {
@@ -249,10 +249,10 @@ impl Layout {
             let bytes = metadata.bytes()?;
             self.wanted_bytes = self.wanted_bytes.saturating_add(bytes.end - bytes.start);
             if is_kept {
-                let codec = Codec::numbered(required(numbers[CODEC])?)?;
-                let inflated_size = required(numbers[INFLATED_SIZE])? as usize;
-                let dictionary_size = required(numbers[DATA_OFFSET])? - bytes.start;
-                kept.push(Chunk { bytes, codec, inflated_size, dictionary_size, rows });
+                let codec = Codec::from_id(required(numbers[CODEC])?)?;
+                let uncompressed_size = required(numbers[TOTAL_UNCOMPRESSED_SIZE])? as usize;
+                let dictionary_size = required(numbers[DATA_PAGE_OFFSET])? - bytes.start;
+                kept.push(ColumnChunk { bytes, codec, uncompressed_size, dictionary_size, rows });
             }
         }
         Ok(())
@@ -262,61 +262,61 @@ impl Layout {
 // The fields of Thrift's `ColumnMetaData`.
 const PHYSICAL_TYPE: usize = 1;
 const CODEC: usize = 4;
-const INFLATED_SIZE: usize = 6;
-const COMPRESSED_SIZE: usize = 7;
-const DATA_OFFSET: usize = 9;
-const DICTIONARY_OFFSET: usize = 11;
+const TOTAL_UNCOMPRESSED_SIZE: usize = 6;
+const TOTAL_COMPRESSED_SIZE: usize = 7;
+const DATA_PAGE_OFFSET: usize = 9;
+const DICTIONARY_PAGE_OFFSET: usize = 11;
 const STATISTICS: i64 = 12;
 
 /// What the footer says about one column chunk, apart from its statistics.
 #[derive(Default)]
-struct ChunkMetadata {
+struct ColumnChunkMetadata {
     /// The numeric fields of `ColumnMetaData`, by field id.
     numbers: [Option<i64>; 12],
     is_encrypted: bool,
 }
 
-impl ChunkMetadata {
+impl ColumnChunkMetadata {
     fn bytes(&self) -> Result<Range<u64>> {
-        let data = required(self.numbers[DATA_OFFSET])?;
+        let data = required(self.numbers[DATA_PAGE_OFFSET])?;
         // Some writers say that there is no dictionary with an offset of 0.
-        let dictionary = self.numbers[DICTIONARY_OFFSET].filter(|&offset| offset > 0);
+        let dictionary = self.numbers[DICTIONARY_PAGE_OFFSET].filter(|&offset| offset > 0);
         let start = dictionary.map_or(data, |offset| data.min(offset as u64));
-        Ok(start..start + required(self.numbers[COMPRESSED_SIZE])?)
+        Ok(start..start + required(self.numbers[TOTAL_COMPRESSED_SIZE])?)
     }
 }
 
-fn column_chunk(lane: &mut Lane, mut statistics: Option<&mut Statistics>) -> Result<ChunkMetadata> {
-    let mut metadata = ChunkMetadata::default();
-    lane.fields(|lane, id, kind| match (id, kind) {
-        (1, _) if lane.fill(1)?.first() != Some(&0) => {
-            Err(Trouble::Unsupported("a column in another file".into()))
+fn column_chunk(reader: &mut RangeReader, mut statistics: Option<&mut Statistics>) -> Result<ColumnChunkMetadata> {
+    let mut metadata = ColumnChunkMetadata::default();
+    reader.fields(|reader, id, kind| match (id, kind) {
+        (1, _) if reader.fill(1)?.first() != Some(&0) => {
+            Err(ScanError::Unsupported("a column in another file".into()))
         }
-        (3, Kind::STRUCT) => {
-            let read = lane.numbers_and(|lane, id, kind| match (id, kind, &mut statistics) {
-                (STATISTICS, Kind::STRUCT, Some(place)) => Statistics::read(lane).map(|read| **place = read),
-                _ => lane.pass(kind),
+        (3, FieldType::STRUCT) => {
+            let read = reader.numbers_and(|reader, id, kind| match (id, kind, &mut statistics) {
+                (STATISTICS, FieldType::STRUCT, Some(slot)) => Statistics::read(reader).map(|read| **slot = read),
+                _ => reader.skip_value(kind),
             });
             read.map(|numbers| metadata.numbers = numbers)
         }
         // A file with a plaintext footer may still have encrypted columns.
-        (8, Kind::STRUCT) => lane.pass(kind).map(|()| metadata.is_encrypted = true),
-        _ => lane.pass(kind),
+        (8, FieldType::STRUCT) => reader.skip_value(kind).map(|()| metadata.is_encrypted = true),
+        _ => reader.skip_value(kind),
     })?;
     Ok(metadata)
 }
 
 /// Passes the schema's elements and counts them, making sure that the library can bear them.
-fn pass_schema(lane: &mut Lane) -> Result<usize> {
-    let elements = lane.list()?.0;
+fn skip_schema(reader: &mut RangeReader) -> Result<usize> {
+    let elements = reader.list()?.0;
     let mut children_left: Vec<i64> = Vec::new();
     for _ in 0..elements {
-        let [.., children] = lane.numbers::<6>()?;
+        let [.., children] = reader.numbers::<6>()?;
         if let Some(siblings) = children_left.last_mut() {
             *siblings -= 1;
         }
         children_left.push(children.unwrap_or(0));
-        if children_left.len() > DEEPEST_SCHEMA {
+        if children_left.len() > MAX_SCHEMA_DEPTH {
             return Err(corrupt("its schema is nested too deeply"));
         }
         while children_left.pop_if(|left| *left <= 0).is_some() {}
@@ -347,7 +347,7 @@ fn decode_schema(encoded: &[u8]) -> Result<DecodedSchema> {
         let logical = leaf.map_or(field.data_type().clone(), |(_, leaf)| {
             logical_type(field.data_type(), leaf, schema.name())
         });
-        let leaf = leaf.map(|(index, leaf)| Leaf {
+        let leaf = leaf.map(|(index, leaf)| LeafColumn {
             index,
             physical: leaf.physical_type(),
             width: match leaf.physical_type() {
@@ -373,7 +373,7 @@ fn logical_type(arrow: &DataType, leaf: &ColumnDescriptor, root: &str) -> DataTy
         // Spark's timestamps. Nanoseconds would not reach its years 1 and 9999. The file does not say that
         // they are instants, as Spark's are, and Spark would take a result with no zone for local time.
         DataType::Timestamp(..) if leaf.physical_type() == Type::INT96 => {
-            DataType::Timestamp(TimeUnit::Microsecond, (root == SPARK).then(|| "UTC".into()))
+            DataType::Timestamp(TimeUnit::Microsecond, (root == SPARK_SCHEMA_ROOT).then(|| "UTC".into()))
         }
         DataType::Binary if leaf.converted_type() == ConvertedType::ENUM => DataType::Utf8,
         DataType::FixedSizeBinary(_) => DataType::Binary,

@@ -4,12 +4,12 @@
 //! write a whole column chunk as one block, and the library cannot decode part of a block. But a match
 //! reaches back at most 64 KiB, so a larger page is decoded here, through a sliding window.
 
-use super::inflate::{WINDOW_MEMORY, inflate_at_once};
-use crate::budget::Budget;
-use crate::lane::Lane;
-use crate::stash::Stash;
-use crate::stream::Stream;
-use crate::trouble::{Result, Trouble, corrupt};
+use super::page::{WINDOW_MEMORY, decompress_whole};
+use crate::budget::ScanMemory;
+use crate::range_reader::RangeReader;
+use crate::spillable::SpillableBuffer;
+use crate::byte_stream::ByteStream;
+use crate::error::{Result, ScanError, corrupt};
 
 const MAX_OFFSET: usize = u16::MAX as usize;
 const MIN_MATCH: usize = 4;
@@ -18,26 +18,26 @@ const WINDOW_BYTES: usize = 256 << 10;
 
 /// Decompresses the rest of the lane's stream to `size` bytes. Some writers use Hadoop's codec number
 /// and leave out its frames, so a page that `may_be_framed` is tried both ways.
-pub(super) fn inflate(lane: &mut Lane, may_be_framed: bool, size: usize, budget: &Budget) -> Result<Stash> {
-    let page = lane.rest();
+pub(super) fn decompress(reader: &mut RangeReader, may_be_framed: bool, size: usize, budget: &ScanMemory) -> Result<SpillableBuffer> {
+    let page = reader.remaining();
     let length = (page.end - page.start) as usize;
     if let Ok(mut reserved) = budget.reserve(length + size, "an LZ4 page") {
-        // `inflate_at_once` reserves the output.
+        // `decompress_whole` reserves the output.
         reserved.shrink_to(length);
-        let mut packed = Vec::with_capacity(length);
-        lane.append_to(&mut packed, length)?;
-        return inflate_at_once(size, budget, |out| {
-            Ok(may_be_framed && inflate_frames_in_memory(&packed, out).is_some()
-                || lz4_flex::block::decompress_into(&packed, out).is_ok_and(|count| count == size))
+        let mut compressed = Vec::with_capacity(length);
+        reader.append_to(&mut compressed, length)?;
+        return decompress_whole(size, budget, |out| {
+            Ok(may_be_framed && decompress_frames_in_memory(&compressed, out).is_some()
+                || lz4_flex::block::decompress_into(&compressed, out).is_ok_and(|count| count == size))
         });
     }
     let _reserved = budget.reserve(WINDOW_BYTES, WINDOW_MEMORY)?;
     if !may_be_framed {
-        return stream_raw(lane, length, size, budget);
+        return stream_raw(reader, length, size, budget);
     }
-    match stream_frames(lane, size, budget) {
-        Err(Trouble::Corrupt(_)) => {
-            let mut again = lane.file.lane(page, WINDOW_BYTES, budget)?;
+    match stream_frames(reader, size, budget) {
+        Err(ScanError::Corrupt(_)) => {
+            let mut again = reader.file.reader_at(page, WINDOW_BYTES, budget)?;
             stream_raw(&mut again, length, size, budget)
         }
         outcome => outcome,
@@ -45,23 +45,23 @@ pub(super) fn inflate(lane: &mut Lane, may_be_framed: bool, size: usize, budget:
 }
 
 /// Each frame has its inflated size, and then blocks that each have their length before them.
-fn inflate_frames_in_memory(mut packed: &[u8], mut out: &mut [u8]) -> Option<()> {
+fn decompress_frames_in_memory(mut compressed: &[u8], mut out: &mut [u8]) -> Option<()> {
     while !out.is_empty() {
-        let mut frame = out.split_off_mut(..frame_number(&mut packed).ok()?)?;
+        let mut frame = out.split_off_mut(..frame_number(&mut compressed).ok()?)?;
         while !frame.is_empty() {
-            let length = frame_number(&mut packed).ok()?;
-            let count = lz4_flex::block::decompress_into(packed.split_off(..length)?, frame).ok()?;
+            let length = frame_number(&mut compressed).ok()?;
+            let count = lz4_flex::block::decompress_into(compressed.split_off(..length)?, frame).ok()?;
             frame = &mut frame[count..];
         }
     }
     Some(())
 }
 
-fn frame_number(input: &mut impl Stream) -> Result<usize> {
+fn frame_number(input: &mut impl ByteStream) -> Result<usize> {
     input.array().map(|bytes| u32::from_be_bytes(bytes) as usize)
 }
 
-fn stream_frames(input: &mut impl Stream, size: usize, budget: &Budget) -> Result<Stash> {
+fn stream_frames(input: &mut impl ByteStream, size: usize, budget: &ScanMemory) -> Result<SpillableBuffer> {
     let mut window = Window::new(size, budget)?;
     let mut left = size;
     while left > 0 {
@@ -75,7 +75,7 @@ fn stream_frames(input: &mut impl Stream, size: usize, budget: &Budget) -> Resul
     window.finish()
 }
 
-fn stream_raw(input: &mut impl Stream, length: usize, size: usize, budget: &Budget) -> Result<Stash> {
+fn stream_raw(input: &mut impl ByteStream, length: usize, size: usize, budget: &ScanMemory) -> Result<SpillableBuffer> {
     let mut window = Window::new(size, budget)?;
     if stream_block(input, length, size, &mut window)? != size {
         return Err(malformed());
@@ -86,7 +86,7 @@ fn stream_raw(input: &mut impl Stream, length: usize, size: usize, budget: &Budg
 /// Decodes a block of `length` bytes to at most `max_size`, and returns its size. A block is a series
 /// of *sequences*, each of literal bytes and then a match. The last one has no match.
 fn stream_block(
-    input: &mut impl Stream,
+    input: &mut impl ByteStream,
     length: usize,
     max_size: usize,
     window: &mut Window,
@@ -100,7 +100,7 @@ fn stream_block(
         if size > max_size {
             return Err(malformed());
         }
-        block.take(literals)?.pour(literals, |piece| window.push_literals(piece))?;
+        block.take(literals)?.for_each_chunk(literals, |piece| window.push_literals(piece))?;
         if block.left == 0 {
             return Ok(size);
         }
@@ -120,7 +120,7 @@ struct Block<'a, S> {
     left: usize,
 }
 
-impl<S: Stream> Block<'_, S> {
+impl<S: ByteStream> Block<'_, S> {
     /// The input, from which the caller must consume exactly `count` bytes.
     fn take(&mut self, count: usize) -> Result<&mut S> {
         self.left = self.left.checked_sub(count).ok_or_else(malformed)?;
@@ -147,18 +147,18 @@ impl<S: Stream> Block<'_, S> {
 /// The latest output. What is too old for a match to reach has moved to the stash.
 struct Window {
     recent: Vec<u8>,
-    stash: Stash,
+    output: SpillableBuffer,
 }
 
 impl Window {
-    fn new(size: usize, budget: &Budget) -> Result<Self> {
-        Ok(Self { recent: Vec::with_capacity(WINDOW_BYTES), stash: Stash::new(size, budget)? })
+    fn new(size: usize, budget: &ScanMemory) -> Result<Self> {
+        Ok(Self { recent: Vec::with_capacity(WINDOW_BYTES), output: SpillableBuffer::new(size, budget)? })
     }
 
     /// Slides the window if it is full, and returns how many bytes can be added.
-    fn make_room(&mut self) -> Result<usize> {
+    fn slide(&mut self) -> Result<usize> {
         if self.recent.len() == WINDOW_BYTES {
-            self.stash.append(&self.recent[..WINDOW_BYTES - MAX_OFFSET])?;
+            self.output.append(&self.recent[..WINDOW_BYTES - MAX_OFFSET])?;
             self.recent.drain(..WINDOW_BYTES - MAX_OFFSET);
         }
         Ok(WINDOW_BYTES - self.recent.len())
@@ -166,7 +166,7 @@ impl Window {
 
     fn push_literals(&mut self, mut literals: &[u8]) -> Result<()> {
         while !literals.is_empty() {
-            let (piece, rest) = literals.split_at(self.make_room()?.min(literals.len()));
+            let (piece, rest) = literals.split_at(self.slide()?.min(literals.len()));
             self.recent.extend_from_slice(piece);
             literals = rest;
         }
@@ -175,7 +175,7 @@ impl Window {
 
     fn push_match(&mut self, mut offset: usize, mut count: usize) -> Result<()> {
         while count > 0 {
-            let piece = self.make_room()?.min(offset).min(count);
+            let piece = self.slide()?.min(offset).min(count);
             let start = self.recent.len() - offset;
             self.recent.extend_from_within(start..start + piece);
             count -= piece;
@@ -187,14 +187,14 @@ impl Window {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<Stash> {
-        self.stash.append(&self.recent)?;
-        Ok(self.stash)
+    fn finish(mut self) -> Result<SpillableBuffer> {
+        self.output.append(&self.recent)?;
+        Ok(self.output)
     }
 }
 
 #[cold]
-fn malformed() -> Trouble {
+fn malformed() -> ScanError {
     corrupt("a page cannot be decompressed")
 }
 
@@ -204,28 +204,28 @@ mod tests {
 
     use super::*;
 
-    fn contents(stash: Result<Stash>, size: usize) -> Option<Vec<u8>> {
+    fn contents(output: Result<SpillableBuffer>, size: usize) -> Option<Vec<u8>> {
         let mut bytes = vec![0; size];
-        stash.ok()?.read(0, &mut bytes).unwrap();
+        output.ok()?.read(0, &mut bytes).unwrap();
         Some(bytes)
     }
 
-    fn streamed(mut packed: &[u8], size: usize) -> Option<Vec<u8>> {
-        let length = packed.len();
-        contents(stream_raw(&mut packed, length, size, &Budget::new(0)), size)
+    fn streamed(mut compressed: &[u8], size: usize) -> Option<Vec<u8>> {
+        let length = compressed.len();
+        contents(stream_raw(&mut compressed, length, size, &ScanMemory::new(0)), size)
     }
 
     #[test]
     fn a_hadoop_frame_may_hold_several_blocks() {
         let block = |text: &[u8]| {
-            let packed = lz4_flex::block::compress(text);
-            [&(packed.len() as u32).to_be_bytes()[..], &packed].concat()
+            let compressed = lz4_flex::block::compress(text);
+            [&(compressed.len() as u32).to_be_bytes()[..], &compressed].concat()
         };
-        let packed =
+        let compressed =
             [vec![0, 0, 0, 7], block(b"tide"), block(b"wat"), vec![0, 0, 0, 2], block(b"er")].concat();
         let mut out = [0; 9];
-        assert_eq!((inflate_frames_in_memory(&packed, &mut out), &out), (Some(()), b"tidewater"));
-        assert_eq!(contents(stream_frames(&mut &packed[..], 9, &Budget::new(0)), 9).unwrap(), b"tidewater");
+        assert_eq!((decompress_frames_in_memory(&compressed, &mut out), &out), (Some(()), b"tidewater"));
+        assert_eq!(contents(stream_frames(&mut &compressed[..], 9, &ScanMemory::new(0)), 9).unwrap(), b"tidewater");
     }
 
     proptest! {
@@ -249,10 +249,10 @@ mod tests {
             place: prop::sample::Index,
             byte: u8,
         ) {
-            let mut packed = lz4_flex::block::compress(&plain);
-            *place.get_mut(&mut packed) = byte;
-            let theirs = lz4_flex::block::decompress(&packed, plain.len()).ok();
-            prop_assert_eq!(streamed(&packed, plain.len()), theirs.filter(|bytes| bytes.len() == plain.len()));
+            let mut compressed = lz4_flex::block::compress(&plain);
+            *place.get_mut(&mut compressed) = byte;
+            let theirs = lz4_flex::block::decompress(&compressed, plain.len()).ok();
+            prop_assert_eq!(streamed(&compressed, plain.len()), theirs.filter(|bytes| bytes.len() == plain.len()));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Reading Parquet in memory that depends on neither the size of a row group nor that of a page.
 //!
-//! Each column is a pipeline of its own: a lane reads its chunks ahead, `inflate` passes each page
+//! Each column is a pipeline of its own: a lane reads its chunks ahead, `decompress` passes each page
 //! through a small window, and `values` decodes a batch from the window. The `parquet` crate turns
 //! schemas into Arrow's types, and is what the tests compare with. Its own reader holds whole pages,
 //! which a worker cannot afford: see `journal/streaming-parquet-pages.md`.
@@ -14,8 +14,8 @@ mod convert;
 mod created_by;
 mod encodings;
 mod footer;
-mod hybrid;
-mod inflate;
+mod rle;
+mod page;
 mod lz4;
 mod snappy;
 mod statistics;
@@ -28,16 +28,16 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, new_null_array};
 use arrow::datatypes::{DataType, Field, SchemaRef};
 
-use self::column::Column;
-use self::footer::{Chunk, FileColumn, Layout, Leaf};
+use self::column::ColumnReader;
+use self::footer::{ColumnChunk, FileColumn, RowGroupSelection, LeafColumn};
 pub(crate) use self::footer::{Footer, MAGIC};
-use self::inflate::{Codec, WINDOW_MEMORY};
+use self::page::{Codec, WINDOW_MEMORY};
 use self::statistics::Statistics;
-use crate::budget::{BATCH_ROWS, Budget};
-use crate::lane::OpenFile;
-use crate::scan::{Columns, Density, RowFilter, Scanned, SliceReader};
+use crate::budget::{BATCH_ROWS, ScanMemory};
+use crate::range_reader::OpenFile;
+use crate::scan::{DecodedColumns, ScanStats, RowFilter, ScanOutput, SliceReader};
 use crate::schema::stored_type;
-use crate::trouble::{Result, Trouble, corrupt};
+use crate::error::{Result, ScanError, corrupt};
 
 /// The row groups of one slice of a file.
 ///
@@ -49,59 +49,59 @@ use crate::trouble::{Result, Trouble, corrupt};
 /// have taken that memory by then, a new pass with more headroom starts at the current row group.
 pub(crate) struct ParquetSlice {
     file: OpenFile,
-    budget: Budget,
+    budget: ScanMemory,
     wanted: SchemaRef,
     /// Absent where this file's column is of the type that holds only NULLs.
-    leaves: Vec<Option<Leaf>>,
+    leaves: Vec<Option<LeafColumn>>,
     /// For each leaf that is present, its chunk in each row group.
-    chunks: Vec<Arc<[Chunk]>>,
+    chunks: Vec<Arc<[ColumnChunk]>>,
     /// The row group that is being read, and how many of its rows have been returned.
     row_group: usize,
     row_in_group: u64,
     always_compressed: bool,
     /// The current pass's reader for each of `leaves`.
-    columns: Vec<Option<Column>>,
+    columns: Vec<Option<ColumnReader>>,
     rows_left: u64,
     rows_left_in_pass: u64,
     batch_rows: usize,
-    density: Density,
+    stats: ScanStats,
     pub pruned_row_groups: u64,
 }
 
-/// As [`Sieve`](crate::Sieve), for the columns that are read from the file.
-type FileSieve<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
+/// As [`PruningFn`](crate::Sieve), for the columns that are read from the file.
+type FilePruningFn<'a> = &'a dyn Fn(Vec<Option<ArrayRef>>) -> bool;
 
 impl ParquetSlice {
     pub fn open(
         mut file: OpenFile,
         slice: &Range<u64>,
         wanted: &SchemaRef,
-        sieve: Option<FileSieve>,
-        budget: &Budget,
+        pruning: Option<FilePruningFn>,
+        budget: &ScanMemory,
     ) -> Result<Self> {
-        let (leaves, layout) = locate(&mut file, slice, wanted, sieve, budget)?;
-        layout.chunks.iter().try_for_each(|chunks| check_disjoint(chunks))?;
+        let (leaves, selection) = locate(&mut file, slice, wanted, pruning, budget)?;
+        selection.chunks.iter().try_for_each(|chunks| check_disjoint(chunks))?;
         let row_bytes: usize =
             wanted.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4) + 4).sum();
         Ok(Self {
             budget: budget.clone(),
             wanted: wanted.clone(),
             leaves,
-            chunks: layout.chunks.into_iter().map(Arc::from).collect(),
+            chunks: selection.chunks.into_iter().map(Arc::from).collect(),
             row_group: 0,
             row_in_group: 0,
-            always_compressed: layout.created_by.always_compresses_pages(),
+            always_compressed: selection.created_by.always_compresses_pages(),
             columns: Vec::new(),
-            rows_left: layout.rows,
+            rows_left: selection.rows,
             rows_left_in_pass: 0,
-            pruned_row_groups: layout.pruned_row_groups,
+            pruned_row_groups: selection.pruned_row_groups,
             batch_rows: (budget.batch / 2 / row_bytes.max(1)).clamp(1, BATCH_ROWS),
-            density: Density {
+            stats: ScanStats {
                 file_bytes: file.size,
-                rows: layout.file_rows,
-                wanted_bytes: layout.wanted_bytes,
+                rows: selection.file_rows,
+                wanted_bytes: selection.wanted_bytes,
                 dictionary_bytes: 0,
-                row_group_bytes: file.size.checked_div(layout.file_row_groups),
+                row_group_bytes: file.size.checked_div(selection.file_row_groups),
             },
             file,
         })
@@ -109,7 +109,7 @@ impl ParquetSlice {
 
     /// The next row groups, for as long as every column's chunks follow each other in the file.
     fn next_pass(&self) -> Range<usize> {
-        let ascending = |chunks: &Arc<[Chunk]>| {
+        let ascending = |chunks: &Arc<[ColumnChunk]>| {
             let pairs = chunks[self.row_group..].windows(2);
             1 + pairs.take_while(|pair| pair[0].bytes.end <= pair[1].bytes.start).count()
         };
@@ -119,11 +119,11 @@ impl ParquetSlice {
     /// Opens every column at the start of the current row group.
     fn start_pass(&mut self) -> Result<()> {
         // The last pass's memory is released before the next one reserves its own.
-        self.density = self.density();
+        self.stats = self.stats();
         self.columns.clear();
         let row_groups = self.next_pass();
         let pass = Vec::from_iter(self.chunks.iter().map(|chunks| &chunks[row_groups.clone()]));
-        let rows = |chunks: &&[Chunk]| chunks.iter().map(|chunk| chunk.rows).fold(0, u64::saturating_add);
+        let rows = |chunks: &&[ColumnChunk]| chunks.iter().map(|chunk| chunk.rows).fold(0, u64::saturating_add);
         self.rows_left_in_pass = pass.first().map_or(self.rows_left, rows) - self.row_in_group;
         assert!(
             (1..=self.rows_left).contains(&self.rows_left_in_pass),
@@ -132,22 +132,22 @@ impl ParquetSlice {
 
         // Lanes are as large as their columns, so that all of them look equally many rows ahead.
         let size =
-            |chunks: &[Chunk]| chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>();
+            |chunks: &[ColumnChunk]| chunks.iter().map(|chunk| chunk.bytes.end - chunk.bytes.start).sum::<u64>();
         let total = pass.iter().map(|chunks| size(chunks)).sum::<u64>().max(1);
-        let budget = &if is_light(&pass) { self.budget.reading_faster(total) } else { self.budget.clone() };
+        let budget = &if needs_little_memory(&pass) { self.budget.with_read_slab(total) } else { self.budget.clone() };
         let fields = self.wanted.fields();
-        let varying = fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();
-        let share = budget.batch / 2 / varying.max(1);
-        let lanes = pass.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
-        let file = self.file.expecting(lanes, budget)?;
+        let variable_width = fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();
+        let max_batch_bytes = budget.batch / 2 / variable_width.max(1);
+        let readers = pass.iter().map(|chunks| chunks.iter().map(|chunk| chunk.bytes.clone()));
+        let file = self.file.stage_ranges(readers, budget)?;
         let mut all_chunks = self.chunks.iter();
-        let mut open = |leaf: Leaf, field: &Field| {
+        let mut open = |leaf: LeafColumn, field: &Field| {
             let shared = all_chunks.next().expect("chunks for each leaf").clone();
             let chunks = &shared[row_groups.clone()];
             let memory = (budget.read_ahead as f64 * size(chunks) as f64 / total as f64) as usize;
-            let lane = file.lane_over(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
+            let reader = file.range_reader(chunks.iter().map(|chunk| chunk.bytes.clone()), memory, budget)?;
             let chunks = row_groups.clone().map(move |row_group| shared[row_group].clone());
-            Column::new(leaf, field.data_type(), chunks, self.always_compressed, lane, share, budget)
+            ColumnReader::new(leaf, field.data_type(), chunks, self.always_compressed, reader, max_batch_bytes, budget)
         };
         let columns = self.leaves.iter().zip(fields).map(|(leaf, field)| {
             leaf.map(|leaf| open(leaf, field).map_err(|error| error.in_column(field.name()))).transpose()
@@ -156,7 +156,7 @@ impl ParquetSlice {
         Ok(())
     }
 
-    fn next_batch(&mut self, filter: Option<RowFilter>) -> Result<Scanned<Columns>> {
+    fn next_batch(&mut self, filter: Option<RowFilter>) -> Result<ScanOutput<DecodedColumns>> {
         if self.rows_left_in_pass == 0 {
             self.start_pass()?;
             self.columns.iter_mut().flatten().for_each(|column| column.skip(self.row_in_group));
@@ -172,12 +172,12 @@ impl ParquetSlice {
             let read = Vec::from_iter(arrays.iter().map(|array| Some(array.as_ref()?.slice(0, rows))));
             if !(filter.may_keep_any)(rows, &read) {
                 self.finish_batch(rows, arrays);
-                return Ok(Scanned::Skipped(rows));
+                return Ok(ScanOutput::Skipped(rows));
             }
         }
         let missing = Vec::from_iter(arrays.iter().map(Option::is_none));
         rows = self.decode(rows, |column| missing[column], &mut arrays)?;
-        Ok(Scanned::Rows(Columns { rows, arrays: self.finish_batch(rows, arrays) }))
+        Ok(ScanOutput::Rows(DecodedColumns { rows, arrays: self.finish_batch(rows, arrays) }))
     }
 
     /// Decodes from one page of each chosen column, and returns how many rows all of them then have: at
@@ -192,7 +192,7 @@ impl ParquetSlice {
         let chosen = || (0..fields.len()).filter(|&at| is_chosen(at));
         for at in chosen() {
             let Some(column) = &mut self.columns[at] else { continue };
-            rows = rows.min(column.ready().map_err(|error| error.in_column(fields[at].name()))?);
+            rows = rows.min(column.available_rows().map_err(|error| error.in_column(fields[at].name()))?);
         }
         for at in chosen() {
             let array = match &mut self.columns[at] {
@@ -209,7 +209,7 @@ impl ParquetSlice {
     fn finish_batch(&mut self, rows: usize, mut arrays: Vec<Option<ArrayRef>>) -> Vec<ArrayRef> {
         for (column, array) in self.columns.iter_mut().zip(&mut arrays) {
             match (column, array) {
-                (Some(column), Some(array)) => column.keep_surplus(array, rows),
+                (Some(column), Some(array)) => column.push_back_excess(array, rows),
                 (Some(column), None) => column.skip(rows as u64),
                 (None, Some(array)) => *array = array.slice(0, rows),
                 (None, None) => {}
@@ -233,7 +233,7 @@ impl ParquetSlice {
 }
 
 /// A footer that gives two row groups the same bytes would count their rows twice.
-fn check_disjoint(chunks: &[Chunk]) -> Result<()> {
+fn check_disjoint(chunks: &[ColumnChunk]) -> Result<()> {
     let mut ranges = Vec::from_iter(chunks.iter().map(|chunk| &chunk.bytes));
     ranges.sort_by_key(|range| range.start);
     if ranges.windows(2).any(|pair| pair[0].end > pair[1].start) {
@@ -247,77 +247,77 @@ fn locate(
     file: &mut OpenFile,
     slice: &Range<u64>,
     wanted: &SchemaRef,
-    sieve: Option<FileSieve>,
-    budget: &Budget,
-) -> Result<(Vec<Option<Leaf>>, Layout)> {
+    pruning: Option<FilePruningFn>,
+    budget: &ScanMemory,
+) -> Result<(Vec<Option<LeafColumn>>, RowGroupSelection)> {
     let footer = Footer::read(file, budget)?;
     let find =
         |field: &Field| find_leaf(&footer.columns, field).map_err(|error| error.in_column(field.name()));
     let mut leaves = wanted.fields().iter().map(|field| find(field)).collect::<Result<Vec<_>>>()?;
-    let present: Vec<Leaf> = leaves.iter().flatten().copied().collect();
-    let prune = |footer: Footer, leaves: &[Option<Leaf>], unreliable_leaves: &[usize]| {
+    let present: Vec<LeafColumn> = leaves.iter().flatten().copied().collect();
+    let prune = |footer: Footer, leaves: &[Option<LeafColumn>], unreliable_leaves: &[usize]| {
         let may_be_wanted = |statistics: &[Statistics], rows: u64| {
-            let extents = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
+            let bounds = leaves.iter().zip(wanted.fields()).map(|(leaf, field)| match leaf {
                 Some(leaf) if unreliable_leaves.contains(&leaf.index) => None,
                 Some(leaf) => statistics[leaf.index]
-                    .extent(leaf, field.data_type(), rows)
-                    .filter(|extent| leaf.rebase.is_none_or(|rebase| rebase.keeps(extent))),
+                    .bounds_array(leaf, field.data_type(), rows)
+                    .filter(|bounds| leaf.rebase.is_none_or(|rebase| rebase.keeps(bounds))),
                 None => Some(new_null_array(field.data_type(), 1)),
             });
-            sieve.is_none_or(|sieve| sieve(extents.collect()))
+            pruning.is_none_or(|pruning| pruning(bounds.collect()))
         };
-        footer.layout(&present, slice, sieve.and(Some(&may_be_wanted)), budget)
+        footer.select_row_groups(&present, slice, pruning.and(Some(&may_be_wanted)), budget)
     };
-    let mut layout = prune(footer, &leaves, &[])?;
+    let mut selection = prune(footer, &leaves, &[])?;
     for (leaf, field) in leaves.iter_mut().zip(wanted.fields()) {
         if let Some(leaf) = leaf {
-            leaf.rebase = layout.calendar.rebase_for(leaf.physical, field.data_type());
+            leaf.rebase = selection.calendar.rebase_for(leaf.physical, field.data_type());
         }
     }
     let is_rebased = leaves.iter().flatten().any(|leaf| leaf.rebase.is_some());
     // Only the footer's end tells whether its statistics can be believed.
-    if layout.pruned_row_groups > 0 && (is_rebased || !layout.unreliable_leaves.is_empty()) {
-        layout = prune(Footer::read(file, budget)?, &leaves, &layout.unreliable_leaves)?;
+    if selection.pruned_row_groups > 0 && (is_rebased || !selection.unreliable_leaves.is_empty()) {
+        selection = prune(Footer::read(file, budget)?, &leaves, &selection.unreliable_leaves)?;
     }
-    Ok((leaves, layout))
+    Ok((leaves, selection))
 }
 
 /// Whether these columns stream through small windows and small dictionaries.
-fn is_light(columns: &[&[Chunk]]) -> bool {
+fn needs_little_memory(columns: &[&[ColumnChunk]]) -> bool {
     const SMALL_DICTIONARIES: u64 = 1 << 20;
     /// The windows of more columns than this need the memory that reading further ahead would take.
     const MAX_COLUMNS: usize = 48;
-    let largest = |chunks: &&[Chunk]| chunks.iter().map(|chunk| chunk.dictionary_size).max();
+    let largest = |chunks: &&[ColumnChunk]| chunks.iter().map(|chunk| chunk.dictionary_size).max();
     columns.len() <= MAX_COLUMNS
-        && columns.iter().copied().flatten().all(|chunk| matches!(chunk.codec, Codec::None | Codec::Snappy))
+        && columns.iter().copied().flatten().all(|chunk| matches!(chunk.codec, Codec::Uncompressed | Codec::Snappy))
         && columns.iter().filter_map(largest).sum::<u64>() <= SMALL_DICTIONARIES
 }
 
 impl SliceReader for ParquetSlice {
-    fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<Scanned<Columns>>> {
+    fn next(&mut self, filter: Option<RowFilter>) -> Result<Option<ScanOutput<DecodedColumns>>> {
         if self.rows_left == 0 {
             return Ok(None);
         }
         loop {
-            let trouble = match self.next_batch(filter) {
+            let error = match self.next_batch(filter) {
                 Ok(batch) => return Ok(Some(batch)),
-                Err(trouble) => trouble,
+                Err(error) => error,
             };
-            let refused = trouble.bytes_refused_for(WINDOW_MEMORY);
-            self.budget = refused.and_then(|bytes| self.budget.with_headroom_for(bytes)).ok_or(trouble)?;
+            let refused = error.bytes_refused_for(WINDOW_MEMORY);
+            self.budget = refused.and_then(|bytes| self.budget.with_headroom_for(bytes)).ok_or(error)?;
             self.rows_left_in_pass = 0;
         }
     }
 
-    fn density(&self) -> Density {
+    fn stats(&self) -> ScanStats {
         let in_pass = self.columns.iter().flatten().map(|column| column.largest_dictionary).sum();
-        Density { dictionary_bytes: self.density.dictionary_bytes.max(in_pass), ..self.density }
+        ScanStats { dictionary_bytes: self.stats.dictionary_bytes.max(in_pass), ..self.stats }
     }
 }
 
-fn find_leaf(columns: &[FileColumn], wanted: &Field) -> Result<Option<Leaf>> {
+fn find_leaf(columns: &[FileColumn], wanted: &Field) -> Result<Option<LeafColumn>> {
     let column = columns.iter().find(|column| column.name == *wanted.name());
-    let column = column.ok_or_else(|| Trouble::Unfit("the file has no such column".into()))?;
+    let column = column.ok_or_else(|| ScanError::InvalidData("the file has no such column".into()))?;
     match (&column.logical, &stored_type(wanted.data_type())) {
         (DataType::Null, _) => return Ok(None),
         (found, stored) if found == stored => {}
@@ -325,8 +325,8 @@ fn find_leaf(columns: &[FileColumn], wanted: &Field) -> Result<Option<Leaf>> {
         (DataType::Int64, DataType::Duration(_)) => {}
         (DataType::Timestamp(found, Some(_)), DataType::Timestamp(stored, Some(_))) if found == stored => {}
         (found, _) => {
-            return Err(Trouble::Unfit(format!("it is {found} here, and {} elsewhere", wanted.data_type())));
+            return Err(ScanError::InvalidData(format!("it is {found} here, and {} elsewhere", wanted.data_type())));
         }
     }
-    column.leaf.map(Some).ok_or_else(|| Trouble::Unsupported(format!("the nested type {}", column.logical)))
+    column.leaf.map(Some).ok_or_else(|| ScanError::Unsupported(format!("the nested type {}", column.logical)))
 }

@@ -26,73 +26,73 @@ use parquet::basic::Type;
 
 use super::convert::decimal_from_bytes;
 use super::created_by::CreatedBy;
-use super::footer::Leaf;
-use super::thrift::{Kind, Thrift};
-use crate::lane::Lane;
+use super::footer::LeafColumn;
+use super::thrift::{FieldType, ThriftReader};
+use crate::range_reader::RangeReader;
 use crate::schema::stored_type;
-use crate::stream::Stream;
-use crate::trouble::Result;
+use crate::byte_stream::ByteStream;
+use crate::error::Result;
 
 /// A longer bound is passed over, so that a footer cannot make a scan grow.
-const LONGEST_BOUND: usize = 128;
+const MAX_BOUND_BYTES: usize = 128;
 // The fields of Thrift's `ColumnOrder`.
 const TYPE_DEFINED_ORDER: i64 = 1;
 const IEEE_754_TOTAL_ORDER: i64 = 2;
 
 #[derive(Clone, Default)]
 pub(super) struct Statistics {
-    least: Option<Vec<u8>>,
-    greatest: Option<Vec<u8>>,
-    nulls: Option<i64>,
-    nans: Option<i64>,
+    min_value: Option<Vec<u8>>,
+    max_value: Option<Vec<u8>>,
+    null_count: Option<i64>,
+    nan_count: Option<i64>,
     has_inexact_bound: bool,
 }
 
 impl Statistics {
-    pub fn read(lane: &mut Lane) -> Result<Self> {
+    pub fn read(reader: &mut RangeReader) -> Result<Self> {
         let mut read = Self::default();
-        lane.fields(|lane, id, kind| match (id, kind) {
-            (3, Kind::I64) => lane.zigzag().map(|count| read.nulls = Some(count)),
-            (5, Kind::BINARY) => short_bytes(lane).map(|bound| read.greatest = bound),
-            (6, Kind::BINARY) => short_bytes(lane).map(|bound| read.least = bound),
-            (7 | 8, Kind::FALSE) => {
+        reader.fields(|reader, id, kind| match (id, kind) {
+            (3, FieldType::I64) => reader.zigzag().map(|count| read.null_count = Some(count)),
+            (5, FieldType::BINARY) => short_bytes(reader).map(|bound| read.max_value = bound),
+            (6, FieldType::BINARY) => short_bytes(reader).map(|bound| read.min_value = bound),
+            (7 | 8, FieldType::FALSE) => {
                 read.has_inexact_bound = true;
                 Ok(())
             }
-            (9, Kind::I64) => lane.zigzag().map(|count| read.nans = Some(count)),
-            _ => lane.pass(kind),
+            (9, FieldType::I64) => reader.zigzag().map(|count| read.nan_count = Some(count)),
+            _ => reader.skip_value(kind),
         })?;
         Ok(read)
     }
 
-    /// The chunk's extent, as [`Sieve`](crate::Sieve) takes it.
-    pub fn extent(&self, leaf: &Leaf, logical: &DataType, rows: u64) -> Option<ArrayRef> {
+    /// The chunk's extent, as [`PruningFn`](crate::Sieve) takes it.
+    pub fn bounds_array(&self, leaf: &LeafColumn, logical: &DataType, rows: u64) -> Option<ArrayRef> {
         let null = new_null_array(logical, 1);
-        let (least, greatest) = match (&self.least, &self.greatest) {
-            (Some(least), Some(greatest)) => (least, greatest),
-            (None, None) if leaf.is_optional && self.nulls == Some(rows as i64) => return Some(null),
+        let (min_value, max_value) = match (&self.min_value, &self.max_value) {
+            (Some(min_value), Some(max_value)) => (min_value, max_value),
+            (None, None) if leaf.is_optional && self.null_count == Some(rows as i64) => return Some(null),
             _ => return None,
         };
         // Equal bounds that were truncated cannot enclose the longer value that they came from.
-        if !leaf.has_sort_order || (least == greatest && self.has_inexact_bound) {
+        if !leaf.has_sort_order || (min_value == max_value && self.has_inexact_bound) {
             return None;
         }
-        let bounds = self.bounds([least, greatest], leaf, &stored_type(logical))?;
+        let bounds = self.decode_bounds([min_value, max_value], leaf, &stored_type(logical))?;
         // A cast that fails gives NULL, which is no bound.
         let bounds = cast(&bounds, logical).ok().filter(|bounds| bounds.null_count() == 0)?;
-        let is_constant = least == greatest && !logical.is_floating();
-        match (leaf.is_optional && self.nulls != Some(0), is_constant) {
+        let is_constant = min_value == max_value && !logical.is_floating();
+        match (leaf.is_optional && self.null_count != Some(0), is_constant) {
             (true, _) => concat(&[&bounds, &null]).ok(),
             (false, true) => Some(bounds.slice(0, 1)),
             (false, false) => Some(bounds),
         }
     }
 
-    fn bounds(&self, bounds: [&[u8]; 2], leaf: &Leaf, kind: &DataType) -> Option<ArrayRef> {
-        fn ordered<T: PartialOrd>([least, greatest]: [Option<T>; 2]) -> Option<Vec<T>> {
-            Some(vec![least?, greatest?]).filter(|bounds| bounds[0] <= bounds[1])
+    fn decode_bounds(&self, bounds: [&[u8]; 2], leaf: &LeafColumn, kind: &DataType) -> Option<ArrayRef> {
+        fn ordered<T: PartialOrd>([min_value, max_value]: [Option<T>; 2]) -> Option<Vec<T>> {
+            Some(vec![min_value?, max_value?]).filter(|bounds| bounds[0] <= bounds[1])
         }
-        let has_nans = self.nans != Some(0);
+        let has_nans = self.nan_count != Some(0);
         Some(match (leaf.physical, kind) {
             (Type::BOOLEAN, _) => {
                 let truth = |bound: &[u8]| matches!(bound, [0 | 1]).then(|| bound == [1]);
@@ -112,7 +112,7 @@ impl Statistics {
             (_, DataType::Binary) => Arc::new(BinaryArray::from(ordered(bounds.map(Some))?)),
             _ => {
                 let width = kind.primitive_width()?;
-                let numbers = ordered(bounds.map(|bound| whole_number(bound, leaf, kind)))?;
+                let numbers = ordered(bounds.map(|bound| decode_integer(bound, leaf, kind)))?;
                 let bytes: Vec<u8> =
                     numbers.iter().flat_map(|it| it.to_le_bytes().into_iter().take(width)).collect();
                 let data = ArrayData::builder(kind.clone()).len(2).add_buffer(Buffer::from_slice_ref(bytes));
@@ -123,7 +123,7 @@ impl Statistics {
 }
 
 /// An integer, a decimal's digits, or a time in its unit. None if the column's type cannot hold it.
-fn whole_number(bound: &[u8], leaf: &Leaf, kind: &DataType) -> Option<i128> {
+fn decode_integer(bound: &[u8], leaf: &LeafColumn, kind: &DataType) -> Option<i128> {
     let is_unsigned = kind.is_unsigned_integer();
     let number: i128 = match (leaf.physical, kind) {
         (Type::INT32, _) if is_unsigned => u32::from_le_bytes(bound.try_into().ok()?).into(),
@@ -140,25 +140,25 @@ fn whole_number(bound: &[u8], leaf: &Leaf, kind: &DataType) -> Option<i128> {
 }
 
 /// A string or a bound, unless it is long.
-pub(super) fn short_bytes(lane: &mut Lane) -> Result<Option<Vec<u8>>> {
-    let (length, mut bytes) = (lane.varint()? as usize, Vec::new());
-    if length > LONGEST_BOUND {
-        return lane.skip(length).map(|()| None);
+pub(super) fn short_bytes(reader: &mut RangeReader) -> Result<Option<Vec<u8>>> {
+    let (length, mut bytes) = (reader.varint()? as usize, Vec::new());
+    if length > MAX_BOUND_BYTES {
+        return reader.skip(length).map(|()| None);
     }
-    lane.append_to(&mut bytes, length).map(|()| Some(bytes))
+    reader.append_to(&mut bytes, length).map(|()| Some(bytes))
 }
 
-pub(super) fn read_created_by(lane: &mut Lane) -> Result<CreatedBy> {
-    Ok(CreatedBy::parse(&short_bytes(lane)?.unwrap_or_default()))
+pub(super) fn read_created_by(reader: &mut RangeReader) -> Result<CreatedBy> {
+    Ok(CreatedBy::parse(&short_bytes(reader)?.unwrap_or_default()))
 }
 
 /// Reads the footer's `column_orders`, and says for each of these leaves whether its bounds are in the
 /// order of its type or, for floats, in IEEE's total order.
-pub(super) fn read_known_orders(lane: &mut Lane, leaves: &[Leaf]) -> Result<Vec<bool>> {
+pub(super) fn read_known_orders(reader: &mut RangeReader, leaves: &[LeafColumn]) -> Result<Vec<bool>> {
     let mut known = vec![false; leaves.len()];
-    for index in 0..lane.list()?.0 as usize {
+    for index in 0..reader.list()?.0 as usize {
         let mut order = None;
-        lane.fields(|lane, id, kind| lane.pass(kind).map(|()| order = Some(id)))?;
+        reader.fields(|reader, id, kind| reader.skip_value(kind).map(|()| order = Some(id)))?;
         for (leaf, is_known) in leaves.iter().zip(&mut known).filter(|(leaf, _)| leaf.index == index) {
             let is_float = matches!(leaf.physical, Type::FLOAT | Type::DOUBLE);
             *is_known =

@@ -12,26 +12,26 @@ use parquet::basic::Type;
 use super::convert::{
     big_endian, decimal_from_bytes, each, int96_timestamps, narrow_signed, narrow_unsigned, try_each,
 };
-use super::encodings::{Encoded, Scratch, SpilledDictionary, bad_index, plain_length};
-use super::footer::Leaf;
-use super::inflate::Page;
-use crate::budget::{Budget, Granted};
-use crate::stream::{Stream, ends_early};
-use crate::trouble::{Result, Trouble, corrupt};
+use super::encodings::{ValueEncoding, ValueBuffer, SpilledDictionary, invalid_dictionary_index, plain_length};
+use super::footer::LeafColumn;
+use super::page::PageStream;
+use crate::budget::{ScanMemory, SpillableReservation};
+use crate::byte_stream::{ByteStream, unexpected_eof};
+use crate::error::{Result, ScanError, corrupt};
 
 /// The next rows of a page: how many, and which of them are NULL.
-pub(super) struct Rows {
+pub(super) struct PageRows {
     pub count: usize,
     pub nulls: Option<NullBuffer>,
 }
 
-impl Rows {
+impl PageRows {
     fn present(&self) -> usize {
         self.count - self.nulls.as_ref().map_or(0, NullBuffer::null_count)
     }
 
     /// Moves the values that are present to their rows.
-    fn spread<T: Copy + Default>(&self, present: Vec<T>) -> Vec<T> {
+    fn insert_null_slots<T: Copy + Default>(&self, present: Vec<T>) -> Vec<T> {
         let Some(nulls) = &self.nulls else { return present };
         let (mut all, mut rest) = (Vec::with_capacity(self.count), &present[..]);
         for (start, end) in nulls.valid_slices() {
@@ -43,11 +43,11 @@ impl Rows {
     }
 }
 
-pub(super) trait Values: Send {
+pub(super) trait ValueDecoder: Send {
     fn forget_dictionary(&mut self);
 
     /// The page is known to be long enough for `count` values, had they no bytes of their own.
-    fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()>;
+    fn load_dictionary(&mut self, page: &mut PageStream, count: usize) -> Result<()>;
 
     /// Whether it is much cheaper to read many rows at once, and their size is known.
     fn reads_in_bulk(&self) -> bool {
@@ -55,26 +55,26 @@ pub(super) trait Values: Send {
     }
 
     /// Gives all the rows, or if they are wide, the first few.
-    fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef>;
+    fn read(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef>;
 }
 
-/// The decoder for a leaf whose values have this type, and whose batches may take `share` bytes.
-pub(super) fn values_for(
-    leaf: &Leaf,
-    kind: &DataType,
-    share: usize,
-    budget: &Budget,
-) -> Result<Box<dyn Values>> {
+/// The decoder for a leaf whose values have this type, and whose batches may take `max_batch_bytes` bytes.
+pub(super) fn value_decoder(
+    leaf: &LeafColumn,
+    data_type: &DataType,
+    max_batch_bytes: usize,
+    budget: &ScanMemory,
+) -> Result<Box<dyn ValueDecoder>> {
     fn fixed<T: ArrowNativeType>(
-        kind: DataType,
+        data_type: DataType,
         width: usize,
         convert: Convert<T>,
-        scratch: Scratch,
-    ) -> Box<dyn Values> {
-        Box::new(Fixed { kind, width, convert, dictionary: Dictionary::None, indices: Vec::new(), scratch })
+        scratch: ValueBuffer,
+    ) -> Box<dyn ValueDecoder> {
+        Box::new(FixedWidthDecoder { data_type, width, convert, dictionary: Dictionary::None, indices: Vec::new(), scratch })
     }
-    let (same, width, scratch) = (kind.clone(), leaf.width.unwrap_or(0), Scratch::new(share, budget));
-    Ok(match (leaf.physical, kind) {
+    let (same, width, scratch) = (data_type.clone(), leaf.width.unwrap_or(0), ValueBuffer::new(max_batch_bytes, budget));
+    Ok(match (leaf.physical, data_type) {
         (Type::BOOLEAN, _) => fixed(same, 1, |plain, _, out| each(plain, out, |[byte]| byte), scratch),
         (Type::INT32, DataType::Int8) => {
             fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_signed::<i8>), scratch)
@@ -89,10 +89,10 @@ pub(super) fn values_for(
             fixed(same, 4, |plain, _, out| try_each(plain, out, narrow_unsigned::<u16>), scratch)
         }
         (Type::INT32 | Type::FLOAT, _) => {
-            fixed(narrow(kind, 4), 4, |plain, _, out| each(plain, out, i32::from_le_bytes), scratch)
+            fixed(narrow(data_type, 4), 4, |plain, _, out| each(plain, out, i32::from_le_bytes), scratch)
         }
         (Type::INT64 | Type::DOUBLE, _) => {
-            fixed(narrow(kind, 8), 8, |plain, _, out| each(plain, out, i64::from_le_bytes), scratch)
+            fixed(narrow(data_type, 8), 8, |plain, _, out| each(plain, out, i64::from_le_bytes), scratch)
         }
         (Type::INT96, _) => fixed(same, 12, |plain, _, out| int96_timestamps(plain, out), scratch),
         _ if leaf.is_half_float => {
@@ -108,7 +108,7 @@ pub(super) fn values_for(
                 out.extend(plain.chunks_exact(width).map(|bytes| big_endian(bytes) as i64));
                 Ok(())
             };
-            fixed(narrow(kind, 8), width, convert, scratch)
+            fixed(narrow(data_type, 8), width, convert, scratch)
         }
         (_, DataType::Decimal128(..)) if width > 0 => {
             let convert: Convert<i128> = |plain, width, out| {
@@ -119,74 +119,74 @@ pub(super) fn values_for(
             fixed(same, width, convert, scratch)
         }
         (_, DataType::Utf8 | DataType::Binary | DataType::Decimal128(..)) => {
-            let is_text = *kind == DataType::Utf8;
-            Box::new(Varying {
+            let is_text = *data_type == DataType::Utf8;
+            Box::new(ByteArrayDecoder {
                 is_text,
                 width: leaf.width,
                 dictionary: Dictionary::None,
-                longest: 0,
+                max_value_len: 0,
                 scratch,
             })
         }
-        _ => return Err(Trouble::Unsupported(format!("the type {kind}"))),
+        _ => return Err(ScanError::Unsupported(format!("the type {data_type}"))),
     })
 }
 
 /// The decimal type that is as wide as its integers are in the file.
-fn narrow(kind: &DataType, width: usize) -> DataType {
-    match (kind, width) {
+fn narrow(data_type: &DataType, width: usize) -> DataType {
+    match (data_type, width) {
         (&DataType::Decimal128(precision, scale), 4) => DataType::Decimal32(precision, scale),
         (&DataType::Decimal128(precision, scale), _) => DataType::Decimal64(precision, scale),
-        _ => kind.clone(),
+        _ => data_type.clone(),
     }
 }
 
 enum Dictionary<T> {
     None,
-    InMemory { values: T, _granted: Granted },
+    InMemory { values: T, _reservation: SpillableReservation },
     Spilled(SpilledDictionary),
 }
 
 /// Adds the next value to `out`, in any encoding but a dictionary's.
 #[inline]
-fn next_value(page: &mut Page, encoded: &mut Encoded, width: Option<usize>, out: &mut Scratch) -> Result<()> {
+fn next_value(page: &mut PageStream, encoded: &mut ValueEncoding, width: Option<usize>, out: &mut ValueBuffer) -> Result<()> {
     match encoded {
-        Encoded::Plain => {
+        ValueEncoding::Plain => {
             let length = plain_length(page, width)?;
-            page.append_to(out.room_for(length)?, length)
+            page.append_to(out.reserve(length)?, length)
         }
-        Encoded::Other(decoder) => decoder.next(page, out),
-        Encoded::Indices(_) => Err(bad_index()),
+        ValueEncoding::Other(decoder) => decoder.next(page, out),
+        ValueEncoding::DictionaryIndices(_) => Err(invalid_dictionary_index()),
     }
 }
 
 /// A page is under 2 GiB, so a dictionary has fewer than 2^31 entries, and its indices fit an `i32`.
 fn check_indices(indices: &[u32], entries: usize) -> Result<()> {
-    let largest = indices.iter().fold(0, |largest, &index| largest.max(index));
-    if indices.is_empty() || (largest as usize) < entries { Ok(()) } else { Err(bad_index()) }
+    let max_index = indices.iter().fold(0, |max_index, &index| max_index.max(index));
+    if indices.is_empty() || (max_index as usize) < entries { Ok(()) } else { Err(invalid_dictionary_index()) }
 }
 
 /// Turns whole plain values of the given width into Arrow's.
 type Convert<T> = fn(&[u8], usize, &mut Vec<T>) -> Result<()>;
 
 /// Numbers, times and booleans.
-struct Fixed<T> {
-    kind: DataType,
+struct FixedWidthDecoder<T> {
+    data_type: DataType,
     width: usize,
     convert: Convert<T>,
     dictionary: Dictionary<Vec<T>>,
     indices: Vec<u32>,
-    scratch: Scratch,
+    scratch: ValueBuffer,
 }
 
-impl<T: ArrowNativeType> Fixed<T> {
-    fn read_plain(&self, page: &mut Page, count: usize) -> Result<Vec<T>> {
+impl<T: ArrowNativeType> FixedWidthDecoder<T> {
+    fn read_plain(&self, page: &mut PageStream, count: usize) -> Result<Vec<T>> {
         let mut values = Vec::with_capacity(count);
         while values.len() < count {
             let bytes = page.fill(self.width)?;
             let length = (bytes.len() / self.width).min(count - values.len()) * self.width;
             if length == 0 {
-                return Err(ends_early());
+                return Err(unexpected_eof());
             }
             (self.convert)(&bytes[..length], self.width, &mut values)?;
             page.consume(length);
@@ -194,18 +194,18 @@ impl<T: ArrowNativeType> Fixed<T> {
         Ok(values)
     }
 
-    fn read_present(&mut self, page: &mut Page, encoded: &mut Encoded, count: usize) -> Result<Vec<T>> {
+    fn read_present(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, count: usize) -> Result<Vec<T>> {
         match (encoded, &mut self.dictionary) {
-            (Encoded::Plain, _) => self.read_plain(page, count),
-            (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) => {
+            (ValueEncoding::Plain, _) => self.read_plain(page, count),
+            (ValueEncoding::DictionaryIndices(indices), Dictionary::InMemory { values, .. }) => {
                 self.indices.resize(count, 0);
                 indices.read(page, &mut self.indices)?;
                 check_indices(&self.indices, values.len())?;
                 Ok(self.indices.iter().map(|&index| values[index as usize]).collect())
             }
-            (Encoded::Indices(indices), Dictionary::Spilled(dictionary)) => {
+            (ValueEncoding::DictionaryIndices(indices), Dictionary::Spilled(dictionary)) => {
                 // These may be for far more than a batch, so they are not kept.
-                let (mut keys, mut plain) = (vec![0; count], Scratch::new(usize::MAX, &page.budget));
+                let (mut keys, mut plain) = (vec![0; count], ValueBuffer::new(usize::MAX, &page.budget));
                 indices.read(page, &mut keys)?;
                 dictionary.gather(&keys, &mut plain)?;
                 self.converted(&plain.bytes)
@@ -230,7 +230,7 @@ impl<T: ArrowNativeType> Fixed<T> {
     }
 }
 
-impl<T: ArrowNativeType> Values for Fixed<T> {
+impl<T: ArrowNativeType> ValueDecoder for FixedWidthDecoder<T> {
     fn reads_in_bulk(&self) -> bool {
         matches!(self.dictionary, Dictionary::Spilled(_))
     }
@@ -239,38 +239,38 @@ impl<T: ArrowNativeType> Values for Fixed<T> {
         self.dictionary = Dictionary::None;
     }
 
-    fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()> {
-        self.dictionary = match page.budget.ask(count * size_of::<T>()) {
-            Some(granted) => {
-                Dictionary::InMemory { values: self.read_plain(page, count)?, _granted: granted }
+    fn load_dictionary(&mut self, page: &mut PageStream, count: usize) -> Result<()> {
+        self.dictionary = match page.budget.try_reserve_spillable(count * size_of::<T>()) {
+            Some(reservation) => {
+                Dictionary::InMemory { values: self.read_plain(page, count)?, _reservation: reservation }
             }
             None => Dictionary::Spilled(SpilledDictionary::load(page, count, Some(self.width))?),
         };
         Ok(())
     }
 
-    fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
-        let values = Buffer::from_vec(rows.spread(self.read_present(page, encoded, rows.present())?));
-        if self.kind == DataType::Boolean {
+    fn read(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef> {
+        let values = Buffer::from_vec(rows.insert_null_slots(self.read_present(page, encoded, rows.present())?));
+        if self.data_type == DataType::Boolean {
             let bits = BooleanBuffer::collect_bool(rows.count, |row| values[row] != 0);
             return Ok(Arc::new(BooleanArray::new(bits, rows.nulls.clone())));
         }
-        let data = ArrayData::builder(self.kind.clone()).len(rows.count).add_buffer(values);
+        let data = ArrayData::builder(self.data_type.clone()).len(rows.count).add_buffer(values);
         data.nulls(rows.nulls.clone()).build().map(make_array).map_err(corrupt)
     }
 }
 
 /// Strings and bytes.
-struct Varying {
+struct ByteArrayDecoder {
     is_text: bool,
     width: Option<usize>,
     dictionary: Dictionary<ArrayRef>,
     /// Of the dictionary's values.
-    longest: usize,
-    scratch: Scratch,
+    max_value_len: usize,
+    scratch: ValueBuffer,
 }
 
-impl Varying {
+impl ByteArrayDecoder {
     fn array(&self, ends: Vec<i32>, bytes: Vec<u8>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let (offsets, bytes) = (OffsetBuffer::new(ends.into()), Buffer::from_vec(bytes));
         if self.is_text {
@@ -281,7 +281,7 @@ impl Varying {
     }
 
     /// Reads plain values for as long as they are short and at hand, and returns whether it read any rows.
-    fn read_short_plain(&mut self, page: &mut Page, rows: &Rows, ends: &mut Vec<i32>) -> Result<bool> {
+    fn read_short_plain(&mut self, page: &mut PageStream, rows: &PageRows, ends: &mut Vec<i32>) -> Result<bool> {
         /// Copying this many bytes and then dropping some is faster than copying a varying number.
         const SHORT: usize = 64;
         let window = page.fill(1)?;
@@ -298,7 +298,7 @@ impl Varying {
                 rest = &rest[4 + length..];
             }
             ends.push(bytes.len() as i32);
-            if bytes.len() >= self.scratch.share {
+            if bytes.len() >= self.scratch.max_batch_bytes {
                 break;
             }
         }
@@ -308,12 +308,12 @@ impl Varying {
         Ok(ends.len() - 1 > first)
     }
 
-    fn read_each(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
+    fn read_each(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef> {
         self.scratch.clear();
         let mut ends = Vec::with_capacity(rows.count + 1);
         ends.push(0);
-        let is_plain = matches!(encoded, Encoded::Plain) && self.width.is_none();
-        while ends.len() <= rows.count && (ends.len() == 1 || self.scratch.bytes.len() < self.scratch.share) {
+        let is_plain = matches!(encoded, ValueEncoding::Plain) && self.width.is_none();
+        while ends.len() <= rows.count && (ends.len() == 1 || self.scratch.bytes.len() < self.scratch.max_batch_bytes) {
             if is_plain && self.read_short_plain(page, rows, &mut ends)? {
                 continue;
             }
@@ -325,52 +325,52 @@ impl Varying {
         }
         let nulls = rows.nulls.as_ref().map(|nulls| nulls.slice(0, ends.len() - 1));
         // The next batch will be much like this one.
-        let next = Vec::with_capacity(self.scratch.bytes.len().min(self.scratch.share) / 8 * 9);
+        let next = Vec::with_capacity(self.scratch.bytes.len().min(self.scratch.max_batch_bytes) / 8 * 9);
         let bytes = std::mem::replace(&mut self.scratch.bytes, next);
         self.array(ends, bytes, nulls)
     }
 }
 
-impl Values for Varying {
+impl ValueDecoder for ByteArrayDecoder {
     fn forget_dictionary(&mut self) {
         self.dictionary = Dictionary::None;
     }
 
-    fn load_dictionary(&mut self, page: &mut Page, count: usize) -> Result<()> {
-        let size = page.left() - if self.width.is_none() { 4 * count } else { 0 };
-        let Some(granted) = page.budget.ask(size + 4 * count) else {
+    fn load_dictionary(&mut self, page: &mut PageStream, count: usize) -> Result<()> {
+        let size = page.remaining_len() - if self.width.is_none() { 4 * count } else { 0 };
+        let Some(reservation) = page.budget.try_reserve_spillable(size + 4 * count) else {
             let spilled = SpilledDictionary::load(page, count, self.width)?;
-            (self.longest, self.dictionary) = (spilled.longest.max(1), Dictionary::Spilled(spilled));
+            (self.max_value_len, self.dictionary) = (spilled.max_value_len.max(1), Dictionary::Spilled(spilled));
             return Ok(());
         };
         let (mut ends, mut bytes) = (Vec::with_capacity(count + 1), Vec::with_capacity(size));
         ends.push(0);
-        self.longest = 1;
+        self.max_value_len = 1;
         for _ in 0..count {
             let length = plain_length(page, self.width)?;
             page.append_to(&mut bytes, length)?;
             ends.push(bytes.len() as i32);
-            self.longest = self.longest.max(length);
+            self.max_value_len = self.max_value_len.max(length);
         }
-        self.dictionary = Dictionary::InMemory { values: self.array(ends, bytes, None)?, _granted: granted };
+        self.dictionary = Dictionary::InMemory { values: self.array(ends, bytes, None)?, _reservation: reservation };
         Ok(())
     }
 
-    fn read(&mut self, page: &mut Page, encoded: &mut Encoded, rows: &Rows) -> Result<ArrayRef> {
+    fn read(&mut self, page: &mut PageStream, encoded: &mut ValueEncoding, rows: &PageRows) -> Result<ArrayRef> {
         let indices = match (&mut *encoded, &self.dictionary) {
-            (Encoded::Indices(indices), Dictionary::InMemory { values, .. }) if !values.is_empty() => indices,
-            (Encoded::Indices(indices), Dictionary::Spilled(_)) => indices,
+            (ValueEncoding::DictionaryIndices(indices), Dictionary::InMemory { values, .. }) if !values.is_empty() => indices,
+            (ValueEncoding::DictionaryIndices(indices), Dictionary::Spilled(_)) => indices,
             _ => return self.read_each(page, encoded, rows),
         };
         // Whoever takes the batch may expand it, so it is cut as if that had been done.
-        let count = rows.count.min((self.scratch.share / self.longest).max(1));
-        let rows = Rows { count, nulls: rows.nulls.as_ref().map(|nulls| nulls.slice(0, count)) };
+        let count = rows.count.min((self.scratch.max_batch_bytes / self.max_value_len).max(1));
+        let rows = PageRows { count, nulls: rows.nulls.as_ref().map(|nulls| nulls.slice(0, count)) };
         let mut keys = vec![0; rows.present()];
         indices.read(page, &mut keys)?;
         let values = match &mut self.dictionary {
             Dictionary::InMemory { values, .. } => values,
             Dictionary::Spilled(dictionary) => {
-                let (lengths, mut end) = (rows.spread(dictionary.gather(&keys, &mut self.scratch)?), 0);
+                let (lengths, mut end) = (rows.insert_null_slots(dictionary.gather(&keys, &mut self.scratch)?), 0);
                 let ends = [0].into_iter().chain(lengths).map(|length| {
                     end += length as i32;
                     end
@@ -378,10 +378,10 @@ impl Values for Varying {
                 let bytes = std::mem::take(&mut self.scratch.bytes);
                 return self.array(ends.collect(), bytes, rows.nulls);
             }
-            Dictionary::None => return Err(bad_index()),
+            Dictionary::None => return Err(invalid_dictionary_index()),
         };
         check_indices(&keys, values.len())?;
-        let keys = Int32Array::new(ScalarBuffer::from(Buffer::from_vec(rows.spread(keys))), rows.nulls);
+        let keys = Int32Array::new(ScalarBuffer::from(Buffer::from_vec(rows.insert_null_slots(keys))), rows.nulls);
         // SAFETY: every key was checked above, or is the zero of a NULL, and the dictionary is not empty.
         // Arrow's own check has a branch for each key, and costs as much as decoding them.
         Ok(Arc::new(unsafe { DictionaryArray::new_unchecked(keys, values.clone()) }))

@@ -18,7 +18,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPrope
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnPath, Type, TypePtr};
 
-use crate::schema::longest_value;
+use crate::schema::max_value_len;
 
 const PAGE_BYTES: Range<usize> = 4 << 10..1 << 20;
 /// A dictionary and statistics each copy a value, and gain little from one that is longer than this.
@@ -56,7 +56,7 @@ impl Encoders {
     /// An encoder for these values of one column.
     pub fn for_column(&self, column: usize, values: &[ArrayRef]) -> Result<ArrowColumnWriter> {
         let mut properties = self.properties(column..column + 1);
-        if values.iter().any(|array| longest_value(array) > MAX_SUMMARISED_BYTES) {
+        if values.iter().any(|array| max_value_len(array) > MAX_SUMMARISED_BYTES) {
             properties = properties
                 .set_statistics_enabled(EnabledStatistics::None)
                 .set_column_dictionary_enabled(self.path(column), false);

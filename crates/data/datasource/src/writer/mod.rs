@@ -26,7 +26,7 @@ use tidewater_types::{Failure, TaskError};
 
 use self::buffer::ColumnBuffer;
 use self::encoder::{Encoders, idle_bytes};
-use crate::schema::{conform, longest_value, stored_type};
+use crate::schema::{cast_to_schema, max_value_len, stored_type};
 
 /// What a writer needs for each column beyond its `memory`, not counting the column's name: the schema in
 /// several forms, the headers of buffered arrays, and the footer's entries for the last two row groups.
@@ -91,7 +91,7 @@ impl<W: Write + Send> ResultWriter<W> {
 
     /// Takes the schema's types, or a scan's forms of them.
     pub fn write(&mut self, batch: &RecordBatch) -> Result<(), TaskError> {
-        self.write_stored(&conform(batch, &self.stored)?).map_err(failed)
+        self.write_stored(&cast_to_schema(batch, &self.stored)?).map_err(failed)
     }
 
     fn write_stored(&mut self, batch: &RecordBatch) -> ParquetResult<()> {
@@ -99,7 +99,7 @@ impl<W: Write + Send> ResultWriter<W> {
         if rows == 0 {
             return Ok(());
         }
-        let longest_row = || batch.columns().iter().map(|column| longest_value(column)).sum::<usize>();
+        let longest_row = || batch.columns().iter().map(|column| max_value_len(column)).sum::<usize>();
         if matches!(self.row_group, RowGroup::Encoded(_)) && longest_row() > self.memory / 16 {
             self.end_row_group()?;
             self.row_group = RowGroup::buffered(&self.stored);

@@ -7,7 +7,7 @@ use std::os::unix::fs::symlink;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 
-use crate::sources::{numbers, write};
+use crate::tables::{numbers, write};
 use crate::{check_invalid, read};
 
 fn write_row(path: &Path) {

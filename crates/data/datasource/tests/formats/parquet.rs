@@ -12,7 +12,7 @@ use arrow::array::*;
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, Int32Type, Schema, TimeUnit};
 use rand::prelude::*;
-use tidewater_datasource::{Open, Paths, ReadAt, ResultWriter, RowFilter, Scanned, conform, cut, pin, scan};
+use tidewater_datasource::{FileOpener, PathOpener, ReadAt, ResultWriter, RowFilter, ScanOutput, cast_to_schema, build_input, resolve_table, scan};
 use tidewater_types::{ByteCount, InputFile, Splits, TaskError};
 
 use crate::parquet_writers::edit_row_groups;
@@ -31,7 +31,7 @@ fn table(columns: impl IntoIterator<Item = ArrayRef>) -> RecordBatch {
 }
 
 /// A type, and the encodings other than plain and dictionary that it can have.
-fn kinds() -> Vec<(DataType, &'static [Encoding])> {
+fn data_types() -> Vec<(DataType, &'static [Encoding])> {
     use DataType::*;
     let integer = &[Encoding::DELTA_BINARY_PACKED, Encoding::BYTE_STREAM_SPLIT][..];
     let bytes = &[Encoding::DELTA_LENGTH_BYTE_ARRAY, Encoding::DELTA_BYTE_ARRAY][..];
@@ -50,20 +50,20 @@ fn kinds() -> Vec<(DataType, &'static [Encoding])> {
         Decimal128(18, 3),
     ];
     let times = [Time64(TimeUnit::Microsecond), Timestamp(TimeUnit::Nanosecond, None)];
-    (integers.into_iter().chain(times).map(|kind| (kind, integer)))
-        .chain([Float32, Float64].map(|kind| (kind, &integer[1..])))
+    (integers.into_iter().chain(times).map(|data_type| (data_type, integer)))
+        .chain([Float32, Float64].map(|data_type| (data_type, &integer[1..])))
         .chain([(Utf8, bytes), (Binary, bytes), (Decimal128(30, 4), fixed), (Boolean, &[Encoding::RLE][..])])
         .collect()
 }
 
-fn random_column(kind: &DataType, rows: usize, random: &mut StdRng) -> ArrayRef {
+fn random_column(data_type: &DataType, rows: usize, random: &mut StdRng) -> ArrayRef {
     let (shift, stay) = (random.random_range(0..64), *[0.0, 0.5, 0.99].choose(random).unwrap());
     let mut last = 0;
     let numbers = Int64Array::from_iter_values((0..rows).map(|_| {
         last = if random.random_bool(stay) { last } else { random.random::<i64>() >> shift };
         last
     }));
-    let values: ArrayRef = match kind {
+    let values: ArrayRef = match data_type {
         DataType::Utf8 | DataType::Binary => {
             let text = |&number: &i64| format!("é{number}").repeat(number as usize % 4);
             Arc::new(StringArray::from_iter_values(numbers.values().iter().map(text)))
@@ -73,10 +73,10 @@ fn random_column(kind: &DataType, rows: usize, random: &mut StdRng) -> ArrayRef 
     };
     let share = *[0.0, 0.0, 0.02, 0.6, 1.0].choose(random).unwrap();
     let nulls: BooleanArray = (0..rows).map(|_| Some(random.random_bool(share))).collect();
-    nullif(&cast(&values, kind).unwrap(), &nulls).unwrap()
+    nullif(&cast(&values, data_type).unwrap(), &nulls).unwrap()
 }
 
-fn random_file(path: &Path, most_rows: usize, random: &mut StdRng) -> RecordBatch {
+fn random_file(path: &Path, max_rows: usize, random: &mut StdRng) -> RecordBatch {
     let codecs = [
         Compression::UNCOMPRESSED,
         Compression::SNAPPY,
@@ -87,7 +87,7 @@ fn random_file(path: &Path, most_rows: usize, random: &mut StdRng) -> RecordBatc
         Compression::LZ4,
         Compression::LZ4_RAW,
     ];
-    let rows = random.random_range(0..most_rows);
+    let rows = random.random_range(0..max_rows);
     let mut properties = WriterProperties::builder()
         .set_compression(*codecs.choose(random).unwrap())
         .set_writer_version(if random.random() {
@@ -100,14 +100,14 @@ fn random_file(path: &Path, most_rows: usize, random: &mut StdRng) -> RecordBatc
         .set_data_page_row_count_limit(usize::MAX)
         .set_data_page_size_limit(1 << random.random_range(8..24))
         .set_dictionary_page_size_limit(1 << random.random_range(8..22));
-    let (kinds, mut columns) = (kinds(), Vec::new());
+    let (data_types, mut columns) = (data_types(), Vec::new());
     for index in 0..random.random_range(1..6) {
-        let (kind, encodings) = kinds.choose(random).unwrap();
+        let (data_type, encodings) = data_types.choose(random).unwrap();
         let encoding = if random.random() { Encoding::PLAIN } else { *encodings.choose(random).unwrap() };
         properties = properties
             .set_column_encoding(format!("c{index}").into(), encoding)
             .set_column_dictionary_enabled(format!("c{index}").into(), random.random_bool(0.4));
-        let column = random_column(kind, rows, random);
+        let column = random_column(data_type, rows, random);
         let is_optional = column.null_count() > 0 || random.random();
         columns.push((format!("c{index}"), column, is_optional));
     }
@@ -136,10 +136,10 @@ fn columns_stay_aligned_whichever_batches_a_filter_rejects() {
     for seed in 0..300 {
         let mut random = StdRng::seed_from_u64(seed);
         let written = random_file(&path, if seed % 2 == 0 { 120_000 } else { 3_000 }, &mut random);
-        let source = pin(path.to_str().unwrap()).unwrap();
-        let input = cut(&source, ByteCount::mib(1024), &Paths).unwrap();
+        let source = resolve_table(path.to_str().unwrap()).unwrap();
+        let input = build_input(&source, ByteCount::mib(1024), &PathOpener).unwrap();
         let whole = Splits::of(&input).get(&input, 0);
-        let mut scan = scan(&input, whole, source.schema.clone(), MEMORY, Arc::new(Paths));
+        let mut scan = scan(&input, whole, source.schema.clone(), MEMORY, Arc::new(PathOpener));
         let reads = Vec::from_iter((0..written.num_columns()).map(|_| random.random_bool(0.4)));
         let share_kept = *[0.03, 0.5].choose(&mut random).unwrap();
         let mut position = 0;
@@ -158,15 +158,15 @@ fn columns_stay_aligned_whichever_batches_a_filter_rejects() {
             };
             position += match scan.next_filtered(Some(filter)).map(Result::unwrap) {
                 None => break,
-                Some(Scanned::Skipped(rows)) => {
+                Some(ScanOutput::Skipped(rows)) => {
                     assert!(!is_kept, "seed {seed}");
                     skipped_rows += rows;
                     rows
                 }
-                Some(Scanned::Rows(batch)) => {
+                Some(ScanOutput::Rows(batch)) => {
                     let expected = written.slice(position, batch.num_rows());
                     assert!(
-                        conform(&batch, &source.schema).unwrap().columns() == expected.columns(),
+                        cast_to_schema(&batch, &source.schema).unwrap().columns() == expected.columns(),
                         "seed {seed}"
                     );
                     batch.num_rows()
@@ -182,7 +182,7 @@ fn columns_stay_aligned_whichever_batches_a_filter_rejects() {
 #[derive(Clone)]
 struct InMemory(Vec<u8>);
 
-impl Open for InMemory {
+impl FileOpener for InMemory {
     fn open(&self, _: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         Ok(Arc::new(self.clone()))
     }
@@ -204,8 +204,8 @@ fn damage_gives_an_error_that_names_the_file_and_never_a_panic() {
     for seed in 0..seeds {
         let mut random = StdRng::seed_from_u64(seed);
         random_file(&path, 300, &mut random);
-        let (sound, source) = (fs::read(&path).unwrap(), pin(path.to_str().unwrap()).unwrap());
-        let input = cut(&source, ByteCount::mib(1), &Paths).unwrap();
+        let (sound, source) = (fs::read(&path).unwrap(), resolve_table(path.to_str().unwrap()).unwrap());
+        let input = build_input(&source, ByteCount::mib(1), &PathOpener).unwrap();
         for _ in 0..200 {
             let mut bytes = sound.clone();
             for _ in 0..random.random_range(1..5) {
@@ -350,10 +350,10 @@ fn reads_only_the_columns_asked_for_beside_nested_ones_or_none_at_all() {
         ListArray::from_iter_primitive::<Int32Type, _, _>((0..9_000).map(|row| Some([Some(row), None])));
     let numbers: ArrayRef = Arc::new(Int32Array::from_iter_values(0..9_000));
     write(&path, &table([Arc::new(lists) as ArrayRef, numbers.clone()]), WriterProperties::builder());
-    let source = pin(path.to_str().unwrap()).unwrap();
-    let input = cut(&source, ByteCount::mib(1), &Paths).unwrap();
+    let source = resolve_table(path.to_str().unwrap()).unwrap();
+    let input = build_input(&source, ByteCount::mib(1), &PathOpener).unwrap();
     let columns = |schema: Schema| {
-        scan(&input, Splits::of(&input).get(&input, 0), schema.into(), MEMORY, Arc::new(Paths))
+        scan(&input, Splits::of(&input).get(&input, 0), schema.into(), MEMORY, Arc::new(PathOpener))
     };
     assert_eq!(columns(Schema::empty()).map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 9_000);
     assert_eq!(
@@ -370,19 +370,19 @@ fn a_result_is_read_back_with_the_types_of_its_table() {
     let mut random = StdRng::seed_from_u64(0);
     let zoned = DataType::Timestamp(TimeUnit::Microsecond, Some("+02:00".into()));
     let seconds = Arc::new(TimestampSecondArray::from_iter_values(0..60_000)) as ArrayRef;
-    let kinds = kinds().into_iter().map(|(kind, _)| kind).chain([DataType::Duration(TimeUnit::Second)]);
-    let columns: Vec<_> = kinds.map(|kind| random_column(&kind, 60_000, &mut random)).collect();
+    let data_types = data_types().into_iter().map(|(data_type, _)| data_type).chain([DataType::Duration(TimeUnit::Second)]);
+    let columns: Vec<_> = data_types.map(|data_type| random_column(&data_type, 60_000, &mut random)).collect();
     let others = [cast(&seconds, &zoned).unwrap(), seconds, new_null_array(&DataType::Null, 60_000)];
     let rows = table(columns.into_iter().chain(others));
     let mut writer = ResultWriter::new(File::create(&path).unwrap(), rows.schema(), 1 << 20).unwrap();
     writer.write(&rows).unwrap();
     writer.finish().unwrap();
 
-    let input = cut(&pin(path.to_str().unwrap()).unwrap(), ByteCount::mib(1024), &Paths).unwrap();
+    let input = build_input(&resolve_table(path.to_str().unwrap()).unwrap(), ByteCount::mib(1024), &PathOpener).unwrap();
     let schema =
         tidewater_datasource::decode_schema(&tidewater_datasource::encode_schema(&rows.schema())).unwrap();
-    let batches = scan(&input, Splits::of(&input).get(&input, 0), schema.clone(), MEMORY, Arc::new(Paths));
-    let batches: Vec<_> = batches.map(|batch| conform(&batch.unwrap(), &schema).unwrap()).collect();
+    let batches = scan(&input, Splits::of(&input).get(&input, 0), schema.clone(), MEMORY, Arc::new(PathOpener));
+    let batches: Vec<_> = batches.map(|batch| cast_to_schema(&batch.unwrap(), &schema).unwrap()).collect();
     assert!(arrow::compute::concat_batches(&schema, &batches).unwrap() == rows);
 }
 

@@ -23,7 +23,7 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use tempfile::TempDir;
-use tidewater_datasource::{Paths, cut, pin, scan};
+use tidewater_datasource::{PathOpener, build_input, resolve_table, scan};
 use tidewater_types::{ByteCount, Splits};
 
 use crate::{MEMORY, check_refused, read};
@@ -94,10 +94,10 @@ fn numbers(path: &Path) -> Vec<i64> {
 
 /// How many row groups are pruned by a predicate that rejects any for which this column has statistics.
 fn prunable_row_groups(path: &Path, column: usize) -> u64 {
-    let source = pin(path.to_str().unwrap()).unwrap();
-    let input = cut(&source, ByteCount(WHOLE_FILE), &Paths).unwrap();
-    let batches = scan(&input, Splits::of(&input).get(&input, 0), source.schema, MEMORY, Arc::new(Paths));
-    let mut batches = batches.pruning_by(Box::new(move |extents| extents[column].is_none()));
+    let source = resolve_table(path.to_str().unwrap()).unwrap();
+    let input = build_input(&source, ByteCount(WHOLE_FILE), &PathOpener).unwrap();
+    let batches = scan(&input, Splits::of(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
+    let mut batches = batches.with_pruning(Box::new(move |extents| extents[column].is_none()));
     batches.by_ref().for_each(|batch| drop(batch.unwrap()));
     batches.pruned_row_groups()
 }

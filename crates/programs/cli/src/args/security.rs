@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
 use clap::{Args, Subcommand};
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::Credentials;
 use tidewater_types::Failure;
 
@@ -64,10 +64,10 @@ impl Keys {
 
 impl Locks {
     /// Keys would be readable as CSV, so they are barred whatever was allowed.
-    pub fn allowed(&self, by_default: bool) -> Result<Allowed, Failure> {
+    pub fn allowed(&self, by_default: bool) -> Result<AllowedPaths, Failure> {
         let is_free = by_default && self.allow_paths.is_empty();
-        let allowed = if is_free { Allowed::anything() } else { Allowed::only(&self.allow_paths)? };
-        Ok(self.keys.credentials.iter().fold(allowed, |allowed, folder| allowed.except(folder)))
+        let allowed = if is_free { AllowedPaths::unrestricted() } else { AllowedPaths::only(&self.allow_paths)? };
+        Ok(self.keys.credentials.iter().fold(allowed, |allowed, folder| allowed.deny(folder)))
     }
 }
 

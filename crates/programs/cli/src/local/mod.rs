@@ -29,7 +29,7 @@ use std::time::Duration;
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::ClusterId;
 use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, WorkerId};
@@ -147,7 +147,7 @@ impl LocalCluster {
     /// What is not given stays as it was. All the workers must agree, so none may be running at a change.
     fn change_locks(&mut self, Locks { keys, allow_paths }: &Locks) -> Result<()> {
         keys.of_worker()?;
-        Allowed::only(allow_paths)?;
+        AllowedPaths::only(allow_paths)?;
         let absolute = |prefix: &String| match prefix.contains("://") {
             true => Ok(prefix.clone()),
             false => path::absolute(prefix).map(|folder| folder.to_string_lossy().into_owned()),

@@ -3,7 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-mod bad;
+mod bad_input;
 mod encodings;
 mod eviction;
 mod exactness;

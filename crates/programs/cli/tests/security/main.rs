@@ -15,7 +15,7 @@ use std::path::Path;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 use tidewater_control::protocol::{Reply, Request};
-use tidewater_datasource::{Paths, pin};
+use tidewater_datasource::{PathOpener, resolve_table};
 use tidewater_plan::PlanOverrides;
 use tidewater_rpc::{Connection, Dialer, Identity, NetError, Service};
 use tidewater_types::{Destination, Failure, JobId, JobPlan};
@@ -103,9 +103,9 @@ impl Forger {
 
     fn plan(&mut self, sql: &str, path: &str, overrides: PlanOverrides) -> JobPlan {
         let workers: Vec<_> = self.cluster().workers.into_iter().map(|worker| worker.member).collect();
-        let source = pin(path).unwrap();
+        let source = resolve_table(path).unwrap();
         let query = tidewater_sql::plan(sql, &source.schema).unwrap().query;
-        let (destination, open) = (Destination { table: None, copies: 2 }, &Paths);
+        let (destination, open) = (Destination { table: None, copies: 2 }, &PathOpener);
         let request = tidewater_plan::PlanRequest {
             sql,
             query,

@@ -3,12 +3,12 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-mod folders;
+mod partitions;
 mod output;
 mod proxy;
 mod reading;
 mod refusals;
-mod scratch;
+mod temp_files;
 mod server;
 mod spark;
 

@@ -21,14 +21,14 @@ fn server_with_input() -> (Server, String) {
 /// Reads a folder as pyarrow does, and also by the list in its `_SUCCESS`.
 #[track_caller]
 fn check_whole(server: &Server, folder: &str) {
-    let told = server.python(&format!(
+    let text = server.python(&format!(
         r#"
 got, want = read('{folder}').select(['n', 'word']), pq.read_table('in.parquet')
 assert got.sort_by('n').equals(want), got
 print(s3.open_input_stream('lake/{folder}/_SUCCESS').read().decode(), end='')"#
     ));
     assert_eq!(
-        Vec::from_iter(["_STARTED", "_SUCCESS"].into_iter().chain(told.lines())),
+        Vec::from_iter(["_STARTED", "_SUCCESS"].into_iter().chain(text.lines())),
         server.names(folder)
     );
 }
@@ -54,7 +54,7 @@ fn results_and_tables_go_out_through_errors_and_lost_answers() {
     let (server, table) = server_with_input();
     let (cluster, writes) = (server.cluster(3), AtomicUsize::new(0));
     server.proxy.set(move |head| match head.starts_with("PUT").then(|| writes.fetch_add(1, SeqCst) % 4) {
-        Some(0) => Fault::LoseAnswer,
+        Some(0) => Fault::DropResponse,
         Some(2) => Fault::error("503 Service Unavailable", "SlowDown"),
         _ => Fault::None,
     });

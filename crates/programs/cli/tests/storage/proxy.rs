@@ -16,20 +16,20 @@ pub enum Fault {
     /// The request is passed on after this long.
     Delay(Duration),
     /// The request is not passed on, and gets this status and body.
-    Answer(&'static str, String),
+    Respond(&'static str, String),
     /// Nothing is passed on or answered, for as long as the caller waits.
     Ignore,
     /// Half of the answer's body is sent, and then nothing, for as long as the caller waits.
     Stall,
     /// Half of the answer's body is sent, and the connection is closed.
-    Cut,
+    Truncate,
     /// The request takes effect, and the connection is closed with no answer.
-    LoseAnswer,
+    DropResponse,
 }
 
 impl Fault {
     pub fn error(status: &'static str, code: &str) -> Self {
-        Self::Answer(status, format!("<?xml version=\"1.0\"?><Error><Code>{code}</Code></Error>"))
+        Self::Respond(status, format!("<?xml version=\"1.0\"?><Error><Code>{code}</Code></Error>"))
     }
 }
 
@@ -63,7 +63,7 @@ impl Proxy {
                 socket.set_nodelay(true).unwrap();
                 let caller = StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), socket);
                 let rule = rule.clone();
-                thread::spawn(move || converse(BufReader::new(caller), server_port, &rule));
+                thread::spawn(move || serve_connection(BufReader::new(caller), server_port, &rule));
             }
         });
         proxy
@@ -74,7 +74,7 @@ impl Proxy {
     }
 }
 
-fn converse(
+fn serve_connection(
     mut caller: BufReader<impl Read + Write>,
     server_port: u16,
     rule: &Mutex<Rule>,
@@ -91,21 +91,21 @@ fn converse(
         }
         let (head, body) = match &fault {
             Fault::Ignore => (String::new(), Vec::new()),
-            Fault::Answer(status, body) => {
+            Fault::Respond(status, body) => {
                 let body = if head.starts_with("HEAD") { "" } else { body };
                 (format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n", body.len()), body.into())
             }
-            _ => pass_on(&head, &body, server_port)?,
+            _ => forward(&head, &body, server_port)?,
         };
         let sent = match fault {
-            Fault::LoseAnswer => return Ok(()),
-            Fault::Stall | Fault::Cut => &body[..body.len() / 2],
+            Fault::DropResponse => return Ok(()),
+            Fault::Stall | Fault::Truncate => &body[..body.len() / 2],
             _ => &body,
         };
         caller.get_mut().write_all(&[head.as_bytes(), sent].concat())?;
         caller.get_mut().flush()?;
         // Otherwise it goes on to wait for a request, which a caller that is still waiting never sends.
-        if matches!(fault, Fault::Cut) {
+        if matches!(fault, Fault::Truncate) {
             return Ok(());
         }
     }
@@ -124,7 +124,7 @@ fn read_head(from: &mut impl BufRead) -> io::Result<String> {
 }
 
 /// The server closes the connection after its answer, so that the proxy need not understand it.
-fn pass_on(head: &str, body: &[u8], server_port: u16) -> io::Result<(String, Vec<u8>)> {
+fn forward(head: &str, body: &[u8], server_port: u16) -> io::Result<(String, Vec<u8>)> {
     const CLOSE: &str = "connection: close\r\n";
     let mut server = BufReader::new(TcpStream::connect(("127.0.0.1", server_port))?);
     server.get_mut().write_all(&[head.as_bytes(), CLOSE.as_bytes(), b"\r\n", body].concat())?;

@@ -77,18 +77,18 @@ fn a_worker_keeps_many_requests_in_flight_and_stays_within_its_cap() {
     let server = Server::start();
     tidewater(&["scans", "write", &server.path("scans"), "--rows", "4000000"]).succeeded();
     server.python("upload('scans')");
-    let (cluster, waiting, most) =
+    let (cluster, in_flight, max_in_flight) =
         (server.cluster(1), Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
-    let (sizes, counted) = (Arc::new(Mutex::new(Vec::new())), most.clone());
-    let noted = sizes.clone();
+    let (sizes, counted) = (Arc::new(Mutex::new(Vec::new())), max_in_flight.clone());
+    let recorded = sizes.clone();
     server.proxy.set(move |head| {
         let range = head.lines().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
         if let Some((first, last)) = range.filter(|_| head.contains(TOKEN)) {
-            noted.lock().push(last.parse::<u64>().unwrap() - first.parse::<u64>().unwrap());
-            counted.fetch_max(waiting.fetch_add(1, SeqCst) + 1, SeqCst);
+            recorded.lock().push(last.parse::<u64>().unwrap() - first.parse::<u64>().unwrap());
+            counted.fetch_max(in_flight.fetch_add(1, SeqCst) + 1, SeqCst);
             // Until several have been seen together, each waits long enough for a loaded machine.
             std::thread::sleep(Duration::from_millis(if counted.load(SeqCst) < 4 { 500 } else { 30 }));
-            waiting.fetch_sub(1, SeqCst);
+            in_flight.fetch_sub(1, SeqCst);
         }
         Fault::None
     });
@@ -101,7 +101,7 @@ fn a_worker_keeps_many_requests_in_flight_and_stays_within_its_cap() {
     assert_eq!(digest, tidewater(&["scans", "expect", "--rows", "4000000"]).succeeded().stdout);
     let sizes = sizes.lock();
     assert!(sizes.iter().sum::<u64>() / sizes.len() as u64 > 512 << 10, "{sizes:?}");
-    assert!(most.load(SeqCst) >= 4, "{most:?}");
+    assert!(max_in_flight.load(SeqCst) >= 4, "{max_in_flight:?}");
 }
 
 #[test]
@@ -114,14 +114,14 @@ fn errors_stalls_and_cut_connections_do_not_change_the_answer() {
         let is_worker = head.contains(TOKEN);
         counted.fetch_add(is_worker.into(), SeqCst);
         match (is_worker, if is_worker { &of_workers } else { &of_client }.fetch_add(1, SeqCst)) {
-            (false, 0) => Fault::Cut,
+            (false, 0) => Fault::Truncate,
             (true, 5) => Fault::Ignore,
             (_, 9) => Fault::Stall,
             (_, number) => match number % 12 {
                 1 => Fault::error("503 Service Unavailable", "SlowDown"),
                 4 => Fault::error("500 Internal Server Error", "InternalError"),
-                7 => Fault::Cut,
-                10 => Fault::LoseAnswer,
+                7 => Fault::Truncate,
+                10 => Fault::DropResponse,
                 _ => Fault::Delay(Duration::from_millis(10)),
             },
         }
@@ -137,8 +137,8 @@ fn errors_stalls_and_cut_connections_do_not_change_the_answer() {
 fn a_job_outlasts_an_outage_that_a_client_reports() {
     let server = server_with_input();
     let (cluster, is_down) = (server.cluster(2), Arc::new(AtomicBool::new(true)));
-    let told = is_down.clone();
-    server.proxy.set(move |head| match told.load(SeqCst) && head.contains(TOKEN) {
+    let text = is_down.clone();
+    server.proxy.set(move |head| match text.load(SeqCst) && head.contains(TOKEN) {
         true => Fault::error("503 Service Unavailable", "SlowDown"),
         false => Fault::None,
     });
@@ -184,12 +184,12 @@ fn an_object_that_is_replaced_or_removed_during_a_job_fails_it() {
     ] {
         server.python("upload('in')");
         let (reads, is_changed) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
-        let (counted, told) = (reads.clone(), is_changed.clone());
+        let (counted, text) = (reads.clone(), is_changed.clone());
         // The footer is read from the old version. The rest waits for the new one.
         server.proxy.set(move |head| {
             if head.contains(TOKEN) && head.contains("/1.parquet") && counted.fetch_add(1, SeqCst) > 0 {
                 assert!(head.contains("if-match: "), "{head}");
-                eventually("the change", || told.load(SeqCst).then_some(()));
+                eventually("the change", || text.load(SeqCst).then_some(()));
             }
             Fault::None
         });
@@ -223,10 +223,10 @@ fn wrong_names_and_credentials_are_refused_and_no_secret_is_told() {
     let run = |location: &str| {
         cluster.command(&["run", TOTALS, "--table", &format!("t={location}"), "--report", &report])
     };
-    let mut told = String::new();
+    let mut text = String::new();
     let mut check = |command: &mut std::process::Command, code, words| {
         let outcome = Running::start(command).wait().ended_with(code, words);
-        told += &(outcome.stdout + &outcome.stderr + &fs::read_to_string(&report).unwrap());
+        text += &(outcome.stdout + &outcome.stderr + &fs::read_to_string(&report).unwrap());
     };
     check(&mut run("s3://pond/in"), 2, "NoSuchBucket");
     check(&mut run("s3://lake/nowhere"), 2, "no Parquet or CSV file is at s3://lake/nowhere");
@@ -240,14 +240,14 @@ fn wrong_names_and_credentials_are_refused_and_no_secret_is_told() {
     // S3 quotes the request that it refuses. Only the workers are refused here.
     server.proxy.set(|head| match head.contains(TOKEN) {
         true => {
-            Fault::Answer("403 Forbidden", format!("<Error><Code>ExpiredToken</Code><A>{head}</A></Error>"))
+            Fault::Respond("403 Forbidden", format!("<Error><Code>ExpiredToken</Code><A>{head}</A></Error>"))
         }
         false => Fault::None,
     });
     check(&mut run("s3://lake/in"), 2, "ExpiredToken");
     check(run("s3://lake/in").env_remove("AWS_SESSION_TOKEN"), 1, "ExpiredToken). Check AWS_ACCESS_KEY_ID");
 
-    assert!(!told.contains(SECRET) && !told.contains(TOKEN), "{told}");
+    assert!(!text.contains(SECRET) && !text.contains(TOKEN), "{text}");
     let mut search = std::process::Command::new("grep");
     search.args(["-r", "-l", "-D", "skip", "-e", SECRET, "-e", TOKEN, &cluster.folder()]);
     assert_eq!(Running::start(&mut search).wait().stdout, "");

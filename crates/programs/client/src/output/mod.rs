@@ -9,8 +9,8 @@ use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_control::protocol::Fingerprint;
-use tidewater_datasource::{Open, ResultWriter};
-use tidewater_s3::Url;
+use tidewater_datasource::{FileOpener, ResultWriter};
+use tidewater_s3::S3Url;
 use tidewater_sys::{DirectFile, Pages};
 use tidewater_types::{ByteCount, InputFile, StoredFile};
 
@@ -35,7 +35,7 @@ impl Output {
     /// `owner` says what will be written, such as "job 7". In S3, the same owner may come back to a
     /// folder that it has begun or ended.
     pub async fn check(given: &Path, owner: String) -> Result<Self> {
-        Ok(Self(match Url::parse(&given.to_string_lossy())? {
+        Ok(Self(match S3Url::parse(&given.to_string_lossy())? {
             Some(url) => Place::S3(blocking(move || Ok(Export::check(url, owner)?)).await?),
             None => Place::Folder(OutputFolder::check(given)?),
         }))
@@ -127,7 +127,7 @@ impl Snapshot {
     }
 }
 
-fn read(open: &dyn Open, file: &InputFile, offset: u64, count: usize) -> Result<Vec<u8>> {
+fn read(open: &dyn FileOpener, file: &InputFile, offset: u64, count: usize) -> Result<Vec<u8>> {
     let bytes = offset..offset + count as u64;
     let mut buffer = Pages::new(DirectFile::room_for(&bytes));
     let place = open.open(file)?.read(bytes, &mut buffer)?;

@@ -11,8 +11,8 @@
 //! owner that was killed at any point starts again from the first.
 
 use tidewater_control::protocol::Fingerprint;
-use tidewater_datasource::{STARTED, SUCCESS};
-use tidewater_s3::{ErrorKind, Listed, Url};
+use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
+use tidewater_s3::{S3ErrorKind, ListedObject, S3Url};
 use tidewater_types::{Failure, FailureKind, FileId, StoredFile};
 
 use crate::retry::request_marks;
@@ -23,7 +23,7 @@ const PART: &str = "part-";
 /// A folder that was empty or its owner's when it was checked. Every call blocks.
 #[derive(Clone, Debug)]
 pub(super) struct Export {
-    folder: Url,
+    folder: S3Url,
     owner: String,
     /// Whether the owner had ended an export here already.
     pub is_whole: bool,
@@ -67,14 +67,14 @@ impl Part {
 
 impl Export {
     /// It writes nothing, so a job that fails leaves no trace.
-    pub fn check(folder: Url, owner: String) -> Result<Self, Failure> {
+    pub fn check(folder: S3Url, owner: String) -> Result<Self, Failure> {
         let mut export =
             Self { folder, owner, is_whole: false, started: None, request: None, is_new_job: false };
-        let there = export.list().map_err(tidewater_s3::Error::of_argument)?;
+        let there = export.list().map_err(tidewater_s3::S3Error::into_client_failure)?;
         let has = |name| there.iter().any(|part| part.name == name);
-        export.is_whole = has(SUCCESS);
-        if has(STARTED) {
-            let owner = export.folder.join(STARTED).text().map_err(tidewater_s3::Error::of_argument)?;
+        export.is_whole = has(SUCCESS_MARKER);
+        if has(STARTED_MARKER) {
+            let owner = export.folder.join(STARTED_MARKER).read_text().map_err(tidewater_s3::S3Error::into_client_failure)?;
             export.check_owner(&owner)?;
             export.started = Some(owner);
         } else if !there.is_empty() {
@@ -96,9 +96,9 @@ impl Export {
         Self::check(self.folder.clone(), self.owner.clone())?;
         let request = self.request.as_ref().map(|marks| format!("request {}\n", marks.join(" ")));
         let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
-        self.check_owner(&self.folder.join(STARTED).create(&started)?)?;
+        self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)?;
         let there = self.list()?;
-        if there.iter().any(|part| part.name == SUCCESS) {
+        if there.iter().any(|part| part.name == SUCCESS_MARKER) {
             return Ok(parts.to_vec());
         }
         let (sent, others): (Vec<_>, Vec<_>) =
@@ -116,20 +116,20 @@ impl Export {
 
     pub fn end(&self, parts: &[Part]) -> Result<()> {
         let mut there = self.list()?;
-        if there.iter().any(|part| part.name == SUCCESS) {
+        if there.iter().any(|part| part.name == SUCCESS_MARKER) {
             return Ok(());
         }
-        there.retain(|part| part.name != STARTED);
+        there.retain(|part| part.name != STARTED_MARKER);
         if there != parts {
             return Err(self.refuse("was changed by someone else while it was being written").into());
         }
         let names: String = parts.iter().map(|part| format!("{}\n", part.name)).collect();
-        Ok(self.folder.join(SUCCESS).create(&names).map(drop)?)
+        Ok(self.folder.join(SUCCESS_MARKER).create(&names).map(drop)?)
     }
 
     /// In order, and without the empty object that some tools stand in for the folder itself.
     fn list(&self) -> tidewater_s3::Result<Vec<Part>> {
-        let part = |listed: Listed| {
+        let part = |listed: ListedObject| {
             let name = listed.url.key().strip_prefix(self.folder.key())?.trim_start_matches('/');
             (!name.is_empty()).then(|| Part { name: name.into(), size: listed.size })
         };
@@ -159,9 +159,9 @@ impl Export {
     }
 }
 
-impl From<tidewater_s3::Error> for Error {
-    fn from(error: tidewater_s3::Error) -> Self {
-        let kind = if error.kind == ErrorKind::Unavailable { FailureKind::Faults } else { FailureKind::Data };
+impl From<tidewater_s3::S3Error> for Error {
+    fn from(error: tidewater_s3::S3Error) -> Self {
+        let kind = if error.kind == S3ErrorKind::Unavailable { FailureKind::Faults } else { FailureKind::Data };
         Failure::new(kind, error.to_string()).into()
     }
 }

@@ -13,7 +13,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tidewater_datasource::{Allowed, Open, Paths, ReadAt, Source, decode_schema, encode_schema, pin_for};
+use tidewater_datasource::{AllowedPaths, FileOpener, PathOpener, ReadAt, InputTable, decode_schema, encode_schema, resolve_table_with};
 use tidewater_plan::PlannedJob;
 use tidewater_sql::{PLANNING_STACK_BYTES, StatementPlan, PruningPredicate};
 use tidewater_sys::{DirectFile, child, process};
@@ -71,7 +71,7 @@ fn serve() -> io::Result<()> {
 struct Session {
     parent: Arc<Parent>,
     memory: ByteCount,
-    input: Option<(Source, Arc<dyn Open>)>,
+    input: Option<(InputTable, Arc<dyn FileOpener>)>,
     reading: Option<StatementPlan>,
     /// A selection's encoded batches.
     rows: Option<mpsc::Receiver<Result<Bytes, Failure>>>,
@@ -109,9 +109,9 @@ impl Session {
         outcome
     }
 
-    fn open_path(&mut self, path: &str, allowed: Allowed) -> Result<(Bytes, ByteCount), Failure> {
-        let open = allowed.guard(Arc::new(Paths));
-        let (source, ()) = pin_for(path, &*open, |source| Ok(((), source.schema.clone())))?;
+    fn open_path(&mut self, path: &str, allowed: AllowedPaths) -> Result<(Bytes, ByteCount), Failure> {
+        let open = allowed.wrap(Arc::new(PathOpener));
+        let (source, ()) = resolve_table_with(path, &*open, |source| Ok(((), source.schema.clone())))?;
         let found = (encode_schema(&source.schema), size_of_files(&source.files));
         self.input = Some((source, open));
         Ok(found)
@@ -119,7 +119,7 @@ impl Session {
 
     fn open_table(&mut self, files: Vec<InputFile>, schema: &[u8]) -> Result<(), Failure> {
         let schema = decode_schema(schema)?;
-        let source = Source { format: Format::Parquet, files, schema, folders: Folders::default() };
+        let source = InputTable { format: Format::Parquet, files, schema, folders: Folders::default() };
         self.input = Some((source, Arc::new(TableFiles(self.parent.clone()))));
         Ok(())
     }
@@ -155,7 +155,7 @@ impl Session {
                         source.prune(&columns, &|extents| sieve.may_match(extents));
                     }
                     selection
-                        .apply(crate::fetch::read(Source { schema: columns, ..source }, sieve, open), emit)
+                        .apply(crate::fetch::read(InputTable { schema: columns, ..source }, sieve, open), emit)
                 }
                 // A statement with no FROM reads one row of no columns.
                 None => {
@@ -185,10 +185,10 @@ impl Session {
         Ok(explain)
     }
 
-    fn bind_path(&mut self, sql: &str, path: &str, allowed: Allowed) -> Result<Binding, Failure> {
+    fn bind_path(&mut self, sql: &str, path: &str, allowed: AllowedPaths) -> Result<Binding, Failure> {
         self.input = None;
-        let open = allowed.guard(Arc::new(Paths));
-        let (source, (statement, listed)) = pin_for(path, &*open, |source| {
+        let open = allowed.wrap(Arc::new(PathOpener));
+        let (source, (statement, listed)) = resolve_table_with(path, &*open, |source| {
             let listed = digest_files(&source.files);
             let statement = self.with_sql_stack(|| tidewater_sql::plan(sql, &source.schema))?;
             if let Some(sieve) = PruningPredicate::new(&statement.query) {
@@ -262,7 +262,7 @@ impl Parent {
 /// Opens the files of a cluster table.
 struct TableFiles(Arc<Parent>);
 
-impl Open for TableFiles {
+impl FileOpener for TableFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
         Ok(Arc::new(TableFile { parent: self.0.clone(), file: file.clone() }))
     }

@@ -20,7 +20,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tidewater_datasource::{Allowed, Open, Source, decode_schema, encode_schema};
+use tidewater_datasource::{AllowedPaths, FileOpener, InputTable, decode_schema, encode_schema};
 use tidewater_plan::PlannedJob;
 use tidewater_types::{ByteCount, Failure, FailureKind};
 use tokio::sync::Mutex;
@@ -59,7 +59,7 @@ struct State {
     idle: Option<PlannerProcess>,
     time_left: Duration,
     /// What reads the files of a cluster table.
-    table_files: Option<Arc<dyn Open>>,
+    table_files: Option<Arc<dyn FileOpener>>,
 }
 
 impl Planner {
@@ -78,14 +78,14 @@ impl Planner {
     }
 
     /// Lists a path's files, which become the input. Gives their columns and their size.
-    pub(crate) async fn open_path(&self, path: &str, allowed: &Allowed) -> Result<(SchemaRef, ByteCount)> {
+    pub(crate) async fn open_path(&self, path: &str, allowed: &AllowedPaths) -> Result<(SchemaRef, ByteCount)> {
         let step = Step::OpenPath { path: path.into(), allowed: allowed.clone() };
         let (schema, size): (Bytes, _) = self.run(step).await?;
         Ok((decode_schema(&schema)?, size))
     }
 
     /// Makes a cluster table the input.
-    pub(crate) async fn open_table(&self, source: Source, files: Arc<dyn Open>) -> Result<()> {
+    pub(crate) async fn open_table(&self, source: InputTable, files: Arc<dyn FileOpener>) -> Result<()> {
         self.state.lock().await.table_files = Some(files);
         self.run(Step::OpenTable { files: source.files, schema: encode_schema(&source.schema) }).await
     }
@@ -115,7 +115,7 @@ impl Planner {
     }
 
     /// As [`Planner::open_path`] and [`Planner::bind`], but it leaves out the files that the statement rules out.
-    pub(crate) async fn bind_path(&self, sql: &str, path: &str, allowed: &Allowed) -> Result<Binding> {
+    pub(crate) async fn bind_path(&self, sql: &str, path: &str, allowed: &AllowedPaths) -> Result<Binding> {
         let binding: Binding =
             self.run(Step::BindPath { sql: sql.into(), path: path.into(), allowed: allowed.clone() }).await?;
         self.allow_for(binding.csv_size, CSV_BYTES_PER_SECOND).await;

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_datasource::Open;
+use tidewater_datasource::FileOpener;
 use tidewater_sys::child::{self, LastOutput, StandardError};
 use tidewater_sys::{DirectFile, Pages};
 use tidewater_types::{ByteCount, Failure, FailureKind, InputFile};
@@ -42,14 +42,14 @@ impl PlannerProcess {
     }
 
     /// Gives the step's encoded outcome. After an error, the process is dead.
-    pub async fn run(&mut self, step: Step, table_files: Option<Arc<dyn Open>>) -> Result<Bytes, Failure> {
+    pub async fn run(&mut self, step: Step, table_files: Option<Arc<dyn FileOpener>>) -> Result<Bytes, Failure> {
         match self.exchange(step, table_files).await {
             Ok(reply) => Ok(reply),
             Err(error) => Err(self.explain_death(error).await),
         }
     }
 
-    async fn exchange(&mut self, step: Step, table_files: Option<Arc<dyn Open>>) -> io::Result<Bytes> {
+    async fn exchange(&mut self, step: Step, table_files: Option<Arc<dyn FileOpener>>) -> io::Result<Bytes> {
         let (mut reader, mut writer) = self.socket.split();
         writer.write_all(&child::encode(&ToChild::Run { step, memory: self.memory })?).await?;
         loop {
@@ -100,7 +100,7 @@ async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<ToParent> 
 }
 
 /// Blocks, and gives the message to send.
-fn answer_read(open: &dyn Open, id: u64, file: &InputFile, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+fn answer_read(open: &dyn FileOpener, id: u64, file: &InputFile, bytes: Range<u64>) -> io::Result<Vec<u8>> {
     let mut buffer = Pages::new(DirectFile::room_for(&bytes));
     let filled = open.open(file).and_then(|file| file.read(bytes, &mut buffer));
     child::encode(&ToChild::Bytes {

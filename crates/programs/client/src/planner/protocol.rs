@@ -8,7 +8,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_plan::PlanOverrides;
 use tidewater_sql::ExplainMode;
 use tidewater_types::{ByteCount, Destination, Failure, InputFile, Member, Speeds, TaskError};
@@ -41,13 +41,13 @@ pub enum ToParent {
 pub enum Step {
     TableName { sql: String },
     AnyTableName { sql: String },
-    OpenPath { path: String, allowed: Allowed },
+    OpenPath { path: String, allowed: AllowedPaths },
     OpenTable { files: Vec<InputFile>, schema: Bytes },
     Describe { sql: String, schema: Bytes },
     StartSelection,
     NextRows,
     Bind { sql: String },
-    BindPath { sql: String, path: String, allowed: Allowed },
+    BindPath { sql: String, path: String, allowed: AllowedPaths },
     PlanJob(Box<JobRequest>),
 }
 

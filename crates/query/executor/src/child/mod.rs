@@ -42,7 +42,7 @@ fn serve() -> io::Result<()> {
     process::configure_allocator(1, memory.retained_heap().as_usize());
 
     let channel = Arc::new(Channel::new(socket, shared, SharedLayout::new(&memory)));
-    let services = RemoteServices::new(channel.clone(), allowed.guard(Arc::new(TableFiles(channel.clone()))));
+    let services = RemoteServices::new(channel.clone(), allowed.wrap(Arc::new(TableFiles(channel.clone()))));
     let mut job = None;
     let mut last_stage = None;
     let mut socket = channel.lock();

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_datasource::{Open, Paths, ReadAt};
+use tidewater_datasource::{FileOpener, PathOpener, ReadAt};
 use tidewater_exec::{InputStats, ResultFile, ShuffleInput, ShuffleTransfer, WorkerServices};
 use tidewater_run::{Buckets, SpillSink, SpillSummary};
 use tidewater_storage::{LocalReplica, ReplicaReader};
@@ -27,18 +27,18 @@ const RESULT_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct RemoteServices {
     channel: Arc<Channel>,
-    input_files: Arc<dyn Open>,
+    input_files: Arc<dyn FileOpener>,
     last_progress: Cell<Instant>,
 }
 
 impl RemoteServices {
-    pub fn new(channel: Arc<Channel>, input_files: Arc<dyn Open>) -> Self {
+    pub fn new(channel: Arc<Channel>, input_files: Arc<dyn FileOpener>) -> Self {
         Self { channel, input_files, last_progress: Cell::new(Instant::now()) }
     }
 }
 
 impl WorkerServices for RemoteServices {
-    fn input_files(&self) -> Arc<dyn Open> {
+    fn input_files(&self) -> Arc<dyn FileOpener> {
         self.input_files.clone()
     }
 
@@ -163,9 +163,9 @@ impl ResultFile for RemoteResultFile {
 /// Opens the files of cluster tables, and objects in S3.
 pub struct TableFiles(pub Arc<Channel>);
 
-impl Open for TableFiles {
+impl FileOpener for TableFiles {
     fn open(&self, file: &InputFile) -> Result<Arc<dyn ReadAt>, TaskError> {
-        let Location::Stored { id, .. } = &file.location else { return Paths.open(file) };
+        let Location::Stored { id, .. } = &file.location else { return PathOpener.open(file) };
         let replica: Option<LocalReplica> = self.0.call(&ExecutorCall::FindReplica(*id))?;
         let local = replica.and_then(|replica| replica.open().ok());
         Ok(Arc::new(TableFile { channel: self.0.clone(), file: file.clone(), local }))

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_datasource::Allowed;
+use tidewater_datasource::AllowedPaths;
 use tidewater_rpc::{Connection, Dialer};
 use tidewater_run::RunMemory;
 use tidewater_shuffle::{AttemptHandle, StoredRun, RunStore, ShuffleService};
@@ -48,7 +48,7 @@ pub struct ExecutorPoolConfig {
     pub memory: MemoryPlan,
     pub store: Arc<Store>,
     /// The paths that plans may read, besides cluster tables.
-    pub allowed: Allowed,
+    pub allowed: AllowedPaths,
     pub dialer: Dialer,
     /// The runtime that carries data.
     pub runtime: Handle,
@@ -61,7 +61,7 @@ pub struct ExecutorPool {
     slot_memory: SlotMemory,
     run_memory: RunMemory,
     store: Arc<Store>,
-    allowed: Allowed,
+    allowed: AllowedPaths,
     shuffle: ShuffleService,
     runtime: Handle,
     monitor: Arc<MemoryMonitor>,
@@ -85,7 +85,7 @@ impl ExecutorPool {
             slot_memory: SlotMemory::new(memory.slots),
             run_memory: RunMemory::with_background_eviction(memory.runs.as_usize())?,
             store,
-            allowed: allowed.except(&folder),
+            allowed: allowed.deny(&folder),
             shuffle: ShuffleService::new(RunStore::new(memory.serving.as_usize()), dialer, runtime.clone()),
             runtime,
             folder,

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tidewater_datasource::Open;
+use tidewater_datasource::FileOpener;
 use tidewater_run::{Buckets, Run, RunBuilder, ChecksumSeed, SpillSink};
 use tidewater_shuffle::{AttemptHandle, ShuffleFetcher, MapOutputStats};
 use tidewater_storage::FileWriter;

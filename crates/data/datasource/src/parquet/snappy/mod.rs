@@ -11,8 +11,8 @@ mod avx2;
 
 use std::hint::select_unpredictable;
 
-use crate::stream::{Stream, ends_early};
-use crate::trouble::{Result, corrupt};
+use crate::byte_stream::{ByteStream, unexpected_eof};
+use crate::error::{Result, corrupt};
 
 pub(super) const BLOCK: usize = 64 << 10;
 /// The main loop always moves this many bytes, whatever an element's length.
@@ -20,8 +20,8 @@ const MOVE: usize = 16;
 
 /// Fills `out` from `input`. Gives false, with `input` in no known place, if the elements reach
 /// outside `out`: either their compressor did not work in blocks, or they are corrupt.
-pub(super) fn inflate(input: &mut impl Stream, out: &mut [u8]) -> Result<bool> {
-    inflate_with(vectorized_elements, input, out)
+pub(super) fn decompress(input: &mut impl ByteStream, out: &mut [u8]) -> Result<bool> {
+    decompress_with(vectorized_elements, input, out)
 }
 
 /// Decodes some elements from its input, and returns the bytes used and how much of its output is filled.
@@ -38,7 +38,7 @@ fn vectorized_elements(input: &[u8], out: &mut [u8], filled: usize) -> (usize, u
     short_elements(input, out, filled)
 }
 
-fn inflate_with(kernel: Kernel, input: &mut impl Stream, out: &mut [u8]) -> Result<bool> {
+fn decompress_with(kernel: Kernel, input: &mut impl ByteStream, out: &mut [u8]) -> Result<bool> {
     let mut filled = 0;
     while filled < out.len() {
         let used;
@@ -63,11 +63,11 @@ struct Tag {
     /// The bits of the two bytes after the tag that belong to the offset.
     offset_mask: u16,
     /// The least offset that the main loop can take: a copy must not overlap what it writes.
-    least_offset: u16,
+    min_offset: u16,
 }
 
 static TAGS: [Tag; 256] = {
-    let mut tags = [Tag { length: 0, offset_high: 0, offset_mask: 0, least_offset: u16::MAX }; 256];
+    let mut tags = [Tag { length: 0, offset_high: 0, offset_mask: 0, min_offset: u16::MAX }; 256];
     let mut tag = 0;
     while tag < 256 {
         let (length, offset_high, offset_mask) = match tag & 3 {
@@ -76,9 +76,9 @@ static TAGS: [Tag; 256] = {
             _ => (tag / 4 + 1, 0, 0xFFFF),
         };
         if length <= MOVE && tag & 3 != 3 {
-            let least_offset = if tag & 3 == 0 { 0 } else { length as u16 };
+            let min_offset = if tag & 3 == 0 { 0 } else { length as u16 };
             tags[tag] =
-                Tag { length: length as u8, offset_high: offset_high as u16, offset_mask, least_offset };
+                Tag { length: length as u8, offset_high: offset_high as u16, offset_mask, min_offset };
         }
         tag += 1;
     }
@@ -94,7 +94,7 @@ fn short_elements(input: &[u8], out: &mut [u8], mut filled: usize) -> (usize, us
     {
         let (byte, tag) = (usize::from(element[0]), TAGS[usize::from(element[0])]);
         let offset = (u16::from_le_bytes([element[1], element[2]]) & tag.offset_mask) | tag.offset_high;
-        if offset < tag.least_offset || usize::from(offset) > filled {
+        if offset < tag.min_offset || usize::from(offset) > filled {
             break;
         }
         let is_literal = byte & 3 == 0;
@@ -164,8 +164,8 @@ impl Element {
 }
 
 /// Decodes one element and gives its length, unless it reaches outside `out`.
-fn any_element(input: &mut impl Stream, out: &mut [u8], filled: usize) -> Result<Option<usize>> {
-    let element = Element::parse(input.fill(5)?).ok_or_else(ends_early)?;
+fn any_element(input: &mut impl ByteStream, out: &mut [u8], filled: usize) -> Result<Option<usize>> {
+    let element = Element::parse(input.fill(5)?).ok_or_else(unexpected_eof)?;
     input.consume(element.header_bytes);
     match element.offset {
         Some(0) => return Err(corrupt("a Snappy page refers to nothing")),
@@ -222,22 +222,22 @@ mod tests {
             elements in prop::collection::vec((any::<u8>(), prop_oneof![1usize..9, 1usize..65], any::<usize>()), 0..6000),
             damage in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 0..3),
         ) {
-            let mut packed = vec![0, 7];
+            let mut compressed = vec![0, 7];
             let mut size = 1;
             for (choice, length, number) in elements {
                 let (bytes, length) = encode(choice, length, number, size);
-                packed.extend(bytes);
+                compressed.extend(bytes);
                 size += length;
             }
             for (position, byte) in damage {
-                *position.get_mut(&mut packed) = byte;
+                *position.get_mut(&mut compressed) = byte;
             }
             let decode = |kernel| {
-                let (mut input, mut out) = (&packed[..], vec![0; size]);
-                (matches!(inflate_with(kernel, &mut input, &mut out), Ok(true)) && input.is_empty()).then_some(out)
+                let (mut input, mut out) = (&compressed[..], vec![0; size]);
+                (matches!(decompress_with(kernel, &mut input, &mut out), Ok(true)) && input.is_empty()).then_some(out)
             };
             let header = [size as u8 | 128, (size >> 7) as u8 | 128, (size >> 14) as u8];
-            let theirs = snap::raw::Decoder::new().decompress_vec(&[&header, &packed[..]].concat()).ok();
+            let theirs = snap::raw::Decoder::new().decompress_vec(&[&header, &compressed[..]].concat()).ok();
             prop_assert!(decode(short_elements) == theirs);
             prop_assert!(decode(vectorized_elements) == theirs);
         }
@@ -247,11 +247,11 @@ mod tests {
             pieces in prop::collection::vec((prop::collection::vec(0u8..6, 1..40), 1usize..60), 0..400),
         ) {
             let plain: Vec<u8> = pieces.iter().flat_map(|(piece, times)| piece.repeat(times * times / 60 + 1)).collect();
-            let packed = snap::raw::Encoder::new().compress_vec(&plain).unwrap();
-            let mut input = &packed[..];
+            let compressed = snap::raw::Encoder::new().compress_vec(&plain).unwrap();
+            let mut input = &compressed[..];
             let mut out = vec![0; input.varint().unwrap() as usize];
             for block in out.chunks_mut(BLOCK) {
-                prop_assert!(inflate(&mut input, block).unwrap());
+                prop_assert!(decompress(&mut input, block).unwrap());
             }
             prop_assert_eq!(out, plain);
         }
@@ -259,7 +259,7 @@ mod tests {
         #[test]
         fn takes_or_refuses_what_the_library_does(bytes in prop::collection::vec(any::<u8>(), 0..80), size in 0u8..100) {
             let (mut input, mut out) = (&bytes[..], vec![0; size.into()]);
-            let mine = matches!(inflate(&mut input, &mut out), Ok(true)).then_some(out);
+            let mine = matches!(decompress(&mut input, &mut out), Ok(true)).then_some(out);
             let used = if mine.is_some() { bytes.len() - input.len() } else { bytes.len() };
             let theirs = snap::raw::Decoder::new().decompress_vec(&[&[size], &bytes[..used]].concat());
             prop_assert_eq!(mine, theirs.ok());

@@ -1,11 +1,11 @@
 //! Bytes that arrive a block at a time, and are decoded where they lie.
 
-use crate::trouble::{Result, Trouble, corrupt};
+use crate::error::{Result, ScanError, corrupt};
 
-/// The most bytes that [`Stream::fill`] can be asked to keep together.
-pub(crate) const LOOK_AHEAD: usize = 512;
+/// The most bytes that [`ByteStream::fill`] can be asked to keep together.
+pub(crate) const MAX_LOOKAHEAD: usize = 512;
 
-pub(crate) trait Stream {
+pub(crate) trait ByteStream {
     /// The next bytes: at least `at_least` of them, unless the stream ends first, and usually many more.
     fn fill(&mut self, at_least: usize) -> Result<&[u8]>;
 
@@ -14,7 +14,7 @@ pub(crate) trait Stream {
 
     #[inline]
     fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
-        let bytes = *self.fill(N)?.first_chunk().ok_or_else(ends_early)?;
+        let bytes = *self.fill(N)?.first_chunk().ok_or_else(unexpected_eof)?;
         self.consume(N);
         Ok(bytes)
     }
@@ -30,7 +30,7 @@ pub(crate) trait Stream {
                 return Ok(number);
             }
         }
-        Err(ends_early())
+        Err(unexpected_eof())
     }
 
     fn zigzag(&mut self) -> Result<i64> {
@@ -39,43 +39,43 @@ pub(crate) trait Stream {
 
     /// Hands over exactly `count` bytes, in pieces.
     #[inline]
-    fn pour(&mut self, mut count: usize, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+    fn for_each_chunk(&mut self, mut count: usize, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         while count > 0 {
             let bytes = self.fill(1)?;
-            let piece = bytes.len().min(count);
-            if piece == 0 {
-                return Err(ends_early());
+            let chunk = bytes.len().min(count);
+            if chunk == 0 {
+                return Err(unexpected_eof());
             }
-            take(&bytes[..piece])?;
-            self.consume(piece);
-            count -= piece;
+            visit(&bytes[..chunk])?;
+            self.consume(chunk);
+            count -= chunk;
         }
         Ok(())
     }
 
     #[inline]
     fn append_to(&mut self, out: &mut Vec<u8>, count: usize) -> Result<()> {
-        self.pour(count, |piece| {
-            out.extend_from_slice(piece);
+        self.for_each_chunk(count, |chunk| {
+            out.extend_from_slice(chunk);
             Ok(())
         })
     }
 
     fn copy_to(&mut self, out: &mut [u8]) -> Result<()> {
         let mut filled = 0;
-        self.pour(out.len(), |piece| {
-            out[filled..filled + piece.len()].copy_from_slice(piece);
-            filled += piece.len();
+        self.for_each_chunk(out.len(), |chunk| {
+            out[filled..filled + chunk.len()].copy_from_slice(chunk);
+            filled += chunk.len();
             Ok(())
         })
     }
 
     fn skip(&mut self, count: usize) -> Result<()> {
-        self.pour(count, |_| Ok(()))
+        self.for_each_chunk(count, |_| Ok(()))
     }
 }
 
-impl Stream for &[u8] {
+impl ByteStream for &[u8] {
     fn fill(&mut self, _: usize) -> Result<&[u8]> {
         Ok(self)
     }
@@ -86,6 +86,6 @@ impl Stream for &[u8] {
 }
 
 #[cold]
-pub(crate) fn ends_early() -> Trouble {
+pub(crate) fn unexpected_eof() -> ScanError {
     corrupt("its data ends too soon")
 }

@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, AsArray, Int64Array, NullArray, RecordBatch, String
 use arrow::datatypes::Int64Type;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use tidewater_datasource::{Paths, cut, pin, sample, scan};
+use tidewater_datasource::{PathOpener, build_input, resolve_table, sample, scan};
 use tidewater_types::{ByteCount, Splits};
 
 use crate::{MEMORY, check_refused, read};
@@ -78,9 +78,9 @@ fn a_file_that_changes_during_a_scan_fails_it() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("a.parquet");
     write(&path, &[("n", numbers(0..2_000_000))]);
-    let source = pin(path.to_str().unwrap()).unwrap();
-    let input = cut(&source, ByteCount::mib(1024), &Paths).unwrap();
-    let mut batches = scan(&input, Splits::of(&input).get(&input, 0), source.schema, MEMORY, Arc::new(Paths));
+    let source = resolve_table(path.to_str().unwrap()).unwrap();
+    let input = build_input(&source, ByteCount::mib(1024), &PathOpener).unwrap();
+    let mut batches = scan(&input, Splits::of(&input).get(&input, 0), source.schema, MEMORY, Arc::new(PathOpener));
     batches.next().unwrap().unwrap();
     File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert!(batches.find_map(Result::err).unwrap().to_string().contains("a.parquet changed"));
@@ -97,8 +97,8 @@ fn a_sample_is_spread_over_the_input_and_the_same_every_time() {
                 &[("n", numbers(file * each..(file + 1) * each))],
             );
         }
-        let source = pin(folder.path().to_str().unwrap()).unwrap();
-        let [one, other] = [(); 2].map(|()| sample(&source, &source.schema, 100_000, &Paths).unwrap());
+        let source = resolve_table(folder.path().to_str().unwrap()).unwrap();
+        let [one, other] = [(); 2].map(|()| sample(&source, &source.schema, 100_000, &PathOpener).unwrap());
         assert!(one.batches == other.batches);
         assert!(one.estimated_rows.abs_diff(1_400_000) < 30_000, "{}", one.estimated_rows);
         let mut tenths = [0; 10];

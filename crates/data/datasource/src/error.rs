@@ -2,43 +2,43 @@
 
 use tidewater_types::{ByteCount, Failure, FailureKind, TaskError};
 
-pub(crate) type Result<T, E = Trouble> = std::result::Result<T, E>;
+pub(crate) type Result<T, E = ScanError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Trouble {
+pub(crate) enum ScanError {
     #[error("the file is corrupt or truncated ({0})")]
     Corrupt(String),
     #[error("{0} is not supported")]
     Unsupported(String),
     #[error(
-        "{what} of {size} is too large for the memory cap, which leaves {room} for reading input: \
+        "{what} of {size} is too large for the memory cap, which leaves {limit} for reading input: \
          give each worker more memory"
     )]
-    TooLarge { what: &'static str, size: ByteCount, room: ByteCount },
+    TooLarge { what: &'static str, size: ByteCount, limit: ByteCount },
     /// Sound bytes that the job cannot take.
     #[error("{0}")]
-    Unfit(String),
+    InvalidData(String),
     /// The file is of a kind that cannot be read as a table, so the user has named the wrong input.
     #[error("{0}")]
     WrongFormat(String),
     #[error("column \"{0}\": {1}")]
-    InColumn(String, Box<Trouble>),
+    InColumn(String, Box<ScanError>),
     #[error("line {0}: {1}")]
-    OnLine(u64, Box<Trouble>),
+    OnLine(u64, Box<ScanError>),
     /// Not the file's fault: the disk's or the network's.
     #[error(transparent)]
     Task(#[from] TaskError),
 }
 
 #[cold]
-pub(crate) fn corrupt(detail: impl ToString) -> Trouble {
-    Trouble::Corrupt(detail.to_string())
+pub(crate) fn corrupt(detail: impl ToString) -> ScanError {
+    ScanError::Corrupt(detail.to_string())
 }
 
-impl Trouble {
+impl ScanError {
     pub fn is_too_large(&self) -> bool {
         match self {
-            Self::InColumn(_, trouble) | Self::OnLine(_, trouble) => trouble.is_too_large(),
+            Self::InColumn(_, error) | Self::OnLine(_, error) => error.is_too_large(),
             _ => matches!(self, Self::TooLarge { .. }),
         }
     }
@@ -46,7 +46,7 @@ impl Trouble {
     /// The bytes that were refused, if this is a failure to reserve them for `purpose`.
     pub fn bytes_refused_for(&self, purpose: &str) -> Option<usize> {
         match self {
-            Self::InColumn(_, trouble) => trouble.bytes_refused_for(purpose),
+            Self::InColumn(_, error) => error.bytes_refused_for(purpose),
             Self::TooLarge { what, size, .. } if *what == purpose => Some(size.as_usize()),
             _ => None,
         }
@@ -69,7 +69,7 @@ impl Trouble {
 }
 
 /// For work in the client, where there is no other attempt to leave an error to.
-pub(crate) fn for_good(error: TaskError) -> Failure {
+pub(crate) fn into_client_failure(error: TaskError) -> Failure {
     match error {
         TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
         other => Failure::new(FailureKind::Faults, other.to_string()),

@@ -6,26 +6,26 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_types::{ByteCount, Failure, Folders, Format, Input, InputFile};
 
-use crate::budget::Budget;
-use crate::csv::{self, Evidence};
-use crate::folders;
-use crate::lane::OpenFile;
+use crate::budget::ScanMemory;
+use crate::csv::{self, TypeEvidence};
+use crate::partition_columns;
+use crate::range_reader::OpenFile;
 use crate::listing::list;
-use crate::open::{Open, Paths};
-use crate::parallel::{THREADS, in_parallel};
+use crate::open::{FileOpener, PathOpener};
+use crate::parallel::{THREADS, parallel_map};
 use crate::parquet::Footer;
-use crate::read_ahead::ReadAhead;
-use crate::scan::Sieve;
-use crate::trouble::{Result, Trouble, for_good, retry_local};
+use crate::read_pool::ReadPool;
+use crate::scan::PruningFn;
+use crate::error::{Result, ScanError, into_client_failure, retry_local};
 
 /// CSV types are inferred from about this many rows, shared among the files.
 const INFERENCE_ROWS: usize = 40_960;
 /// The columns of this many files are held at once.
-const FILES_AT_ONCE: usize = 256;
+const FILES_PER_BATCH: usize = 256;
 
 /// A table's files, and its columns with their logical types.
 #[derive(Clone, Debug)]
-pub struct Source {
+pub struct InputTable {
     pub format: Format,
     pub files: Vec<InputFile>,
     /// Those that are in the names of folders come last.
@@ -35,20 +35,20 @@ pub struct Source {
 
 /// Lists a file, a folder with all below it, or a glob, on this machine or in S3, and makes sure that
 /// the files agree on their columns.
-pub fn pin(path: &str) -> Result<Source, Failure> {
-    pin_for(path, &Paths, |source| Ok(((), source.schema.clone()))).map(|(source, ())| source)
+pub fn resolve_table(path: &str) -> Result<InputTable, Failure> {
+    resolve_table_with(path, &PathOpener, |table| Ok(((), table.schema.clone()))).map(|(table, ())| table)
 }
 
-/// As [`pin`], but through `open`, and `plan` may [`Source::prune`] first.
+/// As [`resolve_table`], but through `open`, and `plan` may [`InputTable::prune`] first.
 /// Parquet files that it rules out are never opened.
 ///
 /// `plan` also returns the columns that it uses. If one of them is a CSV column whose sampled rows are all NULL,
 /// the files are read further for its type, and `plan` is called again.
-pub fn pin_for<T>(
+pub fn resolve_table_with<T>(
     path: &str,
-    open: &dyn Open,
-    plan: impl Fn(&mut Source) -> Result<(T, SchemaRef), Failure>,
-) -> Result<(Source, T), Failure> {
+    open: &dyn FileOpener,
+    plan: impl Fn(&mut InputTable) -> Result<(T, SchemaRef), Failure>,
+) -> Result<(InputTable, T), Failure> {
     let found = list(path)?;
     let format = found.first().map_or(Format::Parquet, |found| found.format);
     if let Some(other) = found.iter().find(|other| other.format != format) {
@@ -57,7 +57,7 @@ pub fn pin_for<T>(
             "{path} mixes Parquet and CSV, such as {names}: pick one with a glob"
         )));
     }
-    let mut in_folders = folders::columns(found.iter().map(|found| found.path.as_str()));
+    let mut partition_fields = partition_columns::columns(found.iter().map(|found| found.path.as_str()));
     let files: Vec<InputFile> = found.into_iter().map(|found| found.file).collect();
     // Types never depend on the filter: if the first file does not settle them, all are read.
     let mut first = Vec::from_iter(files.first().cloned());
@@ -65,45 +65,45 @@ pub fn pin_for<T>(
     let mut columns = if format == Format::Parquet {
         parquet_columns(&first, open)?
     } else {
-        let columns = csv_evidence(&files, open, csv::glance)?;
+        let columns = csv_evidence(&files, open, csv::infer_columns)?;
         untyped
             .extend(columns.iter().filter(|(_, evidence)| evidence.is_empty()).map(|(name, _)| name.clone()));
         columns.into_iter().map(|(name, evidence)| (name, evidence.data_type())).collect()
     };
     if format == Format::Csv {
         first.clear();
-    } else if columns.iter().any(|(_, kind)| kind.is_null()) {
+    } else if columns.iter().any(|(_, data_type)| data_type.is_null()) {
         (columns, first) = (parquet_columns(&files, open)?, Vec::new());
     }
-    in_folders.retain(|field| !columns.iter().any(|(name, _)| name.eq_ignore_ascii_case(field.name())));
-    folders::check_names(&in_folders)?;
+    partition_fields.retain(|field| !columns.iter().any(|(name, _)| name.eq_ignore_ascii_case(field.name())));
+    partition_columns::check_names(&partition_fields)?;
     let folders = Folders {
-        columns: in_folders.iter().map(|field| field.name().clone()).collect(),
+        columns: partition_fields.iter().map(|field| field.name().clone()).collect(),
         ..Folders::default()
     };
-    let fields = columns.into_iter().map(|(name, kind)| Field::new(name, kind, true)).chain(in_folders);
-    let mut source = Source { format, files, schema: Arc::new(Schema::new(Vec::from_iter(fields))), folders };
+    let fields = columns.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).chain(partition_fields);
+    let mut table = InputTable { format, files, schema: Arc::new(Schema::new(Vec::from_iter(fields))), folders };
     if !untyped.is_empty() {
         // A plan that fails may do so because it takes one of these columns for text.
-        if let Ok((_, used)) = plan(&mut source.clone()) {
+        if let Ok((_, used)) = plan(&mut table.clone()) {
             untyped.retain(|name| used.index_of(name).is_ok());
         }
-        source.infer_from_later_rows(&untyped, open)?;
+        table.infer_from_later_rows(&untyped, open)?;
     }
-    let planned = plan(&mut source);
+    let planned = plan(&mut table);
     if let Some(first) = first.pop() {
-        let others = source.files.iter().filter(|file| **file != first).cloned();
+        let others = table.files.iter().filter(|file| **file != first).cloned();
         parquet_columns(&[first.clone()].into_iter().chain(others).collect::<Vec<_>>(), open)?;
     }
-    Ok((source, planned?.0))
+    Ok((table, planned?.0))
 }
 
-impl Source {
-    fn infer_from_later_rows(&mut self, columns: &[String], open: &dyn Open) -> Result<(), Failure> {
+impl InputTable {
+    fn infer_from_later_rows(&mut self, columns: &[String], open: &dyn FileOpener) -> Result<(), Failure> {
         if columns.is_empty() {
             return Ok(());
         }
-        let find = |file: &OpenFile, values, budget: &Budget| csv::find_values(file, columns, values, budget);
+        let find = |file: &OpenFile, values, budget: &ScanMemory| csv::find_values(file, columns, values, budget);
         let found = csv_evidence(&self.files, open, find)?;
         let fields = self.schema.fields().iter().map(|field| {
             match found.iter().find(|(name, _)| name == field.name()) {
@@ -116,13 +116,13 @@ impl Source {
     }
 
     /// Leaves out the files whose folders the sieve rules out. Its extents are of the `wanted` columns.
-    pub fn prune(&mut self, wanted: &Schema, sieve: &Sieve) {
+    pub fn prune(&mut self, wanted: &Schema, pruning: &PruningFn) {
         let Folders { columns, pruned_files, pruned_bytes } = &mut self.folders;
         if columns.is_empty() {
             return;
         }
         self.files.retain(|file| {
-            let is_kept = folders::values(file, wanted, columns).map_or(true, |values| sieve(&values));
+            let is_kept = partition_columns::values(file, wanted, columns).map_or(true, |values| pruning(&values));
             if !is_kept {
                 *pruned_files += 1;
                 *pruned_bytes += file.size;
@@ -133,35 +133,35 @@ impl Source {
 }
 
 /// Makes a job's input. A CSV file of more than one split is read from end to end for it.
-pub fn cut(source: &Source, split_size: ByteCount, open: &dyn Open) -> Result<Input, Failure> {
-    let mut files = source.files.clone();
-    if source.format == Format::Csv {
+pub fn build_input(table: &InputTable, split_size: ByteCount, open: &dyn FileOpener) -> Result<Input, Failure> {
+    let mut files = table.files.clone();
+    if table.format == Format::Csv {
         let spacing = split_size.0.max(1);
         let mut large: Vec<_> = files.iter_mut().filter(|file| file.size.0 / 3 * 2 > spacing).collect();
         let pinned: Vec<InputFile> = large.iter().map(|file| (**file).clone()).collect();
-        let cuts = each_file(&pinned, open, |file, budget| csv::find_cuts(&file, spacing, budget))?;
+        let cuts = map_files(&pinned, open, |file, budget| csv::find_split_points(&file, spacing, budget))?;
         large.iter_mut().zip(cuts).for_each(|(file, cuts)| file.cuts = cuts);
     }
     Ok(Input {
-        format: source.format,
+        format: table.format,
         files: files.into_iter().collect(),
         split_size,
-        folders: source.folders.clone().into(),
+        folders: table.folders.clone().into(),
     })
 }
 
-fn parquet_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, DataType)>, Failure> {
-    let read = |mut file: OpenFile, budget: &Budget| {
+fn parquet_columns(files: &[InputFile], open: &dyn FileOpener) -> Result<Vec<(String, DataType)>, Failure> {
+    let read = |mut file: OpenFile, budget: &ScanMemory| {
         let columns = Footer::read(&mut file, budget)?.columns;
         let mut names = HashSet::new();
         if let Some(repeated) = columns.iter().find(|column| !names.insert(&column.name)) {
             let message = format!("it has two columns named \"{}\": rename one of them", repeated.name);
-            return Err(Trouble::WrongFormat(message));
+            return Err(ScanError::WrongFormat(message));
         }
         Ok(columns.iter().map(|column| (column.name.clone(), column.logical.clone())).collect())
     };
     // A writer that saw only NULLs in a column may have given it no type.
-    agree(files, open, read, |known: &mut DataType, other| {
+    merge_schemas(files, open, read, |known: &mut DataType, other| {
         if known.is_null() {
             known.clone_from(other);
         }
@@ -172,30 +172,30 @@ fn parquet_columns(files: &[InputFile], open: &dyn Open) -> Result<Vec<(String, 
 /// Adds up what `read` finds in each file, given that file's share of the rows to sample.
 fn csv_evidence(
     files: &[InputFile],
-    open: &dyn Open,
-    read: impl Fn(&OpenFile, usize, &Budget) -> Result<Vec<(String, Evidence)>> + Sync,
-) -> Result<Vec<(String, Evidence)>, Failure> {
+    open: &dyn FileOpener,
+    read: impl Fn(&OpenFile, usize, &ScanMemory) -> Result<Vec<(String, TypeEvidence)>> + Sync,
+) -> Result<Vec<(String, TypeEvidence)>, Failure> {
     let rows = (INFERENCE_ROWS / files.len()).max(256);
-    let read = |file: OpenFile, budget: &Budget| read(&file, rows, budget);
-    agree(files, open, read, |known: &mut Evidence, other| {
+    let read = |file: OpenFile, budget: &ScanMemory| read(&file, rows, budget);
+    merge_schemas(files, open, read, |known: &mut TypeEvidence, other| {
         known.add(other);
         None
     })
 }
 
 /// The columns that all the files have, in any order. `merge` names the two types if they clash.
-fn agree<T: Send>(
+fn merge_schemas<T: Send>(
     files: &[InputFile],
-    open: &dyn Open,
-    read: impl Fn(OpenFile, &Budget) -> Result<Vec<(String, T)>> + Sync,
+    open: &dyn FileOpener,
+    read: impl Fn(OpenFile, &ScanMemory) -> Result<Vec<(String, T)>> + Sync,
     merge: impl Fn(&mut T, &T) -> Option<[String; 2]>,
 ) -> Result<Vec<(String, T)>, Failure> {
     let (mut known, mut first): (Vec<(String, T)>, String) = (Vec::new(), String::new());
     let disagree = |column: &str, how: String| {
         Failure::data(format!("the files' schemas disagree: column \"{column}\" {how}"))
     };
-    for some in files.chunks(FILES_AT_ONCE) {
-        for (file, mut columns) in some.iter().zip(each_file(some, open, &read)?) {
+    for some in files.chunks(FILES_PER_BATCH) {
+        for (file, mut columns) in some.iter().zip(map_files(some, open, &read)?) {
             let name = file.name();
             if known.is_empty() {
                 (known, first) = (columns, name);
@@ -204,11 +204,11 @@ fn agree<T: Send>(
                 continue;
             }
             // From the back, so that columns in the same order are each found at once.
-            for (column, kind) in known.iter_mut().rev() {
+            for (column, data_type) in known.iter_mut().rev() {
                 let position = columns.iter().rposition(|(other, _)| other == column);
                 let position =
                     position.ok_or_else(|| disagree(column, format!("is in {first}, but not in {name}")))?;
-                if let Some([here, there]) = merge(kind, &columns.remove(position).1) {
+                if let Some([here, there]) = merge(data_type, &columns.remove(position).1) {
                     return Err(disagree(column, format!("is {here} in {first}, but {there} in {name}")));
                 }
             }
@@ -221,20 +221,20 @@ fn agree<T: Send>(
 }
 
 /// Opens and reads each file, several at once. The answers, and the error if any, are in their order.
-fn each_file<T: Send>(
+fn map_files<T: Send>(
     files: &[InputFile],
-    open: &dyn Open,
-    read: impl Fn(OpenFile, &Budget) -> Result<T> + Sync,
+    open: &dyn FileOpener,
+    read: impl Fn(OpenFile, &ScanMemory) -> Result<T> + Sync,
 ) -> Result<Vec<T>, Failure> {
-    let shares = in_parallel(files.chunks(files.len().div_ceil(THREADS).max(1)), |share| {
-        let (read_ahead, budget) = (ReadAhead::default(), Budget::for_a_glance());
+    let chunks = parallel_map(files.chunks(files.len().div_ceil(THREADS).max(1)), |chunk| {
+        let (read_pool, budget) = (ReadPool::default(), ScanMemory::for_sampling());
         let one = |file: &InputFile| {
             retry_local(|| {
-                read(OpenFile::new(file, open, &read_ahead)?, &budget)
+                read(OpenFile::new(file, open, &read_pool)?, &budget)
                     .map_err(|error| error.in_file(&file.name()))
             })
         };
-        share.iter().map(one).collect::<Result<Vec<T>, _>>()
+        chunk.iter().map(one).collect::<Result<Vec<T>, _>>()
     });
-    Ok(shares.map_err(for_good)?.into_iter().flatten().collect())
+    Ok(chunks.map_err(into_client_failure)?.into_iter().flatten().collect())
 }

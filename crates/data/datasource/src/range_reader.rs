@@ -13,28 +13,28 @@ use std::time::Duration;
 use tidewater_sys::{ALIGN, DirectFile, Pages, Reservation, align_down, align_up};
 use tidewater_types::{InputFile, TaskError};
 
-use crate::budget::Budget;
-use crate::open::{Open, ReadAt};
-use crate::prefetch::Prefetch;
-use crate::read_ahead::ReadAhead;
-use crate::stream::{LOOK_AHEAD, Stream, ends_early};
-use crate::trouble::{Result, corrupt};
+use crate::budget::ScanMemory;
+use crate::open::{FileOpener, ReadAt};
+use crate::staging::StagedObject;
+use crate::read_pool::ReadPool;
+use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream, unexpected_eof};
+use crate::error::{Result, corrupt};
 
 /// Past this, larger requests are no faster.
-const LARGEST_BLOCK: usize = 1 << 20;
+const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Reading this much that is not needed costs less than another request.
-const SMALL_GAP: u64 = 32 << 10;
+const MAX_COALESCE_GAP: u64 = 32 << 10;
 /// Copying this much from the page cache costs less than waking a reading thread and being woken by it.
 const MAX_INLINE_READ: u64 = 256 << 10;
 /// Long enough for a read to fail over from one holder of a file to the others.
-const READ_PATIENCE: Duration = Duration::from_secs(60);
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Enough for most footers, and for the whole of a tiny file.
 const TAIL_BYTES: u64 = 64 << 10;
 /// In the page cache a second read costs little, and copying bytes that are not needed costs more.
 const CACHED_TAIL_BYTES: u64 = 16 << 10;
 /// Room before a block's bytes, for those of the block before that were not yet consumed.
 const HEADROOM: usize = ALIGN;
-const _: () = assert!(LOOK_AHEAD <= HEADROOM);
+const _: () = assert!(MAX_LOOKAHEAD <= HEADROOM);
 
 struct Block {
     buffer: Pages,
@@ -55,17 +55,17 @@ impl Block {
 pub(crate) struct OpenFile {
     pub size: u64,
     file: Arc<dyn ReadAt>,
-    reader: ReadAhead,
+    pool: ReadPool,
     tail: Arc<Vec<u8>>,
 }
 
 impl OpenFile {
-    pub fn new(file: &InputFile, open: &dyn Open, reader: &ReadAhead) -> Result<Self, TaskError> {
-        Ok(Self { size: file.size.0, file: open.open(file)?, reader: reader.clone(), tail: Arc::default() })
+    pub fn new(file: &InputFile, open: &dyn FileOpener, pool: &ReadPool) -> Result<Self, TaskError> {
+        Ok(Self { size: file.size.0, file: open.open(file)?, pool: pool.clone(), tail: Arc::default() })
     }
 
     /// Keeps the file's last bytes at hand for all lanes. A tiny file is then read just once.
-    pub fn hold_tail(&mut self, budget: &Budget) -> Result<&[u8]> {
+    pub fn load_tail(&mut self, budget: &ScanMemory) -> Result<&[u8]> {
         if self.tail.is_empty() {
             *self = match self.file.object() {
                 // Its reads have deadlines of their own, and can so be made side by side.
@@ -81,74 +81,74 @@ impl OpenFile {
     }
 
     /// Starts to read the file's last bytes.
-    pub fn request_tail(&self, budget: &Budget) -> Result<PendingTail> {
+    pub fn request_tail(&self, budget: &ScanMemory) -> Result<PendingTail> {
         let mut bytes = self.size.saturating_sub(TAIL_BYTES)..self.size;
         if bytes.start > 0 && self.file.is_cached(&bytes) {
             bytes.start = self.size - CACHED_TAIL_BYTES;
         }
-        Ok(PendingTail { lane: self.lane_over([bytes.clone()], 4 * TAIL_BYTES as usize, budget)?, bytes })
+        Ok(PendingTail { reader: self.range_reader([bytes.clone()], 4 * TAIL_BYTES as usize, budget)?, bytes })
     }
 
     /// The same file, for lanes that will be over these ranges. In S3, those are fetched well ahead.
-    pub fn expecting(
+    pub fn stage_ranges(
         &self,
-        lanes: impl IntoIterator<Item = impl IntoIterator<Item = Range<u64>>>,
-        budget: &Budget,
+        readers: impl IntoIterator<Item = impl IntoIterator<Item = Range<u64>>>,
+        budget: &ScanMemory,
     ) -> Result<Self> {
         let Some(object) = self.file.object().filter(|_| self.size > self.tail.len() as u64) else {
             return Ok(self.clone());
         };
         let mut wanted = Vec::new();
-        for ranges in lanes {
-            wanted.extend(joined(ranges)?);
+        for ranges in readers {
+            wanted.extend(coalesced(ranges)?);
         }
-        Ok(Self { file: Arc::new(Prefetch::new(object.clone(), wanted, budget)?), ..self.clone() })
+        Ok(Self { file: Arc::new(StagedObject::new(object.clone(), wanted, budget)?), ..self.clone() })
     }
 
     /// A lane that has entered its one range.
-    pub fn lane(&self, bytes: Range<u64>, memory: usize, budget: &Budget) -> Result<Lane> {
-        let mut lane = self.lane_over([bytes.clone()], memory, budget)?;
-        lane.enter(bytes)?;
-        Ok(lane)
+    pub fn reader_at(&self, bytes: Range<u64>, memory: usize, budget: &ScanMemory) -> Result<RangeReader> {
+        let mut reader = self.range_reader([bytes.clone()], memory, budget)?;
+        reader.seek(bytes)?;
+        Ok(reader)
     }
 
     /// A lane over ranges that are in order and within the file. It starts reading at once.
-    pub fn lane_over(
+    pub fn range_reader(
         &self,
         ranges: impl IntoIterator<Item = Range<u64>>,
         memory: usize,
-        budget: &Budget,
-    ) -> Result<Lane> {
-        let unrequested = joined(ranges)?;
+        budget: &ScanMemory,
+    ) -> Result<RangeReader> {
+        let unrequested = coalesced(ranges)?;
         let longest = unrequested.iter().map(DirectFile::room_for).max().unwrap_or(ALIGN);
-        let block_size = (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, LARGEST_BLOCK);
+        let block_size = (align_down(memory as u64 / 2) as usize).clamp(2 * ALIGN, MAX_BLOCK_BYTES);
         // A round size, so that the next file's lane can reuse the buffers.
         let block_size = block_size.min(longest.next_power_of_two());
-        let (answer, answers) = sync_channel(1);
+        let (sender, receiver) = sync_channel(1);
         let ((first, one), (second, other)) =
             (budget.buffer(HEADROOM + block_size)?, budget.buffer(HEADROOM + block_size)?);
-        let mut lane = Lane {
+        let mut reader = RangeReader {
             _reserved: [one, other],
             second: Some(second),
             file: self.clone(),
             unrequested,
             block_size,
-            answer,
-            answers,
-            is_waiting: false,
+            sender,
+            receiver,
+            has_pending_read: false,
             block: None,
             position: 0,
             end: 0,
             checksum: None,
         };
-        lane.request(first);
-        Ok(lane)
+        reader.request(first);
+        Ok(reader)
     }
 }
 
 /// A file whose last bytes are being read.
 pub(crate) struct PendingTail {
-    lane: Lane,
+    reader: RangeReader,
     bytes: Range<u64>,
 }
 
@@ -156,32 +156,32 @@ impl PendingTail {
     /// Returns the file, which then holds its tail.
     pub fn wait(mut self) -> Result<OpenFile> {
         let mut tail = Vec::new();
-        self.lane.enter(self.bytes.clone())?;
-        self.lane.append_to(&mut tail, (self.bytes.end - self.bytes.start) as usize)?;
-        Ok(OpenFile { tail: Arc::new(tail), ..self.lane.file })
+        self.reader.seek(self.bytes.clone())?;
+        self.reader.append_to(&mut tail, (self.bytes.end - self.bytes.start) as usize)?;
+        Ok(OpenFile { tail: Arc::new(tail), ..self.reader.file })
     }
 }
 
 /// Without the small gaps between them.
-fn joined(ranges: impl IntoIterator<Item = Range<u64>>) -> Result<VecDeque<Range<u64>>> {
-    let mut joined: VecDeque<Range<u64>> = VecDeque::new();
+fn coalesced(ranges: impl IntoIterator<Item = Range<u64>>) -> Result<VecDeque<Range<u64>>> {
+    let mut coalesced: VecDeque<Range<u64>> = VecDeque::new();
     for range in ranges.into_iter().filter(|range| !range.is_empty()) {
-        match joined.back_mut() {
+        match coalesced.back_mut() {
             Some(last) if range.start < last.end => return Err(corrupt("two column chunks overlap")),
-            Some(last) if range.start - last.end <= SMALL_GAP => last.end = range.end,
-            _ => joined.push_back(range),
+            Some(last) if range.start - last.end <= MAX_COALESCE_GAP => last.end = range.end,
+            _ => coalesced.push_back(range),
         }
     }
-    Ok(joined)
+    Ok(coalesced)
 }
 
-pub(crate) struct Lane {
+pub(crate) struct RangeReader {
     pub file: OpenFile,
     unrequested: VecDeque<Range<u64>>,
     block_size: usize,
-    answer: SyncSender<Result<Block, TaskError>>,
-    answers: Receiver<Result<Block, TaskError>>,
-    is_waiting: bool,
+    sender: SyncSender<Result<Block, TaskError>>,
+    receiver: Receiver<Result<Block, TaskError>>,
+    has_pending_read: bool,
     block: Option<Block>,
     position: u64,
     /// As a stream, the lane ends here for now.
@@ -193,14 +193,14 @@ pub(crate) struct Lane {
     _reserved: [Option<Reservation>; 2],
 }
 
-impl Lane {
+impl RangeReader {
     /// The bytes that were entered and are not yet consumed.
-    pub fn rest(&self) -> Range<u64> {
+    pub fn remaining(&self) -> Range<u64> {
         self.position..self.end
     }
 
     /// Moves forward to these bytes, which lie within one of the lane's ranges.
-    pub fn enter(&mut self, bytes: Range<u64>) -> Result<()> {
+    pub fn seek(&mut self, bytes: Range<u64>) -> Result<()> {
         (self.position, self.end) = (bytes.start, bytes.end);
         // What lies before them and has not been requested yet is never read.
         while self.unrequested.pop_front_if(|range| range.end <= bytes.start).is_some() {}
@@ -209,9 +209,9 @@ impl Lane {
         }
         while !bytes.is_empty() {
             if let Some(block) = &mut self.block {
-                let passed = bytes.start.saturating_sub(block.position).min(block.unread.len() as u64);
-                block.unread.start += passed as usize;
-                block.position += passed;
+                let skipped = bytes.start.saturating_sub(block.position).min(block.unread.len() as u64);
+                block.unread.start += skipped as usize;
+                block.position += skipped;
                 if block.position == bytes.start {
                     break;
                 }
@@ -232,36 +232,36 @@ impl Lane {
             self.unrequested.pop_front();
         }
 
-        self.is_waiting = true;
-        let OpenFile { size, file, reader, tail } = &self.file;
+        self.has_pending_read = true;
+        let OpenFile { size, file, pool, tail } = &self.file;
         if let Some(start) = bytes.start.checked_sub(size - tail.len() as u64) {
             let unread = HEADROOM..HEADROOM + (bytes.end - bytes.start) as usize;
             buffer[unread.clone()].copy_from_slice(&tail[start as usize..][..unread.len()]);
-            let _ = self.answer.send(Ok(Block { buffer, unread, position: bytes.start }));
+            let _ = self.sender.send(Ok(Block { buffer, unread, position: bytes.start }));
         } else if bytes.end - bytes.start <= MAX_INLINE_READ && file.is_cached(&bytes) {
-            let _ = self.answer.send(Block::read(&**file, bytes, buffer));
+            let _ = self.sender.send(Block::read(&**file, bytes, buffer));
         } else {
             // The file is gone if the scan has ended meanwhile, and no one listens if the lane was dropped.
             let file = Arc::downgrade(file);
-            let answer = self.answer.clone();
+            let sender = self.sender.clone();
             let read = move || {
                 if let Some(file) = file.upgrade() {
-                    let _ = answer.send(Block::read(&*file, bytes, buffer));
+                    let _ = sender.send(Block::read(&*file, bytes, buffer));
                 }
             };
-            if let Err(error) = reader.submit(read) {
-                let _ = self.answer.send(Err(error));
+            if let Err(error) = pool.submit(read) {
+                let _ = self.sender.send(Err(error));
             }
         }
     }
 
     #[cold]
     fn next_block(&mut self) -> Result<()> {
-        if !std::mem::take(&mut self.is_waiting) {
-            return Err(ends_early());
+        if !std::mem::take(&mut self.has_pending_read) {
+            return Err(unexpected_eof());
         }
-        let late = |_| TaskError::Local(format!("a read of input took over {} s", READ_PATIENCE.as_secs()));
-        let mut next = self.answers.recv_timeout(READ_PATIENCE).map_err(late)??;
+        let timed_out = |_| TaskError::Local(format!("a read of input took over {} s", READ_TIMEOUT.as_secs()));
+        let mut next = self.receiver.recv_timeout(READ_TIMEOUT).map_err(timed_out)??;
         let spare = self.block.take().map(|old| {
             if old.position + old.unread.len() as u64 == next.position {
                 next.unread.start -= old.unread.len();
@@ -276,19 +276,19 @@ impl Lane {
         Ok(())
     }
 
-    fn at_hand(&self) -> &[u8] {
+    fn buffered(&self) -> &[u8] {
         self.block.as_ref().map_or(&[], |block| &block.buffer[block.unread.clone()])
     }
 }
 
-impl Stream for Lane {
+impl ByteStream for RangeReader {
     #[inline]
     fn fill(&mut self, at_least: usize) -> Result<&[u8]> {
         let left = (self.end - self.position) as usize;
-        while self.at_hand().len() < at_least.min(left) {
+        while self.buffered().len() < at_least.min(left) {
             self.next_block()?;
         }
-        let bytes = self.at_hand();
+        let bytes = self.buffered();
         Ok(&bytes[..bytes.len().min(left)])
     }
 

@@ -6,45 +6,45 @@ use std::ops::Range;
 use tidewater_sys::{Reservation, ScratchFile};
 use tidewater_types::TaskError;
 
-use crate::budget::{Budget, Granted};
-use crate::trouble::{Result, Trouble, corrupt};
+use crate::budget::{ScanMemory, SpillableReservation};
+use crate::error::{Result, ScanError, corrupt};
 
 /// Copying a gap of this size costs about as much as one more read.
-const WIDEST_GAP: usize = 8 << 10;
-const LONGEST_GATHER: usize = 64 << 10;
+const MAX_GATHER_GAP: usize = 8 << 10;
+const MAX_GATHER_BYTES: usize = 64 << 10;
 
 /// Some bytes of a stash, and where in the output they belong.
-pub(crate) struct Piece {
+pub(crate) struct GatherRange {
     pub from: Range<usize>,
     pub to: usize,
 }
 
-pub(crate) enum Stash {
-    Memory { bytes: Vec<u8>, _granted: (Granted, Reservation) },
+pub(crate) enum SpillableBuffer {
+    Memory { bytes: Vec<u8>, _reservation: (SpillableReservation, Reservation) },
     Disk(Spill),
 }
 
 pub(crate) struct Spill {
     file: ScratchFile,
     /// The blocks around the last small read, since the next tends to follow it.
-    nearby: Vec<u8>,
-    nearby_offset: usize,
+    cache: Vec<u8>,
+    cache_offset: usize,
 }
 
-impl Stash {
+impl SpillableBuffer {
     /// For no more than `size` bytes.
-    pub fn new(size: usize, budget: &Budget) -> Result<Self> {
-        if let Some(granted) = budget.ask_to_stash(size) {
-            return Ok(Self::Memory { bytes: Vec::with_capacity(size), _granted: granted });
+    pub fn new(size: usize, budget: &ScanMemory) -> Result<Self> {
+        if let Some(reservation) = budget.try_reserve_page(size) {
+            return Ok(Self::Memory { bytes: Vec::with_capacity(size), _reservation: reservation });
         }
-        let file = ScratchFile::create_in(&budget.spill_folder).map_err(no_disk)?;
-        Ok(Self::Disk(Spill { file, nearby: Vec::new(), nearby_offset: 0 }))
+        let file = ScratchFile::create_in(&budget.spill_dir).map_err(disk_error)?;
+        Ok(Self::Disk(Spill { file, cache: Vec::new(), cache_offset: 0 }))
     }
 
     pub fn append(&mut self, more: &[u8]) -> Result<()> {
         match self {
             Self::Memory { bytes, .. } => bytes.extend_from_slice(more),
-            Self::Disk(spill) => spill.file.write_all(more).map_err(no_disk)?,
+            Self::Disk(spill) => spill.file.write_all(more).map_err(disk_error)?,
         }
         Ok(())
     }
@@ -56,7 +56,7 @@ impl Stash {
                 Ok(())
             }
             Self::Disk(spill) if offset + out.len() <= spill.file.size() as usize => {
-                spill.read(offset, out).map_err(no_disk)
+                spill.read(offset, out).map_err(disk_error)
             }
             _ => Err(corrupt("a page is shorter than it says")),
         }
@@ -64,24 +64,24 @@ impl Stash {
 
     /// Reads many pieces, and those that are near each other at once. Their ends must be in order, as
     /// well as their starts.
-    pub fn gather(&mut self, mut pieces: &[Piece], out: &mut [u8]) -> Result<()> {
-        let mut stretch = Vec::new();
-        while let [first, ..] = pieces {
+    pub fn gather(&mut self, mut ranges: &[GatherRange], out: &mut [u8]) -> Result<()> {
+        let mut scratch = Vec::new();
+        while let [first, ..] = ranges {
             let start = first.from.start;
-            let is_near = |pair: &&[Piece]| {
-                pair[1].from.start <= pair[0].from.end + WIDEST_GAP
-                    && pair[1].from.end <= start + LONGEST_GATHER
+            let is_near = |pair: &&[GatherRange]| {
+                pair[1].from.start <= pair[0].from.end + MAX_GATHER_GAP
+                    && pair[1].from.end <= start + MAX_GATHER_BYTES
             };
-            let (near, rest) = pieces.split_at(1 + pieces.windows(2).take_while(is_near).count());
-            pieces = rest;
+            let (near, rest) = ranges.split_at(1 + ranges.windows(2).take_while(is_near).count());
+            ranges = rest;
             let [_, .., last] = near else {
                 self.read(start, &mut out[first.to..][..first.from.len()])?;
                 continue;
             };
-            stretch.resize(last.from.end - start, 0);
-            self.read(start, &mut stretch)?;
-            for Piece { from, to } in near {
-                out[*to..][..from.len()].copy_from_slice(&stretch[from.start - start..from.end - start]);
+            scratch.resize(last.from.end - start, 0);
+            self.read(start, &mut scratch)?;
+            for GatherRange { from, to } in near {
+                out[*to..][..from.len()].copy_from_slice(&scratch[from.start - start..from.end - start]);
             }
         }
         Ok(())
@@ -90,7 +90,7 @@ impl Stash {
 
 impl Spill {
     fn read(&mut self, offset: usize, out: &mut [u8]) -> io::Result<()> {
-        if offset < self.nearby_offset || offset + out.len() > self.nearby_offset + self.nearby.len() {
+        if offset < self.cache_offset || offset + out.len() > self.cache_offset + self.cache.len() {
             const UNIT: usize = ScratchFile::READ_UNIT;
             if out.len() > UNIT {
                 return self.file.read_exact_at(out, offset as u64);
@@ -98,17 +98,17 @@ impl Spill {
             let start = offset / UNIT * UNIT;
             let end = (offset + out.len()).next_multiple_of(UNIT).min(self.file.size() as usize);
             // A read that fails leaves nothing cached.
-            let mut blocks = std::mem::take(&mut self.nearby);
+            let mut blocks = std::mem::take(&mut self.cache);
             blocks.resize(end - start, 0);
             self.file.read_exact_at(&mut blocks, start as u64)?;
-            self.nearby = blocks;
-            self.nearby_offset = start;
+            self.cache = blocks;
+            self.cache_offset = start;
         }
-        out.copy_from_slice(&self.nearby[offset - self.nearby_offset..][..out.len()]);
+        out.copy_from_slice(&self.cache[offset - self.cache_offset..][..out.len()]);
         Ok(())
     }
 }
 
-fn no_disk(error: io::Error) -> Trouble {
+fn disk_error(error: io::Error) -> ScanError {
     TaskError::Local(format!("cannot keep a large page of input on this worker's disk: {error}")).into()
 }

@@ -4,49 +4,49 @@ use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::NullBuffer;
 use tidewater_sys::Reservation;
 
-use crate::budget::Budget;
-use crate::stream::{Stream, ends_early};
-use crate::trouble::{Result, corrupt};
+use crate::budget::ScanMemory;
+use crate::byte_stream::{ByteStream, unexpected_eof};
+use crate::error::{Result, corrupt};
 
 /// Numbers are packed eight at a time, so a group is as many bytes as a number is bits.
 const GROUP: usize = 8;
 /// The widest group, and room to load a word from its last byte.
-const GROUP_REACH: usize = 40;
+const MAX_GROUP_READ: usize = 40;
 
 /// Numbers of up to 32 bits.
-pub(super) struct Numbers {
-    bits: usize,
-    repeats_left: usize,
-    repeated: u32,
+pub(super) struct RleDecoder {
+    bit_width: usize,
+    rle_left: usize,
+    rle_value: u32,
     groups_left: usize,
     /// A group that was only partly taken, and how many at its end are left.
     spare: ([u32; GROUP], usize),
 }
 
-impl Numbers {
-    pub fn new(bits: u8) -> Result<Self> {
-        if bits > 32 {
+impl RleDecoder {
+    pub fn new(bit_width: u8) -> Result<Self> {
+        if bit_width > 32 {
             return Err(corrupt("dictionary indices are too wide"));
         }
-        Ok(Self { bits: bits.into(), repeats_left: 0, repeated: 0, groups_left: 0, spare: ([0; GROUP], 0) })
+        Ok(Self { bit_width: bit_width.into(), rle_left: 0, rle_value: 0, groups_left: 0, spare: ([0; GROUP], 0) })
     }
 
     /// Single bits with no headers, as plain booleans are.
-    pub fn bare_bits() -> Self {
-        Self { bits: 1, repeats_left: 0, repeated: 0, groups_left: usize::MAX, spare: ([0; GROUP], 0) }
+    pub fn plain_booleans() -> Self {
+        Self { bit_width: 1, rle_left: 0, rle_value: 0, groups_left: usize::MAX, spare: ([0; GROUP], 0) }
     }
 
-    pub fn read(&mut self, input: &mut impl Stream, mut out: &mut [u32]) -> Result<()> {
+    pub fn read(&mut self, input: &mut impl ByteStream, mut out: &mut [u32]) -> Result<()> {
         while !out.is_empty() {
             let count = if self.spare.1 > 0 {
                 let count = self.spare.1.min(out.len());
                 out[..count].copy_from_slice(&self.spare.0[GROUP - self.spare.1..][..count]);
                 self.spare.1 -= count;
                 count
-            } else if self.repeats_left > 0 {
-                let count = self.repeats_left.min(out.len());
-                out[..count].fill(self.repeated);
-                self.repeats_left -= count;
+            } else if self.rle_left > 0 {
+                let count = self.rle_left.min(out.len());
+                out[..count].fill(self.rle_value);
+                self.rle_left -= count;
                 count
             } else if self.groups_left > 0 {
                 self.read_groups(input, out)?
@@ -58,15 +58,15 @@ impl Numbers {
         Ok(())
     }
 
-    fn read_header(&mut self, input: &mut impl Stream) -> Result<()> {
+    fn read_header(&mut self, input: &mut impl ByteStream) -> Result<()> {
         let header = input.varint()? as usize;
         if header & 1 == 1 {
             self.groups_left = header >> 1;
         } else {
             let mut bytes = [0; 4];
-            input.copy_to(&mut bytes[..self.bits.div_ceil(8)])?;
-            (self.repeats_left, self.repeated) = (header >> 1, u32::from_le_bytes(bytes));
-            if u64::from(self.repeated) >> self.bits != 0 {
+            input.copy_to(&mut bytes[..self.bit_width.div_ceil(8)])?;
+            (self.rle_left, self.rle_value) = (header >> 1, u32::from_le_bytes(bytes));
+            if u64::from(self.rle_value) >> self.bit_width != 0 {
                 return Err(corrupt("a repeated value is wider than its page allows"));
             }
         }
@@ -74,27 +74,27 @@ impl Numbers {
     }
 
     /// Unpacks whole groups into `out` and counts their numbers, or failing that, one into `spare`.
-    fn read_groups(&mut self, input: &mut impl Stream, out: &mut [u32]) -> Result<usize> {
-        let (bytes, bits) = (input.fill(GROUP_REACH)?, self.bits);
+    fn read_groups(&mut self, input: &mut impl ByteStream, out: &mut [u32]) -> Result<usize> {
+        let (bytes, bit_width) = (input.fill(MAX_GROUP_READ)?, self.bit_width);
         let groups = out.as_chunks_mut().0;
         let wanted = groups.len().min(self.groups_left);
-        let groups = unpack_groups(bytes, bits, &mut groups[..wanted]);
+        let groups = unpack_groups(bytes, bit_width, &mut groups[..wanted]);
         if groups > 0 {
-            input.consume(groups * bits);
+            input.consume(groups * bit_width);
             self.groups_left -= groups;
             return Ok(groups * GROUP);
         }
         // Some writers cut a page's last group short.
-        let (mut padded, length) = ([0; GROUP_REACH], bits.min(bytes.len()));
+        let (mut padded, length) = ([0; MAX_GROUP_READ], bit_width.min(bytes.len()));
         // The padding must not be taken for numbers.
-        let count = (length * 8).checked_div(bits).unwrap_or(GROUP);
+        let count = (length * 8).checked_div(bit_width).unwrap_or(GROUP);
         if count == 0 {
-            return Err(ends_early());
+            return Err(unexpected_eof());
         }
         padded[..length].copy_from_slice(&bytes[..length]);
         input.consume(length);
         self.groups_left -= 1;
-        let mut group = unpack(&padded, bits);
+        let mut group = unpack(&padded, bit_width);
         group.rotate_right(GROUP - count);
         self.spare = (group, count);
         Ok(0)
@@ -102,21 +102,21 @@ impl Numbers {
 }
 
 /// Fills groups for as long as `bytes` has their reach, and returns how many.
-fn unpack_groups(bytes: &[u8], bits: usize, out: &mut [[u32; GROUP]]) -> usize {
+fn unpack_groups(bytes: &[u8], bit_width: usize, out: &mut [[u32; GROUP]]) -> usize {
     #[inline(always)]
-    fn of_width(bytes: &[u8], bits: usize, out: &mut [[u32; GROUP]]) -> usize {
+    fn of_width(bytes: &[u8], bit_width: usize, out: &mut [[u32; GROUP]]) -> usize {
         for (done, group) in out.iter_mut().enumerate() {
-            let Some(packed) = bytes[done * bits..].first_chunk() else { return done };
-            *group = unpack(packed, bits);
+            let Some(packed) = bytes[done * bit_width..].first_chunk() else { return done };
+            *group = unpack(packed, bit_width);
         }
         out.len()
     }
     // The loop is compiled once for each usual width, in which its shifts and offsets are constants.
     macro_rules! by_width {
         ($($width:literal)*) => {
-            match bits {
+            match bit_width {
                 $($width => of_width(bytes, $width, out),)*
-                _ => of_width(bytes, bits, out),
+                _ => of_width(bytes, bit_width, out),
             }
         };
     }
@@ -124,15 +124,15 @@ fn unpack_groups(bytes: &[u8], bits: usize, out: &mut [[u32; GROUP]]) -> usize {
 }
 
 #[inline(always)]
-fn unpack(packed: &[u8; GROUP_REACH], bits: usize) -> [u32; GROUP] {
+fn unpack(packed: &[u8; MAX_GROUP_READ], bit_width: usize) -> [u32; GROUP] {
     std::array::from_fn(|index| {
-        let word = packed[index * bits / 8 % 32..].first_chunk().expect("within reach");
-        (u64::from_le_bytes(*word) >> (index * bits % 8) & ((1 << bits) - 1)) as u32
+        let word = packed[index * bit_width / 8 % 32..].first_chunk().expect("within reach");
+        (u64::from_le_bytes(*word) >> (index * bit_width % 8) & ((1 << bit_width) - 1)) as u32
     })
 }
 
 /// Which rows of a page have a value. They come before the values, so they are kept, still encoded.
-pub(super) struct Presence {
+pub(super) struct DefinitionLevels {
     bytes: Vec<u8>,
     next_header: usize,
     run: Run,
@@ -141,17 +141,17 @@ pub(super) struct Presence {
 }
 
 enum Run {
-    Repeat(bool),
+    Rle(bool),
     /// With the position of its next bit in `bytes`.
-    Packed(usize),
+    BitPacked(usize),
 }
 
-impl Presence {
-    pub fn load(input: &mut impl Stream, length: usize, budget: &Budget) -> Result<Self> {
+impl DefinitionLevels {
+    pub fn load(input: &mut impl ByteStream, length: usize, budget: &ScanMemory) -> Result<Self> {
         let reserved = budget.reserve(length, "a page's list of NULLs")?;
         let mut bytes = Vec::with_capacity(length);
         input.append_to(&mut bytes, length)?;
-        Ok(Self { bytes, next_header: 0, run: Run::Repeat(true), run_left: 0, _reserved: reserved })
+        Ok(Self { bytes, next_header: 0, run: Run::Rle(true), run_left: 0, _reserved: reserved })
     }
 
     /// Nothing, if none of the next rows is NULL.
@@ -162,9 +162,9 @@ impl Presence {
             self.run_left -= count;
             match &mut self.run {
                 _ if count == 0 => self.read_header()?,
-                Run::Repeat(true) if count == rows => return Ok(None),
-                Run::Repeat(bit) => present.append_n(count, *bit),
-                Run::Packed(next) => {
+                Run::Rle(true) if count == rows => return Ok(None),
+                Run::Rle(bit) => present.append_n(count, *bit),
+                Run::BitPacked(next) => {
                     present.append_packed_range(*next..*next + count, &self.bytes);
                     *next += count;
                 }
@@ -178,13 +178,13 @@ impl Presence {
         let header = rest.varint()? as usize;
         if header & 1 == 1 {
             let length = (header >> 1).min(rest.len());
-            (self.run, self.run_left) = (Run::Packed((self.bytes.len() - rest.len()) * 8), length * 8);
+            (self.run, self.run_left) = (Run::BitPacked((self.bytes.len() - rest.len()) * 8), length * 8);
             rest.consume(length);
         } else {
             let [level @ (0 | 1)] = rest.array()? else {
                 return Err(corrupt("a definition level is too high for its column"));
             };
-            (self.run, self.run_left) = (Run::Repeat(level == 1), header >> 1);
+            (self.run, self.run_left) = (Run::Rle(level == 1), header >> 1);
         }
         self.next_header = self.bytes.len() - rest.len();
         Ok(())
@@ -199,7 +199,7 @@ mod tests {
     fn a_group_that_is_cut_short_gives_only_the_numbers_that_are_there() {
         // One packed group of four-bit numbers, of which only the first four were written.
         let mut input = &[3, 0x21, 0x43][..];
-        let mut numbers = Numbers::new(4).unwrap();
+        let mut numbers = RleDecoder::new(4).unwrap();
         let mut out = [0; 4];
         numbers.read(&mut input, &mut out).unwrap();
         assert_eq!(out, [1, 2, 3, 4]);

@@ -11,16 +11,16 @@ use arrow::compute::take;
 use arrow::datatypes::{DataType, Field, Schema};
 use tidewater_types::{Failure, InputFile};
 
-use crate::csv::{Evidence, parse};
-use crate::trouble::{Result, Trouble};
+use crate::csv::{TypeEvidence, parse};
+use crate::error::{Result, ScanError};
 
-const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
+const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// The names and values in a file's path, from the outermost folder in.
-fn pairs(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
+fn partition_values(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
     let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
-    let pairs = folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
-    pairs.map(|(name, value)| (unescape(name), (value != NULL).then(|| unescape(value))))
+    let partition_values = folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty());
+    partition_values.map(|(name, value)| (unescape(name), (value != HIVE_NULL).then(|| unescape(value))))
 }
 
 /// What would not be text once unescaped was never escaped.
@@ -30,20 +30,20 @@ fn unescape(text: &str) -> String {
 
 /// The columns that these paths name.
 pub(crate) fn columns<'a>(paths: impl Iterator<Item = &'a str>) -> Vec<Field> {
-    let mut columns: Vec<(String, Evidence, bool)> = Vec::new();
-    for (name, value) in paths.flat_map(pairs) {
+    let mut columns: Vec<(String, TypeEvidence, bool)> = Vec::new();
+    for (name, value) in paths.flat_map(partition_values) {
         let known = columns.iter().position(|(known, ..)| *known == name);
         let position = known.unwrap_or_else(|| {
-            columns.push((name, Evidence::default(), false));
+            columns.push((name, TypeEvidence::default(), false));
             columns.len() - 1
         });
         let (_, evidence, is_text) = &mut columns[position];
         if let Some(value) = value {
-            evidence.see(value.as_bytes());
-            *is_text |= !is_plain(&value);
+            evidence.observe(value.as_bytes());
+            *is_text |= !may_be_typed(&value);
         }
     }
-    let typed = |(name, evidence, is_text): (String, Evidence, bool)| {
+    let typed = |(name, evidence, is_text): (String, TypeEvidence, bool)| {
         Field::new(name, if is_text { DataType::Utf8 } else { evidence.data_type() }, true)
     };
     columns.into_iter().map(typed).collect()
@@ -65,7 +65,7 @@ pub(crate) fn check_names(columns: &[Field]) -> Result<(), Failure> {
 
 /// Whether a value may be other than text. This is stricter than for CSV, since a folder's name is
 /// mostly a label: `version=1.10` is not `version=1.1`.
-fn is_plain(value: &str) -> bool {
+fn may_be_typed(value: &str) -> bool {
     let starts_with_a_date = matches!(value.as_bytes(), [_, _, _, _, b'-', _, _, b'-', ..]);
     let is_integer = value.parse::<i64>().is_ok_and(|number| number.to_string() == value);
     starts_with_a_date || is_integer || matches!(value, "true" | "false")
@@ -80,9 +80,9 @@ pub(crate) fn values(file: &InputFile, wanted: &Schema, names: &[String]) -> Res
 
 /// The innermost folder decides.
 fn value(path: &str, column: &Field) -> Result<ArrayRef> {
-    let text = pairs(path).filter(|(name, _)| name == column.name()).last().and_then(|(_, value)| value);
+    let text = partition_values(path).filter(|(name, _)| name == column.name()).last().and_then(|(_, value)| value);
     parse(BinaryArray::from_iter([text]), column.data_type()).map_err(|_| {
-        Trouble::Unfit(format!("its folder's name is no {}", column.data_type())).in_column(column.name())
+        ScanError::InvalidData(format!("its folder's name is no {}", column.data_type())).in_column(column.name())
     })
 }
 

@@ -18,7 +18,7 @@ type Read = Box<dyn FnOnce() + Send>;
 
 /// Clones share the threads, which end with the last of them.
 #[derive(Clone, Default)]
-pub(crate) struct ReadAhead(Arc<Owner>);
+pub(crate) struct ReadPool(Arc<Owner>);
 
 #[derive(Default)]
 struct Owner(Arc<Queue>);
@@ -38,7 +38,7 @@ struct State {
     is_closed: bool,
 }
 
-impl ReadAhead {
+impl ReadPool {
     /// Reads start in the order in which they are submitted.
     pub fn submit(&self, read: impl FnOnce() + Send + 'static) -> Result<(), TaskError> {
         let Owner(queue) = &*self.0;
@@ -94,16 +94,16 @@ mod tests {
 
     #[test]
     fn reads_are_in_flight_together_on_a_bounded_number_of_threads() {
-        let read_ahead = ReadAhead::default();
+        let pool = ReadPool::default();
         let barrier = Arc::new(Barrier::new(MAX_THREADS));
         let (done, finished) = mpsc::channel();
         for _ in 0..3 * MAX_THREADS {
             let (barrier, done) = (barrier.clone(), done.clone());
-            read_ahead.submit(move || done.send(barrier.wait()).unwrap()).unwrap();
+            pool.submit(move || done.send(barrier.wait()).unwrap()).unwrap();
         }
         for _ in 0..3 * MAX_THREADS {
             finished.recv_timeout(Duration::from_secs(60)).unwrap();
         }
-        assert_eq!(read_ahead.0.0.state.lock().threads, MAX_THREADS);
+        assert_eq!(pool.0.0.state.lock().threads, MAX_THREADS);
     }
 }

@@ -15,43 +15,43 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::{Condvar, Mutex};
-use tidewater_s3::Object;
+use tidewater_s3::S3Object;
 use tidewater_sys::{ALIGN, BlockChecksums, DirectFile, Pages, align_down, align_up};
 use tidewater_types::TaskError;
 
-use crate::budget::Budget;
+use crate::budget::ScanMemory;
 use crate::open::ReadAt;
 
 /// Each has a connection and a buffer, which the planner leaves room for.
 const THREADS: usize = 6;
 const BUFFER_BYTES: usize = 256 << 10;
 /// Fetching this much that is not wanted takes less time than another request.
-const SMALL_GAP: u64 = 512 << 10;
-const SMALLEST_PIECE: u64 = 1 << 20;
+const MAX_COALESCE_GAP: u64 = 512 << 10;
+const MIN_SEGMENT_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
-struct Appetite {
+struct FetchPolicy {
     /// The most that one request fetches.
-    piece_bytes: u64,
+    segment_bytes: u64,
     /// How many pieces are fetched after one that is asked for.
     ahead: usize,
 }
 
-impl Appetite {
-    const WHOLE: Self = Self { piece_bytes: 4 << 20, ahead: THREADS };
+impl FetchPolicy {
+    const FULL_SCAN: Self = Self { segment_bytes: 4 << 20, ahead: THREADS };
     /// For a reader that will stop after the first rows.
-    const TASTE: Self = Self { piece_bytes: SMALLEST_PIECE, ahead: 0 };
+    const SAMPLING: Self = Self { segment_bytes: MIN_SEGMENT_BYTES, ahead: 0 };
 }
 
-pub(crate) struct Prefetch(Arc<Shared>);
+pub(crate) struct StagedObject(Arc<Shared>);
 
 struct Shared {
-    object: Object,
+    object: S3Object,
     file: DirectFile,
     checksums: BlockChecksums,
-    appetite: Appetite,
+    policy: FetchPolicy,
     state: Mutex<State>,
-    arrival: Condvar,
+    segment_fetched: Condvar,
     /// Readers take turns, so that no piece gives up its place while it is being read.
     reading: Mutex<()>,
 }
@@ -59,49 +59,49 @@ struct Shared {
 #[derive(Default)]
 struct State {
     /// In order. Each starts on a page, and ends on one or with the object.
-    pieces: Vec<Piece>,
+    segments: Vec<Segment>,
     queue: VecDeque<usize>,
-    free_places: Vec<u64>,
+    free_slots: Vec<u64>,
     file_size: u64,
     threads: usize,
     /// The first failure ends every later read.
     failure: Option<TaskError>,
 }
 
-struct Piece {
+struct Segment {
     bytes: Range<u64>,
     /// What the lanes have yet to read of it.
     unread: u64,
-    whereabouts: Whereabouts,
+    state: SegmentState,
 }
 
 #[derive(Clone, PartialEq)]
-enum Whereabouts {
-    Far,
-    Coming,
+enum SegmentState {
+    Remote,
+    Fetching,
     /// At this place in the file, with the checksum of each page.
-    Here(u64, Arc<[u64]>),
-    Read,
+    Staged(u64, Arc<[u64]>),
+    Consumed,
 }
 
-impl Prefetch {
+impl StagedObject {
     /// `wanted` has each range as often as it will be read. Nothing is fetched before the first read.
-    pub fn new(object: Object, wanted: Vec<Range<u64>>, budget: &Budget) -> Result<Self, TaskError> {
-        let file = tempfile::tempfile_in(&budget.spill_folder);
-        let file = file.and_then(|file| DirectFile::reopen(file, budget.is_roomy())).map_err(no_disk)?;
-        let appetite = if budget.reads_on { Appetite::WHOLE } else { Appetite::TASTE };
+    pub fn new(object: S3Object, wanted: Vec<Range<u64>>, budget: &ScanMemory) -> Result<Self, TaskError> {
+        let file = tempfile::tempfile_in(&budget.spill_dir);
+        let file = file.and_then(|file| DirectFile::reopen(file, budget.may_use_page_cache())).map_err(disk_error)?;
+        let policy = if budget.reads_to_end { FetchPolicy::FULL_SCAN } else { FetchPolicy::SAMPLING };
         // One connection is slower than several, so a small slice is shared out too.
         let share = wanted.iter().map(|range| range.end - range.start).sum::<u64>() / THREADS as u64;
-        let pieces = cut(wanted, object.size, align_up(share).clamp(SMALLEST_PIECE, appetite.piece_bytes));
-        let state = Mutex::new(State { pieces, ..State::default() });
+        let segments = plan_segments(wanted, object.size, align_up(share).clamp(MIN_SEGMENT_BYTES, policy.segment_bytes));
+        let state = Mutex::new(State { segments, ..State::default() });
         let checksums = BlockChecksums::for_new_file();
         Ok(Self(Arc::new(Shared {
             object,
             file,
             checksums,
-            appetite,
+            policy,
             state,
-            arrival: Condvar::new(),
+            segment_fetched: Condvar::new(),
             reading: Mutex::new(()),
         })))
     }
@@ -110,41 +110,41 @@ impl Prefetch {
     /// starts with their first page.
     fn read_some(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<u64, TaskError> {
         let mut state = self.0.state.lock();
-        let index = state.pieces.partition_point(|piece| piece.bytes.end <= bytes.start);
+        let index = state.segments.partition_point(|segment| segment.bytes.end <= bytes.start);
         let is_held =
-            |piece: &&Piece| piece.bytes.start <= bytes.start && piece.whereabouts != Whereabouts::Read;
-        let Some(piece) = state.pieces.get(index).filter(is_held).map(|piece| piece.bytes.clone()) else {
+            |segment: &&Segment| segment.bytes.start <= bytes.start && segment.state != SegmentState::Consumed;
+        let Some(segment) = state.segments.get(index).filter(is_held).map(|segment| segment.bytes.clone()) else {
             drop(state);
             return ReadAt::read(&self.0.object, bytes.clone(), buffer).map(|_| bytes.end);
         };
-        self.ask_for(index, &mut state)?;
+        self.request(index, &mut state)?;
         // A fetch ends within its deadline, and this piece is the next to start.
-        let (place, checksums) = loop {
-            match (&state.failure, &state.pieces[index].whereabouts) {
+        let (slot_offset, checksums) = loop {
+            match (&state.failure, &state.segments[index].state) {
                 (Some(failure), _) => return Err(failure.clone()),
-                (None, Whereabouts::Here(place, checksums)) => break (*place, checksums.clone()),
-                (None, _) => self.0.arrival.wait(&mut state),
+                (None, SegmentState::Staged(slot_offset, checksums)) => break (*slot_offset, checksums.clone()),
+                (None, _) => self.0.segment_fetched.wait(&mut state),
             }
         };
         drop(state);
-        let end = bytes.end.min(piece.end);
-        let pages = align_down(bytes.start) - piece.start..align_up(end) - piece.start;
-        self.0.read_verified(place, pages, &checksums, buffer).map_err(no_disk)?;
+        let end = bytes.end.min(segment.end);
+        let pages = align_down(bytes.start) - segment.start..align_up(end) - segment.start;
+        self.0.read_verified(slot_offset, pages, &checksums, buffer).map_err(disk_error)?;
         let mut state = self.0.state.lock();
-        let piece = &mut state.pieces[index];
-        piece.unread = piece.unread.saturating_sub(end - bytes.start);
-        if piece.unread == 0 {
-            piece.whereabouts = Whereabouts::Read;
-            state.free_places.push(place);
+        let segment = &mut state.segments[index];
+        segment.unread = segment.unread.saturating_sub(end - bytes.start);
+        if segment.unread == 0 {
+            segment.state = SegmentState::Consumed;
+            state.free_slots.push(slot_offset);
         }
         Ok(end)
     }
 
     /// Puts a piece first in the queue, and those after it last.
-    fn ask_for(&self, index: usize, state: &mut State) -> Result<(), TaskError> {
-        for next in index..state.pieces.len().min(index + 1 + self.0.appetite.ahead) {
-            if state.pieces[next].whereabouts == Whereabouts::Far {
-                state.pieces[next].whereabouts = Whereabouts::Coming;
+    fn request(&self, index: usize, state: &mut State) -> Result<(), TaskError> {
+        for next in index..state.segments.len().min(index + 1 + self.0.policy.ahead) {
+            if state.segments[next].state == SegmentState::Remote {
+                state.segments[next].state = SegmentState::Fetching;
                 state.queue.push_back(next);
             }
         }
@@ -161,9 +161,9 @@ impl Prefetch {
     }
 }
 
-impl ReadAt for Prefetch {
+impl ReadAt for StagedObject {
     fn read(&self, bytes: Range<u64>, buffer: &mut [u8]) -> Result<Range<usize>, TaskError> {
-        let _turn = self.0.reading.lock();
+        let _guard = self.0.reading.lock();
         let mut next = bytes.start;
         while next < bytes.end {
             let skipped = (align_down(next) - align_down(bytes.start)) as usize;
@@ -173,7 +173,7 @@ impl ReadAt for Prefetch {
     }
 }
 
-impl Drop for Prefetch {
+impl Drop for StagedObject {
     fn drop(&mut self) {
         self.0.state.lock().failure = Some(TaskError::Cancelled);
     }
@@ -186,47 +186,47 @@ impl Shared {
         while state.failure.is_none()
             && let Some(index) = state.queue.pop_front()
         {
-            let place = state.free_places.pop().unwrap_or(state.file_size);
-            state.file_size = state.file_size.max(place + self.appetite.piece_bytes);
-            let bytes = state.pieces[index].bytes.clone();
-            match parking_lot::MutexGuard::unlocked(&mut state, || self.fetch(bytes, place, &mut buffer)) {
-                Ok(checksums) => state.pieces[index].whereabouts = Whereabouts::Here(place, checksums),
+            let slot_offset = state.free_slots.pop().unwrap_or(state.file_size);
+            state.file_size = state.file_size.max(slot_offset + self.policy.segment_bytes);
+            let bytes = state.segments[index].bytes.clone();
+            match parking_lot::MutexGuard::unlocked(&mut state, || self.fetch(bytes, slot_offset, &mut buffer)) {
+                Ok(checksums) => state.segments[index].state = SegmentState::Staged(slot_offset, checksums),
                 Err(failure) => _ = state.failure.get_or_insert(failure),
             }
-            self.arrival.notify_all();
+            self.segment_fetched.notify_all();
         }
         state.threads -= 1;
     }
 
-    /// Reads whole pages of the piece at `place`. Their range is relative to the piece's start.
+    /// Reads whole pages of the piece at `slot_offset`. Their range is relative to the piece's start.
     fn read_verified(
         &self,
-        place: u64,
+        slot_offset: u64,
         pages: Range<u64>,
         checksums: &[u64],
         buffer: &mut [u8],
     ) -> io::Result<()> {
-        let filled = self.file.read(place + pages.start..place + pages.end, buffer)?;
+        let filled = self.file.read(slot_offset + pages.start..slot_offset + pages.end, buffer)?;
         for (offset, page) in pages.step_by(ALIGN).zip(buffer[filled].chunks(ALIGN)) {
-            self.checksums.verify(place + offset, page, checksums[offset as usize / ALIGN])?;
+            self.checksums.verify(slot_offset + offset, page, checksums[offset as usize / ALIGN])?;
         }
         Ok(())
     }
 
     /// Copies a piece to its place in the file, and returns the checksums of its pages.
-    fn fetch(&self, bytes: Range<u64>, mut place: u64, buffer: &mut [u8]) -> Result<Arc<[u64]>, TaskError> {
+    fn fetch(&self, bytes: Range<u64>, mut slot_offset: u64, buffer: &mut [u8]) -> Result<Arc<[u64]>, TaskError> {
         let mut checksums = Vec::new();
         let mut write = |pages: &[u8]| {
-            let positions = (place..).step_by(ALIGN);
+            let positions = (slot_offset..).step_by(ALIGN);
             checksums.extend(
                 positions.zip(pages.chunks(ALIGN)).map(|(at, page)| self.checksums.compute(at, page)),
             );
-            self.file.write(place, pages).map_err(no_disk)?;
-            place += pages.len() as u64;
+            self.file.write(slot_offset, pages).map_err(disk_error)?;
+            slot_offset += pages.len() as u64;
             Ok::<_, TaskError>(())
         };
         let mut filled = 0;
-        self.object.pour(bytes, |mut more| {
+        self.object.read_streaming(bytes, |mut more| {
             while let Some(part) =
                 more.split_off(..more.len().min(buffer.len() - filled)).filter(|it| !it.is_empty())
             {
@@ -244,32 +244,32 @@ impl Shared {
     }
 }
 
-fn cut(mut wanted: Vec<Range<u64>>, size: u64, piece_bytes: u64) -> Vec<Piece> {
+fn plan_segments(mut wanted: Vec<Range<u64>>, size: u64, segment_bytes: u64) -> Vec<Segment> {
     wanted.sort_by_key(|range| range.start);
-    let mut stretches: Vec<Range<u64>> = Vec::new();
+    let mut coalesced: Vec<Range<u64>> = Vec::new();
     for range in &wanted {
         let (start, end) = (align_down(range.start), align_up(range.end).min(size));
-        match stretches.last_mut() {
-            Some(last) if start <= last.end + SMALL_GAP => last.end = last.end.max(end),
-            _ => stretches.push(start..end),
+        match coalesced.last_mut() {
+            Some(last) if start <= last.end + MAX_COALESCE_GAP => last.end = last.end.max(end),
+            _ => coalesced.push(start..end),
         }
     }
-    let pieces = stretches.into_iter().flat_map(|Range { start, end }| {
-        (start..end).step_by(piece_bytes as usize).map(move |start| start..end.min(start + piece_bytes))
+    let segments = coalesced.into_iter().flat_map(|Range { start, end }| {
+        (start..end).step_by(segment_bytes as usize).map(move |start| start..end.min(start + segment_bytes))
     });
-    let mut pieces: Vec<_> =
-        pieces.map(|bytes| Piece { bytes, unread: 0, whereabouts: Whereabouts::Far }).collect();
+    let mut segments: Vec<_> =
+        segments.map(|bytes| Segment { bytes, unread: 0, state: SegmentState::Remote }).collect();
     for range in wanted {
-        let first = pieces.partition_point(|piece| piece.bytes.end <= range.start);
-        for piece in pieces[first..].iter_mut().take_while(|piece| piece.bytes.start < range.end) {
-            piece.unread += range.end.min(piece.bytes.end) - range.start.max(piece.bytes.start);
+        let first = segments.partition_point(|segment| segment.bytes.end <= range.start);
+        for segment in segments[first..].iter_mut().take_while(|segment| segment.bytes.start < range.end) {
+            segment.unread += range.end.min(segment.bytes.end) - range.start.max(segment.bytes.start);
         }
     }
-    pieces.retain(|piece| piece.unread > 0);
-    pieces
+    segments.retain(|segment| segment.unread > 0);
+    segments
 }
 
-fn no_disk(error: io::Error) -> TaskError {
+fn disk_error(error: io::Error) -> TaskError {
     TaskError::Local(format!("cannot keep input from S3 on this machine's disk: {error}"))
 }
 
@@ -281,13 +281,13 @@ mod tests {
 
     proptest! {
         #[test]
-        fn pieces_hold_every_wanted_byte_on_whole_pages(wanted in prop::collection::vec((0u64..9 << 20, 1u64..3 << 20), 0..9)) {
+        fn segments_hold_every_wanted_byte_on_whole_pages(wanted in prop::collection::vec((0u64..9 << 20, 1u64..3 << 20), 0..9)) {
             let size = (10 << 20) + 5;
             let wanted: Vec<_> = wanted.into_iter().map(|(start, count)| start..size.min(start + count)).collect();
-            let pieces = cut(wanted.clone(), size, 1 << 20);
-            prop_assert_eq!(pieces.iter().map(|it| it.unread).sum::<u64>(), wanted.iter().map(|it| it.end - it.start).sum::<u64>());
-            prop_assert!(pieces.is_sorted_by(|one, next| one.bytes.end <= next.bytes.start));
-            for Piece { bytes: Range { start, end }, .. } in pieces {
+            let segments = plan_segments(wanted.clone(), size, 1 << 20);
+            prop_assert_eq!(segments.iter().map(|it| it.unread).sum::<u64>(), wanted.iter().map(|it| it.end - it.start).sum::<u64>());
+            prop_assert!(segments.is_sorted_by(|one, next| one.bytes.end <= next.bytes.start));
+            for Segment { bytes: Range { start, end }, .. } in segments {
                 prop_assert!(start == align_down(start) && end == align_up(end).min(size) && end - start <= 1 << 20);
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! DuckDB writes pages of up to 100 MB, so no page is assumed to fit in memory. Snappy and plain
 //! pages flow straight through the window. The other codecs need a large window of their own, which
-//! a scan cannot afford for every column, so each such page is first inflated into a [`Stash`]. The
+//! a scan cannot afford for every column, so each such page is first inflated into a [`SpillableBuffer`]. The
 //! exception is a zstd page for which there is room: it is decompressed in one call, into a larger window.
 
 use std::cell::RefCell;
@@ -14,37 +14,37 @@ use zstd::zstd_safe::DCtx;
 
 use super::lz4;
 use super::snappy::{self, BLOCK};
-use crate::budget::{Budget, Granted};
-use crate::lane::Lane;
-use crate::stash::Stash;
-use crate::stream::{LOOK_AHEAD, Stream};
-use crate::trouble::{Result, Trouble, corrupt};
+use crate::budget::{ScanMemory, SpillableReservation};
+use crate::range_reader::RangeReader;
+use crate::spillable::SpillableBuffer;
+use crate::byte_stream::{MAX_LOOKAHEAD, ByteStream};
+use crate::error::{Result, ScanError, corrupt};
 
 /// What a decompressor's history is called where it is reserved, and in the error if it cannot be.
 pub(super) const WINDOW_MEMORY: &str = "a compressed page's window";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Codec {
-    None,
+    Uncompressed,
     Snappy,
     Gzip,
     Brotli,
     Lz4Hadoop,
     Zstd,
-    Lz4,
+    Lz4Raw,
 }
 
 impl Codec {
-    pub fn numbered(number: u64) -> Result<Self> {
+    pub fn from_id(number: u64) -> Result<Self> {
         Ok(match number {
-            0 => Self::None,
+            0 => Self::Uncompressed,
             1 => Self::Snappy,
             2 => Self::Gzip,
-            3 => return Err(Trouble::Unsupported("LZO compression".into())),
+            3 => return Err(ScanError::Unsupported("LZO compression".into())),
             4 => Self::Brotli,
             5 => Self::Lz4Hadoop,
             6 => Self::Zstd,
-            7 => Self::Lz4,
+            7 => Self::Lz4Raw,
             _ => return Err(corrupt("it names an unknown codec")),
         })
     }
@@ -55,36 +55,36 @@ thread_local! {
     static ZSTD: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
 
-enum Origin {
+enum PageSource {
     Plain,
     /// With the page's place in the file, in case it must be read again.
     Snappy(Range<u64>),
-    Stashed(Stash),
+    Buffered(SpillableBuffer),
 }
 
-pub(super) struct Page {
-    pub lane: Lane,
-    pub budget: Budget,
-    origin: Origin,
+pub(super) struct PageStream {
+    pub reader: RangeReader,
+    pub budget: ScanMemory,
+    source: PageSource,
     size: usize,
     /// How much of the page has entered the window.
-    inflated: usize,
+    decompressed_len: usize,
     /// Room for bytes left from the block before, and then a block.
     window: Vec<u8>,
     unread: Range<usize>,
     reserved: Option<Reservation>,
     /// Present while the window is larger than a block.
-    enlarged: Option<(Granted, Reservation)>,
+    enlarged: Option<(SpillableReservation, Reservation)>,
 }
 
-impl Page {
-    pub fn new(lane: Lane, budget: Budget) -> Self {
+impl PageStream {
+    pub fn new(reader: RangeReader, budget: ScanMemory) -> Self {
         Self {
-            lane,
+            reader,
             budget,
-            origin: Origin::Plain,
+            source: PageSource::Plain,
             size: 0,
-            inflated: 0,
+            decompressed_len: 0,
             window: vec![],
             unread: 0..0,
             reserved: None,
@@ -93,8 +93,8 @@ impl Page {
     }
 
     /// Makes the window large enough for a page of this size.
-    pub fn make_room(&mut self, size: usize) -> Result<()> {
-        let window = LOOK_AHEAD + size.min(BLOCK);
+    pub fn ensure_capacity(&mut self, size: usize) -> Result<()> {
+        let window = MAX_LOOKAHEAD + size.min(BLOCK);
         if self.window.len() < window {
             self.reserved = None;
             self.reserved = Some(self.budget.reserve(window, "a window for yet another column")?);
@@ -105,104 +105,104 @@ impl Page {
 
     /// Starts on the page that is the rest of the lane's stream.
     pub fn start(&mut self, codec: Codec, size: usize) -> Result<()> {
-        (self.origin, self.size, self.inflated, self.unread) = (Origin::Plain, size, 0, 0..0);
+        (self.source, self.size, self.decompressed_len, self.unread) = (PageSource::Plain, size, 0, 0..0);
         // The next page of a column is usually much like the last, and can then use its window.
         let suits_page = codec == Codec::Zstd
-            && (size..2 * size).contains(&(self.window.len().saturating_sub(LOOK_AHEAD)));
+            && (size..2 * size).contains(&(self.window.len().saturating_sub(MAX_LOOKAHEAD)));
         if !suits_page && self.enlarged.take().is_some() {
-            self.window = vec![0; LOOK_AHEAD + BLOCK];
+            self.window = vec![0; MAX_LOOKAHEAD + BLOCK];
         }
-        self.make_room(size)?;
-        if codec == Codec::Zstd && size > 0 && self.inflate_zstd_whole()? {
+        self.ensure_capacity(size)?;
+        if codec == Codec::Zstd && size > 0 && self.decompress_zstd_whole()? {
             return Ok(());
         }
-        self.origin = match codec {
-            _ if size == 0 => Origin::Plain,
+        self.source = match codec {
+            _ if size == 0 => PageSource::Plain,
             // Different sizes mean that the page is compressed after all, or that its header is damaged.
-            Codec::None if self.lane.rest().end - self.lane.rest().start != size as u64 => {
+            Codec::Uncompressed if self.reader.remaining().end - self.reader.remaining().start != size as u64 => {
                 return Err(wrong_size());
             }
-            Codec::None => Origin::Plain,
-            Codec::Snappy if self.lane.varint()? == size as u64 => Origin::Snappy(self.lane.rest()),
+            Codec::Uncompressed => PageSource::Plain,
+            Codec::Snappy if self.reader.varint()? == size as u64 => PageSource::Snappy(self.reader.remaining()),
             Codec::Snappy => return Err(wrong_size()),
-            Codec::Lz4 | Codec::Lz4Hadoop => {
-                Origin::Stashed(lz4::inflate(&mut self.lane, codec == Codec::Lz4Hadoop, size, &self.budget)?)
+            Codec::Lz4Raw | Codec::Lz4Hadoop => {
+                PageSource::Buffered(lz4::decompress(&mut self.reader, codec == Codec::Lz4Hadoop, size, &self.budget)?)
             }
-            Codec::Gzip | Codec::Brotli | Codec::Zstd => Origin::Stashed(self.inflate_stream(codec)?),
+            Codec::Gzip | Codec::Brotli | Codec::Zstd => PageSource::Buffered(self.decompress_stream(codec)?),
         };
         Ok(())
     }
 
     /// The bytes of the page that are not yet consumed.
-    pub fn left(&self) -> usize {
-        self.size - self.inflated + self.unread.len()
+    pub fn remaining_len(&self) -> usize {
+        self.size - self.decompressed_len + self.unread.len()
     }
 
     /// Moves the rest of the page to where it can be read at random.
-    pub fn stash_rest(&mut self) -> Result<Stash> {
-        let mut stash = Stash::new(self.left(), &self.budget)?;
-        self.pour(self.left(), |piece| stash.append(piece))?;
-        Ok(stash)
+    pub fn buffer_remaining(&mut self) -> Result<SpillableBuffer> {
+        let mut buffer = SpillableBuffer::new(self.remaining_len(), &self.budget)?;
+        self.for_each_chunk(self.remaining_len(), |piece| buffer.append(piece))?;
+        Ok(buffer)
     }
 
     #[cold]
     fn next_block(&mut self) -> Result<()> {
-        let (kept, length) = (self.unread.len(), (self.size - self.inflated).min(BLOCK));
-        self.window.copy_within(self.unread.clone(), LOOK_AHEAD - kept);
-        let block = &mut self.window[LOOK_AHEAD..LOOK_AHEAD + length];
-        match &mut self.origin {
-            Origin::Plain => self.lane.copy_to(block)?,
-            Origin::Stashed(stash) => stash.read(self.inflated, block)?,
-            Origin::Snappy(bytes) => {
-                if !snappy::inflate(&mut self.lane, block)? {
-                    let mut again = self.lane.file.lane(bytes.clone(), 4 * BLOCK, &self.budget)?;
-                    let whole = |out: &mut [u8]| snappy::inflate(&mut again, out);
-                    let mut stash = inflate_at_once(self.size, &self.budget, whole)?;
-                    stash.read(self.inflated, block)?;
-                    self.origin = Origin::Stashed(stash);
+        let (kept, length) = (self.unread.len(), (self.size - self.decompressed_len).min(BLOCK));
+        self.window.copy_within(self.unread.clone(), MAX_LOOKAHEAD - kept);
+        let block = &mut self.window[MAX_LOOKAHEAD..MAX_LOOKAHEAD + length];
+        match &mut self.source {
+            PageSource::Plain => self.reader.copy_to(block)?,
+            PageSource::Buffered(buffer) => buffer.read(self.decompressed_len, block)?,
+            PageSource::Snappy(bytes) => {
+                if !snappy::decompress(&mut self.reader, block)? {
+                    let mut again = self.reader.file.reader_at(bytes.clone(), 4 * BLOCK, &self.budget)?;
+                    let whole = |out: &mut [u8]| snappy::decompress(&mut again, out);
+                    let mut buffer = decompress_whole(self.size, &self.budget, whole)?;
+                    buffer.read(self.decompressed_len, block)?;
+                    self.source = PageSource::Buffered(buffer);
                 }
             }
         }
-        self.inflated += length;
-        self.unread = LOOK_AHEAD - kept..LOOK_AHEAD + length;
+        self.decompressed_len += length;
+        self.unread = MAX_LOOKAHEAD - kept..MAX_LOOKAHEAD + length;
         Ok(())
     }
 
     /// Decompresses all of a zstd page into the window. Returns false, having read nothing, if there is no room.
-    fn inflate_zstd_whole(&mut self) -> Result<bool> {
-        if self.window.len() < LOOK_AHEAD + self.size {
+    fn decompress_zstd_whole(&mut self) -> Result<bool> {
+        if self.window.len() < MAX_LOOKAHEAD + self.size {
             let room = self.size + self.size / 32;
-            self.enlarged = self.budget.ask_to_stash(room);
+            self.enlarged = self.budget.try_reserve_page(room);
             if self.enlarged.is_none() {
                 return Ok(false);
             }
-            self.window = vec![0; LOOK_AHEAD + room];
+            self.window = vec![0; MAX_LOOKAHEAD + room];
         }
-        let length = (self.lane.rest().end - self.lane.rest().start) as usize;
-        let out = &mut self.window[LOOK_AHEAD..][..self.size];
-        let mut decompress = |packed: &[u8]| ZSTD.with_borrow_mut(|context| context.decompress(out, packed));
-        let decompressed = if let Some(packed) = self.lane.fill(1)?.get(..length) {
-            decompress(packed)
+        let length = (self.reader.remaining().end - self.reader.remaining().start) as usize;
+        let out = &mut self.window[MAX_LOOKAHEAD..][..self.size];
+        let mut decompress = |compressed: &[u8]| ZSTD.with_borrow_mut(|context| context.decompress(out, compressed));
+        let decompressed = if let Some(compressed) = self.reader.fill(1)?.get(..length) {
+            decompress(compressed)
         } else if let Ok(_reserved) = self.budget.reserve(length, "a compressed page") {
-            let mut packed = Vec::with_capacity(length);
-            self.lane.append_to(&mut packed, length)?;
-            decompress(&packed)
+            let mut compressed = Vec::with_capacity(length);
+            self.reader.append_to(&mut compressed, length)?;
+            decompress(&compressed)
         } else {
             return Ok(false);
         };
         if decompressed.map_err(|code| corrupt(zstd::zstd_safe::get_error_name(code)))? != self.size {
             return Err(wrong_size());
         }
-        self.inflated = self.size;
-        self.unread = LOOK_AHEAD..LOOK_AHEAD + self.size;
+        self.decompressed_len = self.size;
+        self.unread = MAX_LOOKAHEAD..MAX_LOOKAHEAD + self.size;
         Ok(true)
     }
 
-    fn inflate_stream(&mut self, codec: Codec) -> Result<Stash> {
-        let mut stash = Stash::new(self.size, &self.budget)?;
-        let history = history_bytes(codec, self.lane.fill(6)?).min(self.size.next_power_of_two());
+    fn decompress_stream(&mut self, codec: Codec) -> Result<SpillableBuffer> {
+        let mut buffer = SpillableBuffer::new(self.size, &self.budget)?;
+        let history = history_bytes(codec, self.reader.fill(6)?).min(self.size.next_power_of_two());
         let _reserved = self.budget.reserve(history + (384 << 10), WINDOW_MEMORY)?;
-        let mut input = Reader { lane: &mut self.lane, trouble: None };
+        let mut input = IoAdapter { reader: &mut self.reader, error: None };
         let mut decoder: Box<dyn Read> = match codec {
             Codec::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(&mut input)),
             Codec::Brotli => Box::new(brotli::Decompressor::new(&mut input, 16 << 10)),
@@ -214,19 +214,19 @@ impl Page {
             match decoder.read(&mut self.window) {
                 Ok(0) if left == 0 => break Ok(()),
                 Ok(count) if count == 0 || count > left => break Err(wrong_size()),
-                Ok(count) => left -= stash.append(&self.window[..count]).map(|()| count)?,
+                Ok(count) => left -= buffer.append(&self.window[..count]).map(|()| count)?,
                 Err(error) => break Err(corrupt(error)),
             }
         };
         drop(decoder);
-        input.trouble.map_or(ended, Err).map(|()| stash)
+        input.error.map_or(ended, Err).map(|()| buffer)
     }
 }
 
-impl Stream for Page {
+impl ByteStream for PageStream {
     #[inline]
     fn fill(&mut self, at_least: usize) -> Result<&[u8]> {
-        if self.unread.len() < at_least && self.inflated < self.size {
+        if self.unread.len() < at_least && self.decompressed_len < self.size {
             self.next_block()?;
         }
         Ok(&self.window[self.unread.clone()])
@@ -251,47 +251,47 @@ fn history_bytes(codec: Codec, start: &[u8]) -> usize {
 }
 
 /// For a codec that needs all of its output in memory. `fill` says whether it made sense of the page.
-pub(super) fn inflate_at_once(
+pub(super) fn decompress_whole(
     size: usize,
-    budget: &Budget,
+    budget: &ScanMemory,
     fill: impl FnOnce(&mut [u8]) -> Result<bool>,
-) -> Result<Stash> {
+) -> Result<SpillableBuffer> {
     let _reserved = budget.reserve(size, "a compressed page")?;
     let mut bytes = vec![0; size];
     if !fill(&mut bytes)? {
         return Err(corrupt("a page cannot be decompressed"));
     }
-    let mut stash = Stash::new(size, budget)?;
-    stash.append(&bytes).map(|()| stash)
+    let mut buffer = SpillableBuffer::new(size, budget)?;
+    buffer.append(&bytes).map(|()| buffer)
 }
 
-fn wrong_size() -> Trouble {
+fn wrong_size() -> ScanError {
     corrupt("a page is not of the size that it says")
 }
 
 /// A lane for the codecs' libraries. It keeps the lane's own errors, which are not corruption.
-struct Reader<'a> {
-    lane: &'a mut Lane,
-    trouble: Option<Trouble>,
+struct IoAdapter<'a> {
+    reader: &'a mut RangeReader,
+    error: Option<ScanError>,
 }
 
-impl BufRead for Reader<'_> {
+impl BufRead for IoAdapter<'_> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        self.lane.fill(1).map_err(|trouble| {
-            self.trouble.get_or_insert(trouble);
+        self.reader.fill(1).map_err(|error| {
+            self.error.get_or_insert(error);
             io::ErrorKind::Other.into()
         })
     }
 
     fn consume(&mut self, count: usize) {
-        self.lane.consume(count);
+        self.reader.consume(count);
     }
 }
 
-impl Read for Reader<'_> {
+impl Read for IoAdapter<'_> {
     fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
         let count = self.fill_buf()?.read(out)?;
-        self.lane.consume(count);
+        self.reader.consume(count);
         Ok(count)
     }
 }

@@ -49,20 +49,20 @@ upload('in'); upload('csv')"#,
     let nothing = "SELECT count(*), max(day) FROM t WHERE day > '2030-01-01'";
     assert_eq!(answer(&cluster, nothing, &["--table", &local]).0, ["0,"]);
 
-    let asked = Arc::new(Mutex::new(String::new()));
-    let noted = asked.clone();
+    let requests = Arc::new(Mutex::new(String::new()));
+    let recorded = requests.clone();
     server.proxy.set(move |head| {
-        noted.lock().extend(head.lines().next().filter(|line| line.starts_with("GET")));
+        recorded.lock().extend(head.lines().next().filter(|line| line.starts_with("GET")));
         Fault::None
     });
     let sql = "EXPLAIN ANALYZE SELECT count(*) FROM t WHERE day = '2027-01-02' AND n < 0";
-    let told = cluster.run(&["run", sql, "--table", "t=s3://lake/in"]).succeeded().stdout;
+    let text = cluster.run(&["run", sql, "--table", "t=s3://lake/in"]).succeeded().stdout;
     for words in
         ["prunes 9 of 12 files", "by their statistics of n.", "9 files (", "3 row groups by statistics"]
     {
-        assert!(told.contains(words), "{told}");
+        assert!(text.contains(words), "{text}");
     }
-    assert!(asked.lock().contains("2027-01-02") && !asked.lock().contains("2027-01-01"));
+    assert!(requests.lock().contains("2027-01-02") && !requests.lock().contains("2027-01-01"));
 }
 
 #[test]

@@ -13,20 +13,20 @@ const INVALID: i32 = 2;
 
 /// A cluster, and a folder `in` with a sound file whose groups are too many to stay in memory. A job
 /// that meets bad input in a later file therefore has runs on disk by then.
-struct Bench {
+struct Fixture {
     cluster: Cluster,
 }
 
-impl Bench {
+impl Fixture {
     fn start() -> Self {
         let cluster = Cluster::start(3);
         fs::create_dir(cluster.path("in")).unwrap();
-        let bench = Self { cluster };
-        bench.write(
+        let fixture = Self { cluster };
+        fixture.write(
             "a.parquet",
             "SELECT i AS k, i::VARCHAR AS text, 1::DECIMAL(38) AS vast FROM range(1500000) AS t(i)",
         );
-        bench
+        fixture
     }
 
     fn write(&self, name: &str, query: &str) -> String {
@@ -67,42 +67,42 @@ const EACH_KEY: &str = "SELECT k, max(text) FROM t GROUP BY k";
 
 #[test]
 fn sql_that_cannot_run_and_paths_that_lead_nowhere() {
-    let bench = Bench::start();
-    bench.check("SELECT count(*) FROM t JOIN t AS u USING (k)", "in", INVALID, &["oin", "not supported"]);
-    bench.check("SELECT sum(k) OVER () FROM t", "in", INVALID, &["indow", "not supported"]);
-    bench.check("SELECT sum(weight) FROM t", "in", INVALID, &["weight"]);
-    bench.check(
+    let fixture = Fixture::start();
+    fixture.check("SELECT count(*) FROM t JOIN t AS u USING (k)", "in", INVALID, &["oin", "not supported"]);
+    fixture.check("SELECT sum(k) OVER () FROM t", "in", INVALID, &["indow", "not supported"]);
+    fixture.check("SELECT sum(weight) FROM t", "in", INVALID, &["weight"]);
+    fixture.check(
         "SELECT count(*) FROM t WHERE CAST(k AS INT[]) IS NULL",
         "in",
         INVALID,
         &["INT[]", "not supported"],
     );
-    bench.check(EACH_KEY, "in/nowhere", INVALID, &["in/nowhere does not exist"]);
-    bench.check(EACH_KEY, "in/*.csv", INVALID, &["no Parquet or CSV file matches", "in/*.csv"]);
+    fixture.check(EACH_KEY, "in/nowhere", INVALID, &["in/nowhere does not exist"]);
+    fixture.check(EACH_KEY, "in/*.csv", INVALID, &["no Parquet or CSV file matches", "in/*.csv"]);
 }
 
 #[test]
 fn a_nested_column_is_refused_by_name() {
-    let bench = Bench::start();
-    let path = bench.cluster.path("in/nested.parquet");
+    let fixture = Fixture::start();
+    let path = fixture.cluster.path("in/nested.parquet");
     crate::common::duckdb(&format!("COPY (SELECT {{'a': 1}} AS point) TO '{path}'"));
     let sql = "SELECT count(*) FROM t WHERE point IS NULL";
-    bench.check(sql, "in/nested.parquet", INVALID, &["point", "not supported"]);
+    fixture.check(sql, "in/nested.parquet", INVALID, &["point", "not supported"]);
 }
 
 #[test]
 fn a_truncated_or_corrupt_file() {
-    let bench = Bench::start();
-    let (path, sound) = (bench.cluster.path("in/b.parquet"), bench.cluster.path("in/a.parquet"));
+    let fixture = Fixture::start();
+    let (path, valid) = (fixture.cluster.path("in/b.parquet"), fixture.cluster.path("in/a.parquet"));
     let script = "import sys, pyarrow.parquet as pq\n\
         pq.write_table(pq.read_table(sys.argv[1]), sys.argv[2], write_page_checksum=True, compression='none')\n\
         chunk = pq.read_metadata(sys.argv[2]).row_group(1).column(0)\n\
         print(chunk.dictionary_page_offset + chunk.total_compressed_size - 100, end='')";
-    let late: usize = python(script, &[&sound, &path]).parse().unwrap();
+    let late: usize = python(script, &[&valid, &path]).parse().unwrap();
     let bytes = fs::read(&path).unwrap();
     let check = |bytes: &[u8], words: &[&str]| {
         fs::write(&path, bytes).unwrap();
-        bench.check(EACH_KEY, "in", FAILED, &[&["b.parquet", "corrupt or truncated"], words].concat());
+        fixture.check(EACH_KEY, "in", FAILED, &[&["b.parquet", "corrupt or truncated"], words].concat());
     };
     let changed = |start: usize, with: &[u8]| [&bytes[..start], with, &bytes[start + with.len()..]].concat();
     check(&bytes[..bytes.len() / 2], &[]);
@@ -114,50 +114,50 @@ fn a_truncated_or_corrupt_file() {
 
 #[test]
 fn a_bad_line_of_csv() {
-    let bench = Bench::start();
-    let path = bench.write("a.csv", "SELECT i AS k, 'x' || i AS text FROM range(1500000) AS t(i)");
-    let sound = fs::read_to_string(&path).unwrap();
+    let fixture = Fixture::start();
+    let path = fixture.write("a.csv", "SELECT i AS k, 'x' || i AS text FROM range(1500000) AS t(i)");
+    let valid = fs::read_to_string(&path).unwrap();
     let check = |text: String, words: &[&str]| {
         fs::write(&path, text).unwrap();
-        bench.check(EACH_KEY, "in/a.csv", FAILED, words);
+        fixture.check(EACH_KEY, "in/a.csv", FAILED, words);
     };
     check("k,text\n1,x\n2\n".into(), &["a.csv: line 3", "1 field", "the header has 2"]);
-    check(format!("{sound}1,x,y\n"), &["a.csv: line 1500002", "3 fields"]);
-    check(format!("{sound}one,x\n"), &["a.csv: line 1500002", "column \"k\"", "\"one\""]);
-    check(format!("{sound}1,\"cut sh"), &["a.csv: line 1500002", "never closed"]);
+    check(format!("{valid}1,x,y\n"), &["a.csv: line 1500002", "3 fields"]);
+    check(format!("{valid}one,x\n"), &["a.csv: line 1500002", "column \"k\"", "\"one\""]);
+    check(format!("{valid}1,\"cut sh"), &["a.csv: line 1500002", "never closed"]);
 }
 
 #[test]
 fn files_whose_schemas_disagree() {
-    let bench = Bench::start();
-    bench.write("b.parquet", "SELECT 'one' AS k, 'x' AS text, 1::DECIMAL(38) AS vast");
-    bench.check(EACH_KEY, "in", FAILED, &["disagree", "column \"k\"", "a.parquet", "b.parquet"]);
-    bench.write("b.parquet", "SELECT 1::BIGINT AS k, 1::DECIMAL(38) AS vast");
-    bench.check(EACH_KEY, "in", FAILED, &["disagree", "column \"text\"", "b.parquet"]);
+    let fixture = Fixture::start();
+    fixture.write("b.parquet", "SELECT 'one' AS k, 'x' AS text, 1::DECIMAL(38) AS vast");
+    fixture.check(EACH_KEY, "in", FAILED, &["disagree", "column \"k\"", "a.parquet", "b.parquet"]);
+    fixture.write("b.parquet", "SELECT 1::BIGINT AS k, 1::DECIMAL(38) AS vast");
+    fixture.check(EACH_KEY, "in", FAILED, &["disagree", "column \"text\"", "b.parquet"]);
 }
 
 #[test]
 fn a_failed_cast_and_an_overflow() {
-    let bench = Bench::start();
+    let fixture = Fixture::start();
     let last_rows = "SELECT 9223372036854775807 AS k, 'seven' AS text, repeat('9', 38)::DECIMAL(38) AS vast FROM range(2)";
-    bench.write("b.parquet", last_rows);
-    bench.check("SELECT k, sum(CAST(text AS INT)) FROM t GROUP BY k", "in", FAILED, &["seven", "text"]);
-    bench.check("SELECT k + 1, count(*) FROM t GROUP BY 1", "in", FAILED, &["verflow", "k + 1"]);
+    fixture.write("b.parquet", last_rows);
+    fixture.check("SELECT k, sum(CAST(text AS INT)) FROM t GROUP BY k", "in", FAILED, &["seven", "text"]);
+    fixture.check("SELECT k + 1, count(*) FROM t GROUP BY 1", "in", FAILED, &["verflow", "k + 1"]);
     // This one shows only in the last stage, when most of the result has been written.
-    bench.check("SELECT k, sum(vast) FROM t GROUP BY k", "in", FAILED, &["verflow", "vast"]);
+    fixture.check("SELECT k, sum(vast) FROM t GROUP BY k", "in", FAILED, &["verflow", "vast"]);
 }
 
 #[test]
 fn a_single_value_too_large_for_the_cap() {
-    let bench = Bench::start();
+    let fixture = Fixture::start();
     // The first fits the scan but not a record. The second is larger than a whole worker.
     for length in [4_000_000, 80_000_000] {
         let row = format!("SELECT 1::BIGINT AS k, repeat('x', {length}) AS text, 1::DECIMAL(38) AS vast");
-        bench.write("b.parquet", &row);
-        bench.check(EACH_KEY, "in", FAILED, &["too large for the memory cap", "text", "more memory"]);
-        bench.write("b.csv", &row);
-        bench.check(EACH_KEY, "in/b.csv", FAILED, &["too large for the memory cap", "more memory"]);
-        fs::remove_file(bench.cluster.path("in/b.csv")).unwrap();
+        fixture.write("b.parquet", &row);
+        fixture.check(EACH_KEY, "in", FAILED, &["too large for the memory cap", "text", "more memory"]);
+        fixture.write("b.csv", &row);
+        fixture.check(EACH_KEY, "in/b.csv", FAILED, &["too large for the memory cap", "more memory"]);
+        fs::remove_file(fixture.cluster.path("in/b.csv")).unwrap();
     }
 }
 
