@@ -22,7 +22,7 @@ import chart
 import machine
 import report
 from results import Results, pages
-from sitting import Sitting
+from runner import Runner
 
 ROOT = Path(__file__).resolve().parent.parent
 SUMMARY_CHARACTERS = 1700
@@ -39,12 +39,12 @@ def run(options, results):
     chosen = cases.select(options.only)
     options.folder.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="bench-", dir=options.folder) as folder:
-        sitting = Sitting(options, results, Path(folder))
-        finished = sitting.run(chosen)
+        runner = Runner(options, results, Path(folder))
+        finished = runner.run(chosen)
     print(report.summary(results, chosen)[-SUMMARY_CHARACTERS:])
     if not finished:
         print("Out of time: go on with --resume.")
-    return any(map(is_fault, results.runs[sitting.first_run :]))
+    return any(map(is_fault, results.runs[runner.first_run :]))
 
 
 def is_fault(run):

@@ -7,10 +7,10 @@ import queries
 from queries import Query
 from wide import WideScans
 
-FLOOR, DUCKDB, DUCKDB_EQUAL, SPARK = "floor", "duckdb", "duckdb-equal", "spark"
+SCAN_ONLY, DUCKDB, DUCKDB_EQUAL, SPARK = "scan-only", "duckdb", "duckdb-equal", "spark"
 CLICKHOUSE = "clickhouse"
 DATAFUSION = "datafusion"
-PEERS = (FLOOR, DUCKDB, DUCKDB_EQUAL, SPARK, CLICKHOUSE, DATAFUSION)
+PEERS = (SCAN_ONLY, DUCKDB, DUCKDB_EQUAL, SPARK, CLICKHOUSE, DATAFUSION)
 
 
 @dataclass(frozen=True)
@@ -46,7 +46,7 @@ CLEAN_NIGHT = Case("clean-night", "The rollup, 15 workers on 8 cores", workers=1
 BAD_NIGHTS = [
     Case(f"lose-at-{at}", f"One of 15 workers lost at {at:.0%}", workers=15, lose_at=at) for at in (0.3, 0.6, 0.9)
 ]
-FEW_GROUPS = workload("few-groups", "Few groups, no distinct", query=queries.FEW_GROUPS, peers=(FLOOR,))
+FEW_GROUPS = workload("few-groups", "Few groups, no distinct", query=queries.FEW_GROUPS, peers=(SCAN_ONLY,))
 WORKLOADS = [
     FEW_GROUPS,
     workload("several-distinct", "Several distinct columns", query=queries.SEVERAL_DISTINCT),

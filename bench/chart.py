@@ -8,7 +8,7 @@ from shapes import FAINT, INK, MARGIN, OLDER, OURS, PEER, document, text, title
 
 LEFT, PLOT, ROW = 270, 420, 24
 PEER_LABELS = {
-    cases.FLOOR: "The floor: read every column",
+    cases.SCAN_ONLY: "Scan only: read every column",
     cases.DUCKDB: "DuckDB, all memory",
     cases.DUCKDB_EQUAL: "DuckDB, 512 MiB",
     cases.SPARK: "Spark, tuned",
@@ -30,7 +30,7 @@ def svg(results):
     scores = Scores(results, names[-1] if names else None)
     panels = [
         ("The rollup on 8 cores, from a cold cache: seconds", rollup_bars(scores, names), {}),
-        ("Other workloads: time against DuckDB with all memory", workload_bars(scores), {1: "aim", 1.5: "must"}),
+        ("Other workloads: time against DuckDB with all memory", workload_bars(scores), {1: "stretch", 1.5: "required"}),
     ]
     shapes, top = [], MARGIN
     for heading, bars, marks in panels:
@@ -43,7 +43,7 @@ def svg(results):
 
 def rollup_bars(scores, names):
     bars = []
-    for engine in [cases.FLOOR, *reversed(names), *(peer for peer in cases.PEERS if peer != cases.FLOOR)]:
+    for engine in [cases.SCAN_ONLY, *reversed(names), *(peer for peer in cases.PEERS if peer != cases.SCAN_ONLY)]:
         runs = scores.runs(cases.ROLLUP, engine)
         if not runs:
             continue

@@ -35,7 +35,7 @@ class Cluster:
         try:
             self.call("cluster", "up", "--workers", self.size, "--memory", f"{self.memory_mib}MiB")
             self.workers = self.status()
-            self.cgroups = [machine.confine(worker["pid"], self.memory_mib) for worker in self.workers]
+            self.cgroups = [machine.add_to_cgroup(worker["pid"], self.memory_mib) for worker in self.workers]
         except BaseException:
             self.__exit__()
             raise
@@ -43,7 +43,7 @@ class Cluster:
 
     def __exit__(self, *_):
         if self.lost:
-            machine.signal_family(self.lost["pid"], signal.SIGKILL)
+            machine.signal_process_tree(self.lost["pid"], signal.SIGKILL)
         subprocess.run(self.command("cluster", "down"), timeout=120, capture_output=True, check=False)
         for group in filter(None, self.cgroups):
             machine.remove_cgroup(group)
@@ -53,7 +53,7 @@ class Cluster:
 
     def call(self, *words):
         done = subprocess.run(
-            self.command(*words), timeout=machine.RUN_LIMIT_S, capture_output=True, text=True, check=False
+            self.command(*words), timeout=machine.RUN_TIMEOUT_S, capture_output=True, text=True, check=False
         )
         if done.returncode != 0:
             raise RunFailed("failed", done.stderr)
@@ -80,7 +80,7 @@ class Cluster:
     def lose(self, victim):
         """A dead machine sends no resets and keeps no disk: freeze the worker and its tasks, and remove its data."""
         self.lost = victim
-        machine.signal_family(victim["pid"], signal.SIGSTOP)
+        machine.signal_process_tree(victim["pid"], signal.SIGSTOP)
         shutil.rmtree(victim["data_dir"], ignore_errors=True)
 
     def run(self, query, data, output, loss=None):
@@ -110,7 +110,7 @@ class Cluster:
             try:
                 while job.poll() is None:
                     seconds = time.monotonic() - started
-                    if seconds > machine.RUN_LIMIT_S:
+                    if seconds > machine.RUN_TIMEOUT_S:
                         raise RunFailed("timed-out", log.read_text())
                     if (machine.peak_mib(job.pid) or 0) > CLIENT_LIMIT_MIB:
                         raise RunFailed("over-cap", f"the client used over {CLIENT_LIMIT_MIB} MiB")

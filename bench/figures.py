@@ -10,15 +10,15 @@ import cases
 from results import median_seconds
 
 # Below this, who receives most is a matter of chance and costs nothing.
-BALANCE_MATTERS_MIB = 16
+MIN_BALANCE_MIB = 16
 
 
 @dataclass(frozen=True)
 class Figure:
     title: str
     value: float | None
-    must: float | None
-    aim: float | None = None
+    required: float | None
+    stretch: float | None = None
     higher_is_better: bool = False
     failed: bool = False
 
@@ -30,13 +30,13 @@ class Figure:
             return "MISSED: a run failed"
         if self.value is None:
             return "not measured"
-        if self.must is None:
-            return "aim met" if self.meets(self.aim) else "aim missed"
-        if not self.meets(self.must):
+        if self.required is None:
+            return "stretch met" if self.meets(self.stretch) else "stretch missed"
+        if not self.meets(self.required):
             return "MISSED"
-        if self.aim is None:
-            return "must met"
-        return "aim met" if self.meets(self.aim) else "must met, aim missed"
+        if self.stretch is None:
+            return "required met"
+        return "stretch met" if self.meets(self.stretch) else "required met, stretch missed"
 
 
 def binaries(results):
@@ -78,14 +78,14 @@ class Scores:
 
     def main(self):
         rollup, two = cases.ROLLUP, cases.TWO_WORKERS
-        floors, duckdb, spark = (self.against(rollup, peer) for peer in (cases.FLOOR, cases.DUCKDB, cases.SPARK))
+        scan_only_ratio, duckdb, spark = (self.against(rollup, peer) for peer in (cases.SCAN_ONLY, cases.DUCKDB, cases.SPARK))
         core_seconds = ratio(self.against_case(two, rollup), rollup.cores / two.cores)
         hub = self.against_case(rollup, cases.NO_HUB)
         busiest = self.worst(rollup, lambda run: run.busiest_to_median)
         hop = self.worst(rollup, lambda run: max(run.hop_bytes_per_row, default=0))
         faster = {"higher_is_better": True}
         return [
-            self.figure(rollup, "Cold, confined and saved, in floors", floors, 6, 3),
+            self.figure(rollup, "Job time divided by scan-only time (cold cache, cgroup limit, output saved)", scan_only_ratio, 6, 3),
             self.figure(rollup, "Speed against DuckDB with all memory", ratio(1, duckdb), 1.5, 3, **faster),
             self.figure(rollup, "Speed against Spark, tuned", ratio(1, spark), 5, 20, **faster),
             self.figure(two, "Core-seconds a row, 2 workers against 8", core_seconds, 1.25, 1.1),
@@ -95,10 +95,10 @@ class Scores:
         ]
 
     def workloads(self):
-        floors = self.against(cases.FEW_GROUPS, cases.FLOOR)
+        scan_only_ratio = self.against(cases.FEW_GROUPS, cases.SCAN_ONLY)
         return [
             *(self.figure(case, case.title, self.against(case, cases.DUCKDB), 1.5, 1) for case in cases.WORKLOADS),
-            self.figure(cases.FEW_GROUPS, f"{cases.FEW_GROUPS.title}, in floors", floors, None, 1),
+            self.figure(cases.FEW_GROUPS, f"{cases.FEW_GROUPS.title}, divided by scan-only time", scan_only_ratio, None, 1),
         ]
 
     def wide(self):
@@ -112,7 +112,7 @@ class Scores:
 
     def balance(self):
         def busiest(run):
-            return run.busiest_to_median if run.median_received_mib > BALANCE_MATTERS_MIB else None
+            return run.busiest_to_median if run.median_received_mib > MIN_BALANCE_MIB else None
 
         return [self.figure(case, case.title, self.worst(case, busiest), 1.5) for case in cases.WORKLOADS]
 
@@ -121,5 +121,5 @@ class Scores:
 
     def bad_nights(self):
         clean_s = self.median(cases.CLEAN_NIGHT)
-        must, aim = (1.15 * clean_s + 5, 1.05 * clean_s + 3) if clean_s else (None, None)
-        return [self.figure(case, case.title, self.worst(case), must, aim) for case in cases.BAD_NIGHTS]
+        required, stretch = (1.15 * clean_s + 5, 1.05 * clean_s + 3) if clean_s else (None, None)
+        return [self.figure(case, case.title, self.worst(case), required, stretch) for case in cases.BAD_NIGHTS]

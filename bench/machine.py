@@ -9,7 +9,7 @@ from pathlib import Path
 
 CORES = sorted(os.sched_getaffinity(0))
 MEMORY_MIB = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") >> 20
-RUN_LIMIT_S = 600
+RUN_TIMEOUT_S = 600
 SAMPLE_INTERVAL_S = 0.02
 
 
@@ -33,28 +33,28 @@ def sync(folder):
             os.fsync(handle)
 
 
-def make_cold(folder):
+def drop_page_cache(folder):
     sync(folder)  # The kernel drops only clean pages.
     for file in parquet_files(folder):
         with open(file, "rb") as handle:
             os.posix_fadvise(handle.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def family(pid):
+def process_tree(pid):
     """A process and its descendants. A worker runs its tasks in child processes."""
     children = []
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         for listing in Path(f"/proc/{pid}/task").glob("*/children"):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 children += map(int, listing.read_text().split())
-    return [pid, *(process for child in children for process in family(child))]
+    return [pid, *(process for child in children for process in process_tree(child))]
 
 
-def signal_family(pid, number):
+def signal_process_tree(pid, number):
     """The parent gets the signal first, so that it cannot start a child that the list lacks, or replace one."""
-    before = family(pid)
+    before = process_tree(pid)
     os.kill(pid, number)
-    for process in {*before, *family(pid)} - {pid}:
+    for process in {*before, *process_tree(pid)} - {pid}:
         with contextlib.suppress(ProcessLookupError):
             os.kill(process, number)
 
@@ -73,9 +73,9 @@ def peak_mib(pid):
     return memory_mib(pid, "status", "VmHWM")
 
 
-def family_mib(pid):
+def process_tree_mib(pid):
     """What a process and its descendants hold now. Shared pages and the program's text count once."""
-    processes = family(pid)
+    processes = process_tree(pid)
     if len(processes) == 1:
         return memory_mib(pid, "status", "VmRSS") or 0
     data = sum(memory_mib(process, "smaps_rollup", "Pss_Anon", "Pss_Shmem") or 0 for process in processes)
@@ -100,7 +100,7 @@ class MemorySampler:
 
     def sample(self, pids):
         for pid in itertools.cycle(pids):
-            self.peak_mib = max(self.peak_mib, family_mib(pid))
+            self.peak_mib = max(self.peak_mib, process_tree_mib(pid))
             if self.stopped.wait(SAMPLE_INTERVAL_S):
                 return
 
@@ -124,7 +124,7 @@ def cpu_seconds(pid):
 
     # A child that is reaped between two readings moves its time to its parent, so then all are read again.
     while True:
-        processes = family(pid)
+        processes = process_tree(pid)
         readings = list(map(ticks, processes))
         if readings[0] is None:
             raise ProcessLookupError(f"process {pid} has ended")
@@ -132,7 +132,7 @@ def cpu_seconds(pid):
             return sum(readings) / os.sysconf("SC_CLK_TCK")
 
 
-def confine(pid, limit_mib):
+def add_to_cgroup(pid, limit_mib):
     """Puts a process and its descendants in a new cgroup, so that page cache counts too. None if not allowed."""
     v1 = Path("/sys/fs/cgroup/memory")
     base, limit = (v1, "memory.limit_in_bytes") if v1.is_dir() else (v1.parent, "memory.max")
@@ -142,7 +142,7 @@ def confine(pid, limit_mib):
         (group / limit).write_text(str(limit_mib << 20))
         # Children that start after the first write are born in the cgroup.
         (group / "cgroup.procs").write_text(str(pid))
-        for child in family(pid)[1:]:
+        for child in process_tree(pid)[1:]:
             with contextlib.suppress(ProcessLookupError):
                 (group / "cgroup.procs").write_text(str(child))
     except OSError:

@@ -85,7 +85,7 @@ def record(args, kind, pid, **more):
 def end(args, kind):
     if pid := recorded(args, kind)["pid"]:
         handle = os.pidfd_open(pid)
-        machine.signal_family(pid, signal.SIGKILL)
+        machine.signal_process_tree(pid, signal.SIGKILL)
         select.select([handle], [], [], 60)  # Its port is free only once its last thread has gone.
 
 
@@ -112,7 +112,7 @@ def lose(args):
     if not worker["pid"] or (args.among is not None and worker["listen"] not in args.among.split(",")):
         return None
     late = sleep_until(args.at)
-    machine.signal_family(worker["pid"], signal.SIGSTOP)
+    machine.signal_process_tree(worker["pid"], signal.SIGSTOP)
     shutil.rmtree(args.data, ignore_errors=True)
     return {"lost": worker["listen"], "late_s": late}
 
@@ -190,14 +190,14 @@ def wait(args):
     return {"ready_s": ready, "repaired_s": until(has_copies, "copies")}
 
 
-def night_words(args):
+def dataset_arguments(args):
     return ["--rows", args.rows, "--seed", args.seed, "--rows-per-file", args.rows_per_file]
 
 
 def table(args):
     """Have the workers make the table of scans."""
     started = time.monotonic()
-    tidewater(args, "scans", "save", args.name, *night_words(args), *args.further)
+    tidewater(args, "scans", "save", args.name, *dataset_arguments(args), *args.further)
     seconds = round(time.monotonic() - started, 2)
     tables = json.loads(tidewater(args, "table", "list", "--json"))
     return next(made for made in tables if made["name"] == args.name) | {"seconds": seconds}
@@ -273,7 +273,7 @@ def small(args):
 
 def check(args):
     """Compare saved rollups with the reference, which is worked out here unless it is given."""
-    expected = args.expected or tidewater(args, "scans", "expect", *night_words(args))
+    expected = args.expected or tidewater(args, "scans", "expect", *dataset_arguments(args))
     wrong = {name: found for name in args.names if (found := tidewater(args, "scans", "digest", name)) != expected}
     print(json.dumps({"exact": not wrong, "expected": expected, "wrong": wrong}))
     sys.exit(bool(wrong))
@@ -281,11 +281,11 @@ def check(args):
 
 def parser():
     whole = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    pieces = whole.add_subparsers(required=True)
+    commands = whole.add_subparsers(required=True)
 
-    def piece(action, *places, **options):
+    def add_command(action, *places, **options):
         """An option is given as its default, or as its type if it has none. One in a list is required."""
-        sub = pieces.add_parser(action.__name__, help=action.__doc__, description=action.__doc__, allow_abbrev=False)
+        sub = commands.add_parser(action.__name__, help=action.__doc__, description=action.__doc__, allow_abbrev=False)
         sub.set_defaults(action=action)
         for place in places:
             sub.add_argument(place, type=Path if place == "data" else str, nargs="+" if place == "names" else None)
@@ -299,18 +299,18 @@ def parser():
             sub.add_argument("--" + name.replace("_", "-"), **how)
 
     night = {"rows": [int], "seed": 1, "rows_per_file": 2_000_000}
-    piece(start, "data", listen=[str], peers=[str], memory="64MiB", at=float)
-    piece(pin, "data", leave_mib=256)
-    piece(lose, "data", at=float, among=str)
-    piece(usage, "data", sample_s=0.0)
+    add_command(start, "data", listen=[str], peers=[str], memory="64MiB", at=float)
+    add_command(pin, "data", leave_mib=256)
+    add_command(lose, "data", at=float, among=str)
+    add_command(usage, "data", sample_s=0.0)
     for action in [revive, stop]:
-        piece(action, "data")
-    piece(wait, cluster=[str], workers=[int], since=float, limit_s=300)
-    piece(table, cluster=[str], name="scans", **night)
-    piece(victims, cluster=[str], count=[int], seed=1, leader=False)
-    piece(run, "name", cluster=[str], at=float, report=Path)
-    piece(small, "name", cluster=[str], at=float, report=Path, rate=5.0)
-    piece(check, "names", cluster=[str], expected=str, **night)
+        add_command(action, "data")
+    add_command(wait, cluster=[str], workers=[int], since=float, limit_s=300)
+    add_command(table, cluster=[str], name="scans", **night)
+    add_command(victims, cluster=[str], count=[int], seed=1, leader=False)
+    add_command(run, "name", cluster=[str], at=float, report=Path)
+    add_command(small, "name", cluster=[str], at=float, report=Path, rate=5.0)
+    add_command(check, "names", cluster=[str], expected=str, **night)
     return whole
 
 

@@ -71,7 +71,7 @@ def run(peer, **job):
 
 def wait_for(peer, process):
     """Returns what the process printed, unless it takes too long or too much memory."""
-    deadline = time.monotonic() + machine.RUN_LIMIT_S
+    deadline = time.monotonic() + machine.RUN_TIMEOUT_S
     while time.monotonic() < deadline:
         with contextlib.suppress(subprocess.TimeoutExpired):
             return process.communicate(timeout=MEMORY_POLL_S)
@@ -98,10 +98,10 @@ def connect(scratch, cores, **config):
     return db
 
 
-def floor(data, scratch, cores):
+def scan_only(data, scratch, cores):
     db = connect(scratch, cores, enable_external_file_cache=False)
     db.execute(f"CREATE VIEW scans AS FROM '{data}/**/*.parquet'")
-    return measure(os.getpid(), lambda: db.execute(queries.FLOOR).fetchall())
+    return measure(os.getpid(), lambda: db.execute(queries.SCAN_ONLY).fetchall())
 
 
 def duckdb_query(parts, table, data, output, scratch, cores, memory_mib=None):
@@ -172,7 +172,7 @@ def datafusion_query(parts, table, data, output, scratch, cores):
 
 
 PEERS = {
-    "floor": floor,
+    "scan-only": scan_only,
     "duckdb": duckdb_query,
     "spark": spark_rollup,
     "clickhouse": clickhouse_query,

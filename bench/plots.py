@@ -22,16 +22,16 @@ ALARM = "#c4401f"
 def scatter(left, top, heading, runs, across):
     """Seconds against one field, on a logarithmic axis: a dot for each run, and a line through the medians."""
     places = sorted({run[across] for run in runs})
-    most = 10 * math.ceil(max(run["seconds"] for run in runs) / 10)
+    largest = 10 * math.ceil(max(run["seconds"] for run in runs) / 10)
 
     def x(place):
         return left + 15 + (PLOT_WIDTH - 30) * math.log(place / places[0]) / math.log(places[-1] / places[0])
 
     def y(seconds):
-        return round(top + 30 + PLOT_HEIGHT * (1 - seconds / most))
+        return round(top + 30 + PLOT_HEIGHT * (1 - seconds / largest))
 
     yield title(left - 30, top, heading)
-    for seconds in range(0, most + 1, 10):
+    for seconds in range(0, largest + 1, 10):
         yield f'<path d="M{left} {y(seconds)}h{PLOT_WIDTH}" stroke="{PEER}" stroke-width="0.5"/>'
         yield text(left - 6, y(seconds) + 4, str(seconds), FAINT, 'text-anchor="end"')
     yield from (text(x(place), y(0) + 18, str(place), FAINT, 'text-anchor="middle"') for place in places)

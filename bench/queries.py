@@ -11,7 +11,7 @@ MEASURES_OF_PARTIALS = """sum(scans) AS scans, sum(weight_g) AS weight_g, sum(ch
 # The rollup's keys with their types. Each is a grouping set.
 ROLLUP_KEYS = {"route_id": "INT", "depot": "STRING", "customer_id": "BIGINT"}
 # Reads and decodes every column once: no engine that reads the input can be much faster.
-FLOOR = """SELECT sum(shipment_id % 7), sum(epoch_us(scanned_at) % 7), sum(strlen(depot)),
+SCAN_ONLY = """SELECT sum(shipment_id % 7), sum(epoch_us(scanned_at) % 7), sum(strlen(depot)),
     sum(route_id), sum(customer_id), sum(weight_g), sum(charge) FROM scans"""
 
 

@@ -1,7 +1,7 @@
 """Results as text: a few lines to end a sitting with, and Markdown for docs/benchmarks.md."""
 
 import cases
-from figures import BALANCE_MATTERS_MIB, Scores, binaries
+from figures import MIN_BALANCE_MIB, Scores, binaries
 
 SECTIONS = [
     ("The rollup", "", Scores.main),
@@ -9,13 +9,14 @@ SECTIONS = [
     ("Wide files from Spark", "Time against DuckDB with all the memory it wants.", Scores.wide),
     (
         "Balance",
-        f"Bytes received, busiest worker against median, where the median is over {BALANCE_MATTERS_MIB} MiB.",
+        f"Bytes received, busiest worker against median, where the median is over {MIN_BALANCE_MIB} MiB.",
         Scores.balance,
     ),
     ("One large worker", "Time against 8 workers of 64 MiB on 8 cores.", Scores.large),
     (
         "A bad night",
-        "Seconds. The must is 1.15 clean nights and 5 s, and the aim 1.05 and 3 s. The first run loses the leader.",
+        "Seconds. Required: 1.15 times a clean night, plus 5 s. Stretch: 1.05 times, plus 3 s."
+        " The first run loses the leader.",
         Scores.bad_nights,
     ),
 ]
@@ -49,7 +50,7 @@ def markdown(results):
     for title, caption, section in SECTIONS:
         rows = [figure_row(figures) for figures in zip(*map(section, scores)) if any(map(is_known, figures))]
         if rows:
-            blocks += [f"### {title}", caption, table(["", *names, "Must", "Aim", "Verdict"], rows)]
+            blocks += [f"### {title}", caption, table(["", *names, "Required", "Stretch", "Verdict"], rows)]
     blocks += ["### Every run", every_run(results)]
     return "\n\n".join(filter(None, blocks))
 
@@ -61,7 +62,7 @@ def is_known(figure):
 def figure_row(figures):
     judged = figures[-1]
     values = ["failed" if figure.failed else number(figure.value) for figure in figures]
-    return [judged.title, *values, number(judged.must, "g"), number(judged.aim, "g"), judged.verdict()]
+    return [judged.title, *values, number(judged.required, "g"), number(judged.stretch, "g"), judged.verdict()]
 
 
 def every_run(results):
@@ -72,14 +73,14 @@ def every_run(results):
         cpu = ", ".join(number(run.cpu_seconds, ".1f") for run in runs if run.cpu_seconds is not None)
         hops = max((run.hop_bytes_per_row for run in runs), key=sum)
         rows.append([
-            case, engine, f"{size / 1e6:g}", str(seed), seconds(runs, ", "), cpu, most(runs, "peak_mib", ".0f"),
-            most(runs, "median_received_mib", ".1f"), most(runs, "busiest_to_median", ".2f"),
-            " + ".join(map(number, hops)), most(runs, "reread_percent", ".1f"),
+            case, engine, f"{size / 1e6:g}", str(seed), seconds(runs, ", "), cpu, largest(runs, "peak_mib", ".0f"),
+            largest(runs, "median_received_mib", ".1f"), largest(runs, "busiest_to_median", ".2f"),
+            " + ".join(map(number, hops)), largest(runs, "reread_percent", ".1f"),
         ])  # fmt: skip
     return f"Times are in the order of the runs. The other columns give the largest.\n\n{table(header, rows)}"
 
 
-def most(runs, name, form):
+def largest(runs, name, form):
     return number(max((getattr(run, name) for run in runs if getattr(run, name) is not None), default=None), form)
 
 

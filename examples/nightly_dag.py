@@ -11,7 +11,7 @@ from datetime import datetime, timedelta
 from airflow.sdk import dag, task
 from airflow.sdk.exceptions import AirflowFailException
 
-SOMEBODY_MUST_LOOK = 2
+EXIT_INVALID = 2
 
 
 @dag(schedule="0 1 * * *", start_date=datetime(2027, 1, 1), catchup=False)
@@ -21,7 +21,7 @@ def tidewater_nightly():
         # A run that was triggered by hand may have no logical date.
         yesterday = (logical_date or dag_run.run_after).date() - timedelta(days=1)
         ended = subprocess.run(["nightly.sh", yesterday.isoformat()])
-        if ended.returncode == SOMEBODY_MUST_LOOK:
+        if ended.returncode == EXIT_INVALID:
             raise AirflowFailException("the query or its settings are wrong, so a retry cannot help")
         ended.check_returncode()
 

@@ -78,7 +78,7 @@ spec:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             # Two copies of a file never share a machine.
-            - name: TIDEWATER_LABEL
+            - name: TIDEWATER_FAILURE_DOMAIN
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             # A worker keeps within its cap, so the limit needs no margin.
             - name: TIDEWATER_MEMORY

@@ -15,7 +15,7 @@ Usage: cargo xtask CHORE
                 and Prometheus
   lint          Check the formatting, and run clippy";
 
-type Outcome = Result<(), String>;
+type TaskResult = Result<(), String>;
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = env::args().skip(1).collect();
@@ -39,14 +39,14 @@ fn main() -> ExitCode {
     }
 }
 
-fn test(arguments: &[&str]) -> Outcome {
+fn test(arguments: &[&str]) -> TaskResult {
     setup()?;
     let test = ["test", "--release", "--config=.cargo/checks.toml", "--workspace", "--no-fail-fast"];
     run("cargo", &[&test, arguments].concat())
 }
 
 /// Paths among the arguments are relative to where the command was typed.
-fn bench(root: &Path, started_in: &Path, arguments: &[&str]) -> Outcome {
+fn bench(root: &Path, started_in: &Path, arguments: &[&str]) -> TaskResult {
     install("target/bench-venv", "bench/requirements.txt")?;
     enter(started_in)?;
     let root = root.display();
@@ -55,7 +55,7 @@ fn bench(root: &Path, started_in: &Path, arguments: &[&str]) -> Outcome {
 }
 
 /// AddressSanitizer comes with the stable compiler, which has to be talked into using it.
-fn fuzz(target: &str, arguments: &[&str]) -> Outcome {
+fn fuzz(target: &str, arguments: &[&str]) -> TaskResult {
     if !succeeds("cargo", &["fuzz", "--version"]) {
         run("cargo", &["install", "--locked", "cargo-fuzz"])?;
     }
@@ -72,7 +72,7 @@ fn fuzz(target: &str, arguments: &[&str]) -> Outcome {
     run("env", &[&settings[..], &build, &["targets", &corpus, "--"], &limits, arguments].concat())
 }
 
-fn lint() -> Outcome {
+fn lint() -> TaskResult {
     for (subcommand, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
         if !succeeds("cargo", &[subcommand, "--version"]) {
             run("rustup", &["component", "add", component])?;
@@ -82,7 +82,7 @@ fn lint() -> Outcome {
     run("cargo", &["clippy", "--release", "--workspace", "--all-targets", "--", "-D", "warnings"])
 }
 
-fn setup() -> Outcome {
+fn setup() -> TaskResult {
     install("target/venv", "xtask/requirements.txt")?;
     install("target/spark-4.1-venv", "xtask/spark-4.1-requirements.txt")?;
     install_for_storage()?;
@@ -91,7 +91,7 @@ fn setup() -> Outcome {
 }
 
 /// Spark's Java, and an S3 server. The server's later versions need a newer Rust.
-fn install_for_storage() -> Outcome {
+fn install_for_storage() -> TaskResult {
     if !succeeds("java", &["-version"]) {
         apt_install(&["default-jre-headless"])?;
     }
@@ -102,14 +102,14 @@ fn install_for_storage() -> Outcome {
     run("cargo", &[&["install", "--root", "target/tools"], &server[..]].concat())
 }
 
-fn install_for_deployment() -> Outcome {
+fn install_for_deployment() -> TaskResult {
     if !succeeds("systemd-analyze", &["--version"]) {
         apt_install(&["systemd"])?;
     }
     install("target/airflow-venv", "xtask/airflow-requirements.txt")
 }
 
-fn install_for_monitoring() -> Outcome {
+fn install_for_monitoring() -> TaskResult {
     if !succeeds("chromedriver", &["--version"]) || !succeeds("chromium", &["--version"]) {
         apt_install(&["chromium", "chromium-driver"])?;
     }
@@ -117,7 +117,7 @@ fn install_for_monitoring() -> Outcome {
 }
 
 /// Installing Debian's package would start a service, so it is only unpacked.
-fn unpack_prometheus() -> Outcome {
+fn unpack_prometheus() -> TaskResult {
     if succeeds("target/prometheus/usr/bin/promtool", &["--version"]) {
         return Ok(());
     }
@@ -127,14 +127,14 @@ fn unpack_prometheus() -> Outcome {
         .or_else(|_| run("apt-get", &["update"]).and_then(|()| run("sh", &["-c", script])))
 }
 
-fn apt_install(packages: &[&str]) -> Outcome {
+fn apt_install(packages: &[&str]) -> TaskResult {
     run("apt-get", &["update"])
         .and_then(|()| run("apt-get", &[&["install", "--yes", "--no-install-recommends"], packages].concat()))
         .map_err(|error| format!("{error}\nPlease install {}.", packages.join(" and ")))
 }
 
 /// Needs no network once the requirements are met.
-fn install(venv: &str, requirements: &str) -> Outcome {
+fn install(venv: &str, requirements: &str) -> TaskResult {
     let python = format!("{venv}/bin/python");
     if !succeeds(&python, &["-m", "pip", "--version"]) {
         install_python()?;
@@ -145,14 +145,14 @@ fn install(venv: &str, requirements: &str) -> Outcome {
 }
 
 /// Debian and Ubuntu ship Python without the module that makes virtual environments.
-fn install_python() -> Outcome {
+fn install_python() -> TaskResult {
     if succeeds("python3", &["-c", "import ensurepip, venv"]) {
         return Ok(());
     }
     apt_install(&["python3-venv"])
 }
 
-fn enter(folder: &Path) -> Outcome {
+fn enter(folder: &Path) -> TaskResult {
     env::set_current_dir(folder).map_err(|error| format!("{}: {error}", folder.display()))
 }
 
@@ -160,7 +160,7 @@ fn succeeds(program: &str, arguments: &[&str]) -> bool {
     Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
 }
 
-fn run(program: &str, arguments: &[&str]) -> Outcome {
+fn run(program: &str, arguments: &[&str]) -> TaskResult {
     let line = format!("{program} {}", arguments.join(" "));
     eprintln!("$ {line}");
     match Command::new(program).args(arguments).status() {

@@ -36,7 +36,7 @@ class History:
         self.record(f"violation of {promise}", message=message)
         print(f"BROKEN {promise} at {time.strftime('%X')}: {message}", flush=True)
 
-    def conclude(self):
+    def print_summary(self):
         for what, count in sorted(self.counts.items()):
             print(f"{count:8}  {what}")
         print(f"{self.peak_mib:8.1f}  MiB, the peak of a worker with its executors")
@@ -44,7 +44,7 @@ class History:
         return 1 if self.violations else 0
 
 
-def within(seconds, condition):
+def wait_until(seconds, condition):
     deadline = time.monotonic() + seconds
     while not (outcome := condition()) and time.monotonic() < deadline:
         time.sleep(0.1)
@@ -88,15 +88,15 @@ def kib(text, name):
     return next((int(line.split()[1]) for line in text.splitlines() if line.startswith(name)), 0)
 
 
-def family_mib(pid, record_mib):
-    """The memory of a worker and its executors, measured as in `src/family.rs`."""
+def process_tree_mib(pid, record_mib):
+    """The memory of a worker and its executors, measured as in `src/process_tree.rs`."""
     command = read_proc(f"/proc/{pid}/cmdline")
-    family = [pid] + [it for it in children(pid) if read_proc(f"/proc/{it}/cmdline") not in ("", command)]
-    statuses = [read_proc(f"/proc/{it}/status") for it in family]
+    processes = [pid] + [it for it in children(pid) if read_proc(f"/proc/{it}/cmdline") not in ("", command)]
+    statuses = [read_proc(f"/proc/{it}/status") for it in processes]
     text = max(kib(it, "RssFile:") for it in statuses)
     peak = max(kib(it, "VmHWM:") for it in statuses)
     if text + sum(kib(it, "RssAnon:") + kib(it, "RssShmem:") for it in statuses) > record_mib * 1024:
-        maps = [read_proc(f"/proc/{it}/smaps_rollup") for it in family]
+        maps = [read_proc(f"/proc/{it}/smaps_rollup") for it in processes]
         peak = max(peak, text + sum(kib(it, "Pss_Anon:") + kib(it, "Pss_Shmem:") for it in maps))
     return peak / 1024
 
@@ -121,12 +121,12 @@ class Client:
             self.history.record(f"{name}: exit {result.returncode}", began=began, sent=words, got=result.stderr[-1500:])
         return result
 
-    def ask(self, *words):
-        result = self.call(*words, "--json", "--patience", "5s")
+    def call_json(self, *words):
+        result = self.call(*words, "--json", "--leader-timeout", "5s")
         return json.loads(result.stdout) if result.returncode == 0 else None
 
     def workers(self):
-        return (self.ask("cluster", "status") or {"workers": []})["workers"]
+        return (self.call_json("cluster", "status") or {"workers": []})["workers"]
 
 
 class Cluster(Client):
@@ -154,7 +154,7 @@ class Cluster(Client):
     def __enter__(self):
         for worker in range(self.founders):
             self.start(worker)
-        self.await_whole()
+        self.await_recovery()
         return self
 
     def __exit__(self, *_):
@@ -186,7 +186,7 @@ class Cluster(Client):
         flags = {
             "listen": self.addresses[worker],
             "peers": self.cluster,
-            "label": self.labels[worker],
+            "failure-domain": self.labels[worker],
             "cores": self.options.cores,
             "memory": f"{self.options.memory_mib}MiB",
             "data": self.data(worker),
@@ -218,25 +218,25 @@ class Cluster(Client):
         used = shutil.disk_usage(self.disk(worker)).used
         subprocess.run(["mount", f"-oremount,size={used + 4096}", self.disk(worker)], capture_output=True)
 
-    def make_room(self, worker):
+    def free_space(self, worker):
         subprocess.run(["mount", "-oremount,size=4G", self.disk(worker)], check=True)
 
     def leader(self):
         return next((self.addresses.index(it["address"]) for it in self.workers() if it["leader"]), None)
 
-    def await_whole(self):
-        def is_whole():
+    def await_recovery(self):
+        def has_recovered():
             up = {it["address"] for it in self.workers() if it["state"] == "up"}
             return all(self.addresses[worker] in up for worker in self.processes)
 
-        if not (outcome := within(RECOVERY_TIMEOUT_S, is_whole)):
+        if not (outcome := wait_until(RECOVERY_TIMEOUT_S, has_recovered)):
             self.history.violation("Available", f"not every running worker is up: {self.workers()}")
         return outcome
 
     def watch_memory(self):
         while not self.is_closed:
             for worker, process in list(self.processes.items()):
-                mib = family_mib(process.pid, self.history.peak_mib)
+                mib = process_tree_mib(process.pid, self.history.peak_mib)
                 if mib > max(self.history.peak_mib, self.options.memory_mib):
                     self.history.violation("Bounded", f"worker {worker} took {mib:.1f} MiB")
                 self.history.peak_mib = max(self.history.peak_mib, mib)

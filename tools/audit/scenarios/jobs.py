@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import inputs
-from cluster import RECOVERY_TIMEOUT_S, Cluster, children, repeating, within
+from cluster import RECOVERY_TIMEOUT_S, Cluster, children, repeating, wait_until
 
 PLANS = {
     "direct": ["--levels", "1", "--merge-on-reducers", "false"],
@@ -40,7 +40,7 @@ def damage(path, fault, random):
             os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << random.randrange(8)]), offset)
 
 
-def strike(cluster, fault, victim, random):
+def inject(cluster, fault, victim, random):
     if fault in ("kill", "kill the leader", "restart", "restart the leader"):
         cluster.kill(victim)
         if fault.startswith("restart"):
@@ -67,8 +67,8 @@ def heal(cluster):
     for worker in range(cluster.founders):
         cluster.start(worker)
         cluster.signal(worker, signal.SIGCONT)
-        cluster.make_room(worker)
-    cluster.await_whole()
+        cluster.free_space(worker)
+    cluster.await_recovery()
 
 
 def run_and_check(client, table, sql, flags, output):
@@ -93,21 +93,21 @@ def run_with_faults(cluster, table, sql, flags, faults, is_due, random):
     with ThreadPoolExecutor() as pool:
         job = pool.submit(run_and_check, cluster, table, sql, flags, cluster.options.folder / "output")
 
-        def has_come():
-            running = [it["id"] for it in cluster.ask("job", "list") or [] if it["state"] == "running"]
-            report = running and cluster.ask("job", "show", running[0])
+        def is_time():
+            running = [it["id"] for it in cluster.call_json("job", "list") or [] if it["state"] == "running"]
+            report = running and cluster.call_json("job", "show", running[0])
             return job.done() or (report and is_due(report))
 
         healthy = set(range(cluster.founders))
         for fault in faults:
             leader = cluster.leader()
-            while not has_come():
+            while not is_time():
                 time.sleep(0.05)
             if job.done():
                 break
             victim = leader if "leader" in fault and leader in healthy else random.choice(sorted(healthy))
             healthy.remove(victim)
-            strike(cluster, fault, victim, random)
+            inject(cluster, fault, victim, random)
             cluster.history.record(f"fault: {fault}", worker=victim)
             time.sleep(random.random() * 2)
         report = job.result()
@@ -123,7 +123,7 @@ def check_runs_are_removed(cluster):
     def left():
         return [path for worker in cluster.processes for path in cluster.files(worker, "runs")]
 
-    if not within(RECOVERY_TIMEOUT_S, lambda: not left()):
+    if not wait_until(RECOVERY_TIMEOUT_S, lambda: not left()):
         cluster.history.violation("Tidy", f"runs were left: {left()[:5]}")
 
 
@@ -159,7 +159,7 @@ def evictions(options, history, random, rounds):
                 return report["progress"] >= progress and sum("evicted" in name for name in names) >= 3
 
             faults = [random.choice(2 * DISK_FAULTS + LOSSES)]
-            flags = draw_plan(history, random) + ["--copies", "2", "--split-size", "2MiB"]
+            flags = draw_plan(history, random) + ["--replicas", "2", "--split-size", "2MiB"]
             flags += random.choice([[], ["--task-memory", "16MiB"]])
             run_with_faults(cluster, table, sql, flags, faults, has_evicted, random)
         check_runs_are_removed(cluster)
@@ -173,7 +173,7 @@ def crowding(options, history, random, rounds):
 
         def client(name, table, queries):
             def step():
-                flags = draw_plan(history, random) + ["--copies", "2"]
+                flags = draw_plan(history, random) + ["--replicas", "2"]
                 run_and_check(cluster, table, random.choice(queries), flags, options.folder / name)
 
             return step
@@ -184,7 +184,7 @@ def crowding(options, history, random, rounds):
                 fault = random.choice(DISK_FAULTS + LOSSES)
                 leader = cluster.leader() if "leader" in fault else None
                 victim = random.randrange(3) if leader is None else leader
-                strike(cluster, fault, victim, random)
+                inject(cluster, fault, victim, random)
                 history.record(f"fault: {fault}", worker=victim)
                 time.sleep(random.uniform(0, 8))
                 heal(cluster)

@@ -35,7 +35,7 @@ def main():
     deadline = time.monotonic() + options.seconds
     rounds = itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count())
     SCENARIOS[options.scenario](options, history, random.Random(options.seed), rounds)
-    return history.conclude()
+    return history.print_summary()
 
 
 if __name__ == "__main__":

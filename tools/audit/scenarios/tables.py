@@ -16,7 +16,7 @@ import pyarrow.parquet
 
 import inputs
 import jobs
-from cluster import RECOVERY_TIMEOUT_S, Client, Cluster, read_proc, repeating, within
+from cluster import RECOVERY_TIMEOUT_S, Client, Cluster, read_proc, repeating, wait_until
 
 ROWS_IN_A_VERSION = 3000
 COPIES = 3
@@ -79,7 +79,7 @@ class VersionedTable:
 
 def await_saves(cluster, tables, after):
     before = [table.confirmed for table in tables]
-    if not within(RECOVERY_TIMEOUT_S, lambda: all(it.confirmed > old + 1 for it, old in zip(tables, before))):
+    if not wait_until(RECOVERY_TIMEOUT_S, lambda: all(it.confirmed > old + 1 for it, old in zip(tables, before))):
         cluster.history.violation("Available", f"nothing could be saved after {after}")
 
 
@@ -105,7 +105,7 @@ def restarts(options, history, random, rounds):
                 if fault == "copied and run elsewhere":
                     shutil.rmtree(cluster.runtime(victim))
                 cluster.start(victim)
-                cluster.await_whole()
+                cluster.await_recovery()
                 await_saves(cluster, tables, "one restart")
                 cluster.kill(*absent)
                 for _ in range(3):
@@ -126,7 +126,7 @@ def restarts(options, history, random, rounds):
                 history.record(f"fault: {fault}", worker=victim)
                 for worker in [victim, *absent]:
                     cluster.start(worker)
-                if cluster.call("table", "list", "--patience", "12s").returncode != 4:
+                if cluster.call("table", "list", "--leader-timeout", "12s").returncode != 4:
                     history.violation("Saved", f"worker {victim} voted, though it was {fault}")
                 jobs.heal(cluster)
                 await_saves(cluster, tables, "healing")
@@ -186,20 +186,20 @@ def rebalancing(options, history, random, rounds):
         cluster.call("scans", "save", "t", *scans).check_returncode()
         names = {path.name for worker in range(6) for path in cluster.files(worker, "files")}
 
-        def holdings():
+        def replicas_by_worker():
             return {it: names & {path.name for path in cluster.files(it, "files")} for it in range(7)}
 
         def fewest_copies():
             # A replica that moves during one listing is seen by the other.
-            first, second = holdings(), holdings()
+            first, second = replicas_by_worker(), replicas_by_worker()
             counts = collections.Counter(name for it in first for name in first[it] | second[it])
             return min(counts[name] for name in names)
 
         def running_replicas():
-            return sum(len(held) for worker, held in holdings().items() if worker in cluster.processes)
+            return sum(len(held) for worker, held in replicas_by_worker().items() if worker in cluster.processes)
 
         def is_balanced():
-            counts = [len(held) for worker, held in holdings().items() if worker in cluster.processes]
+            counts = [len(held) for worker, held in replicas_by_worker().items() if worker in cluster.processes]
             return sum(counts) == COPIES * len(names) and min(counts) >= 0.55 * sum(counts) / len(counts)
 
         def check(words, output, expected):
@@ -227,25 +227,25 @@ def rebalancing(options, history, random, rounds):
                 if cause == "empty disk":
                     cluster.wipe(target)
                 elif cause == "return after repair":
-                    if not within(RECOVERY_TIMEOUT_S, lambda: running_replicas() >= COPIES * len(names)):
+                    if not wait_until(RECOVERY_TIMEOUT_S, lambda: running_replicas() >= COPIES * len(names)):
                         history.violation("Repaired", f"the replicas of worker {target} were not made again")
-                held = holdings()[target]
+                held = replicas_by_worker()[target]
                 cluster.start(target)
                 history.record(f"fault: {cause}", worker=target)
-                within(RECOVERY_TIMEOUT_S, lambda: holdings()[target] != held and fewest_copies() >= COPIES)
+                wait_until(RECOVERY_TIMEOUT_S, lambda: replicas_by_worker()[target] != held and fewest_copies() >= COPIES)
                 time.sleep(random.random() ** 3)
                 fault = random.choice(["kill", "restart the leader", "pause", "pause the leader", "fill the disk"])
                 leader = cluster.leader() if "leader" in fault else None
                 victim = random.choice([target, random.randrange(6)]) if leader is None else leader
                 history.record(f"fault: {fault}", worker=victim, is_balanced=is_balanced())
-                jobs.strike(cluster, fault, victim, random)
-                if within(random.uniform(2, 14), lambda: fewest_copies() < COPIES):
+                jobs.inject(cluster, fault, victim, random)
+                if wait_until(random.uniform(2, 14), lambda: fewest_copies() < COPIES):
                     history.violation("Saved", "a replica was deleted, and left its file with too few")
                 cluster.start(victim)
                 cluster.signal(victim, signal.SIGCONT)
-                cluster.make_room(victim)
-                cluster.await_whole()
-                if within(RECOVERY_TIMEOUT_S, lambda: is_balanced() and fewest_copies() >= COPIES):
+                cluster.free_space(victim)
+                cluster.await_recovery()
+                if wait_until(RECOVERY_TIMEOUT_S, lambda: is_balanced() and fewest_copies() >= COPIES):
                     history.record("rebalanced")
                 else:
                     history.violation("Repaired", f"replicas: {[len(it) for it in holdings().values()]}")
@@ -268,7 +268,7 @@ def supervisor(options, history, random, rounds):
     try:
         for _ in rounds:
             with ThreadPoolExecutor() as pool:
-                before = within(RECOVERY_TIMEOUT_S, lambda: len(found := pids()) == 5 and found) or pids()
+                before = wait_until(RECOVERY_TIMEOUT_S, lambda: len(found := pids()) == 5 and found) or pids()
                 job = pool.submit(query)
                 time.sleep(random.random())
                 # One crash to a job, since a task that crashes two workers rightly fails it.
@@ -278,10 +278,10 @@ def supervisor(options, history, random, rounds):
                 history.record(f"fault: {number.name}", worker=victim)
                 job.result()
             if number == signal.SIGKILL:
-                if within(2, lambda: pids().get(victim, before[victim]) != before[victim]):
+                if wait_until(2, lambda: pids().get(victim, before[victim]) != before[victim]):
                     history.violation("Available", f"{victim} was killed, and did not stay down")
                 client.call("cluster", "up")
-            if not within(RECOVERY_TIMEOUT_S, lambda: pids().get(victim, before[victim]) != before[victim]):
+            if not wait_until(RECOVERY_TIMEOUT_S, lambda: pids().get(victim, before[victim]) != before[victim]):
                 history.violation("Available", f"{victim} was not restarted after {number.name}")
     finally:
         client.call("cluster", "down")
@@ -289,5 +289,5 @@ def supervisor(options, history, random, rounds):
     def left():
         return [it for it in os.listdir("/proc") if it.isdigit() and client.cluster in read_proc(f"/proc/{it}/cmdline")]
 
-    if not within(10, lambda: not left()):
+    if not wait_until(10, lambda: not left()):
         history.violation("Tidy", f"processes were left: {left()}")

@@ -17,8 +17,8 @@ pub fn now() -> Millis {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Event {
-    Call(Box<Call>),
+pub enum HistoryEvent {
+    Call(Box<RecordedCall>),
     /// These workers, named by their addresses, have just been struck.
     Fault {
         at: Millis,
@@ -30,12 +30,12 @@ pub enum Event {
         at: Millis,
     },
     /// Every worker is up again.
-    Whole {
+    Recovered {
         at: Millis,
     },
-    Seen {
+    Observed {
         at: Millis,
-        sight: Sight,
+        observation: Observation,
     },
 }
 
@@ -57,11 +57,11 @@ pub enum Fault {
     /// Cut off from the workers that were not cut off too, but not from clients.
     Partition,
     /// Cut off from everyone.
-    Blackout,
+    Isolate,
     /// Its packets to other workers are lost.
-    Mute,
+    DropOutbound,
     /// Other workers' packets to it are lost.
-    Deaf,
+    DropInbound,
     /// Cut off from one other worker.
     BrokenLink,
     FullDisk,
@@ -85,7 +85,7 @@ pub enum Fault {
 /// What only somebody on the workers' machines can see.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Sight {
+pub enum Observation {
     /// The most that a worker and its executors were seen to hold together.
     PeakMemory { worker: String, bytes: u64, cap: u64 },
     /// A worker's process ended, though nobody had ended it.
@@ -95,9 +95,9 @@ pub enum Sight {
     /// A worker logged that a task's process crashed. A retry elsewhere can hide that from every client.
     TaskCrashed { worker: String, job: String, how: String },
     /// A worker was still there when its grace after SIGTERM had run out.
-    Lingered { worker: String },
+    IgnoredSigterm { worker: String },
     /// These workers were not all up in good time after their faults were undone.
-    Absent { workers: Vec<String> },
+    NotRecovered { workers: Vec<String> },
     /// These files still had a missing or corrupt copy when the time for repair was up.
     Unrepaired { files: Vec<String> },
     /// These files were still there when the time for their removal was up.
@@ -106,19 +106,19 @@ pub enum Sight {
 
 /// Goes into every row of what is written, so that a reader can tell whose rows it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct WriteId {
     pub request: u32,
     /// Counts the times that the request was sent. A job that ran twice would show two of these.
-    pub sending: u32,
+    pub submission: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Ask {
-    Run(Run),
+pub enum Operation {
+    Run(RollupRequest),
     Put {
         table: String,
-        stamp: Stamp,
+        write_id: WriteId,
         expected: String,
     },
     Get {
@@ -145,8 +145,8 @@ pub enum Ask {
 
 /// One sending of the rollup.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Run {
-    pub stamp: Stamp,
+pub struct RollupRequest {
+    pub write_id: WriteId,
     /// Whether it reads files that every worker can reach, and not a table whose copies can be lost.
     pub reads_shared: bool,
     /// The table to replace. With none, the result is exported.
@@ -162,7 +162,7 @@ pub struct Run {
 /// How a call reaches the cluster, or its result the caller.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Door {
+pub enum Interface {
     #[default]
     Command,
     /// Flight SQL, whose errors are taken for the exit codes that mean the same. It tells of no job.
@@ -173,19 +173,19 @@ pub enum Door {
 
 /// One run of the `tidewater` command, or of a Flight SQL client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Call {
+pub struct RecordedCall {
     pub began: Millis,
     pub ended: Millis,
     #[serde(default)]
-    pub door: Door,
-    pub ask: Ask,
+    pub interface: Interface,
+    pub operation: Operation,
     pub exit: Exit,
     /// Its standard error.
     pub message: String,
-    pub job: Option<Job>,
+    pub job: Option<ObservedJob>,
     /// What it left in the folder that it was to write, if anything.
-    pub content: Option<Content>,
-    pub workers: Vec<Worker>,
+    pub content: Option<ObservedRows>,
+    pub workers: Vec<WorkerEntry>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -202,10 +202,10 @@ pub enum Exit {
 
 /// What a call said of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Job {
+pub struct ObservedJob {
     pub id: String,
     /// None if the call does not show that the cluster ever accepted it.
-    pub state: Option<State>,
+    pub state: Option<ObservedState>,
     /// The kind of its failure.
     pub cause: Option<String>,
     pub copies: u64,
@@ -213,7 +213,7 @@ pub struct Job {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum State {
+pub enum ObservedState {
     #[serde(alias = "queued", alias = "running")]
     Open,
     Succeeded,
@@ -221,14 +221,14 @@ pub enum State {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Content {
-    pub stamps: BTreeSet<Stamp>,
+pub struct ObservedRows {
+    pub write_ids: BTreeSet<WriteId>,
     pub fingerprint: String,
 }
 
 /// One entry of `cluster status`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Worker {
+pub struct WorkerEntry {
     pub id: String,
     pub address: String,
     pub state: String,
@@ -239,7 +239,7 @@ pub struct Worker {
 
 impl Fault {
     /// Whether the other workers hear nothing more from one that it strikes.
-    pub fn silences(self) -> bool {
+    pub fn makes_unreachable(self) -> bool {
         use Fault::*;
         matches!(
             self,
@@ -250,14 +250,14 @@ impl Fault {
                 | CorruptLog
                 | Remove
                 | Partition
-                | Blackout
-                | Mute
+                | Isolate
+                | DropOutbound
                 | Stop
         )
     }
 }
 
-impl Worker {
+impl WorkerEntry {
     pub fn is_up(&self) -> bool {
         self.state == "up"
     }
@@ -267,11 +267,11 @@ impl Worker {
     }
 }
 
-impl Ask {
+impl Operation {
     /// The request that it sends, or asks about.
     pub fn request(&self) -> Option<u32> {
         match self {
-            Self::Run(Run { stamp, .. }) | Self::Put { stamp, .. } => Some(stamp.request),
+            Self::Run(RollupRequest { write_id, .. }) | Self::Put { write_id, .. } => Some(write_id.request),
             Self::Show { request } | Self::Wait { request } | Self::Cancel { request } => Some(*request),
             Self::Get { .. } | Self::Drop { .. } | Self::Hostile { .. } | Self::Status => None,
         }
@@ -279,7 +279,7 @@ impl Ask {
 
     fn name(&self) -> &'static str {
         match self {
-            Self::Run(Run { save: Some(_), .. }) => "run --save",
+            Self::Run(RollupRequest { save: Some(_), .. }) => "run --save",
             Self::Run(_) => "run --output",
             Self::Put { .. } => "table put",
             Self::Get { .. } => "table get",
@@ -294,13 +294,13 @@ impl Ask {
     }
 }
 
-impl Call {
+impl RecordedCall {
     pub fn name(&self) -> &'static str {
-        match (self.door, &self.ask) {
-            (Door::Command, ask) => ask.name(),
-            (Door::Gateway, Ask::Run(_)) => "Flight SQL, the rollup",
-            (Door::Gateway, _) => "Flight SQL, a table",
-            (Door::S3, _) => "run --output s3://",
+        match (self.interface, &self.operation) {
+            (Interface::Command, operation) => operation.name(),
+            (Interface::Gateway, Operation::Run(_)) => "Flight SQL, the rollup",
+            (Interface::Gateway, _) => "Flight SQL, a table",
+            (Interface::S3, _) => "run --output s3://",
         }
     }
 
@@ -308,7 +308,7 @@ impl Call {
         self.exit == Exit::Code(0)
     }
 
-    pub fn state(&self) -> Option<State> {
+    pub fn state(&self) -> Option<ObservedState> {
         self.job.as_ref()?.state
     }
 }
@@ -321,15 +321,15 @@ impl Recorder {
         File::options().append(true).create(true).open(path).map(Self)
     }
 
-    pub fn record(&self, event: &Event) -> io::Result<()> {
+    pub fn record(&self, event: &HistoryEvent) -> io::Result<()> {
         (&self.0).write_all((serde_json::to_string(event)? + "\n").as_bytes())
     }
 
-    pub fn saw(&self, sight: Sight) -> io::Result<()> {
-        self.record(&Event::Seen { at: now(), sight })
+    pub fn record_observation(&self, observation: Observation) -> io::Result<()> {
+        self.record(&HistoryEvent::Observed { at: now(), observation })
     }
 }
 
-pub fn read(path: &Path) -> io::Result<Vec<Event>> {
+pub fn read(path: &Path) -> io::Result<Vec<HistoryEvent>> {
     fs::read_to_string(path)?.lines().map(|line| Ok(serde_json::from_str(line)?)).collect()
 }

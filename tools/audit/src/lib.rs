@@ -12,19 +12,19 @@
 //! replay: that is the simulator's part.
 
 pub mod check;
-pub mod family;
+pub mod process_tree;
 pub mod history;
 pub mod nemesis;
-pub mod rig;
+pub mod testbed;
 pub mod trial;
 pub mod workload;
 
 use std::time::{Duration, Instant};
 
-/// Waits until `is_so`, and says whether that came within `bound`.
-pub(crate) fn within(bound: Duration, mut is_so: impl FnMut() -> bool) -> bool {
+/// Waits until `condition`, and says whether that came within `bound`.
+pub(crate) fn wait_until(bound: Duration, mut condition: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
-    while !is_so() {
+    while !condition() {
         if began.elapsed() > bound {
             return false;
         }

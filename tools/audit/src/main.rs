@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use tidewater_audit::check::{Verdict, check};
-use tidewater_audit::history::{self, Event, Fault, Recorder, now};
+use tidewater_audit::check::{CheckReport, check};
+use tidewater_audit::history::{self, HistoryEvent, Fault, Recorder, now};
 use tidewater_audit::nemesis::Episode;
-use tidewater_audit::rig::Layout;
+use tidewater_audit::testbed::TestbedOptions;
 use tidewater_audit::trial::Trial;
-use tidewater_audit::workload::{Caller, Load, Services, Target, Workload};
+use tidewater_audit::workload::{CallRecorder, WorkloadOptions, ServiceOptions, ClusterTarget, Workload};
 
 /// Check Tidewater's promises on real processes. Exits with 1 if one was broken
 #[derive(Parser)]
@@ -30,12 +30,12 @@ enum Command {
         #[arg(long)]
         slow_workers: bool,
         #[command(flatten)]
-        layout: Layout,
+        layout: TestbedOptions,
         #[command(flatten)]
-        load: Load,
+        load: WorkloadOptions,
     },
     /// Run the clients against a cluster until the file HISTORY.stop appears, and check the history.
-    /// Whoever causes faults meanwhile says so with `struck` and `healing`
+    /// Whoever causes faults meanwhile says so with `injected` and `healing`
     Clients {
         history: PathBuf,
         /// The addresses of all its workers
@@ -50,18 +50,18 @@ enum Command {
         #[arg(long, default_value = "127.0.0.1")]
         host: String,
         #[command(flatten)]
-        services: Services,
+        services: ServiceOptions,
         #[command(flatten)]
-        load: Load,
+        load: WorkloadOptions,
     },
     /// Make the shared input on a machine that does not share the clients' file system
     Share {
         folder: PathBuf,
         #[command(flatten)]
-        load: Load,
+        load: WorkloadOptions,
     },
     /// Note in a history that these workers have just been struck
-    Struck {
+    Injected {
         history: PathBuf,
         fault: Fault,
         #[arg(required = true, value_delimiter = ',')]
@@ -70,34 +70,34 @@ enum Command {
     /// Note in a history that every fault is about to be undone
     Healing { history: PathBuf },
     /// Note in a history that every worker is up again
-    Whole { history: PathBuf },
+    Recovered { history: PathBuf },
     /// Check a history
     Check { history: PathBuf },
 }
 
 fn main() -> io::Result<ExitCode> {
     let note = |history: &Path, event| Recorder::open(history)?.record(&event).map(|()| ExitCode::SUCCESS);
-    let verdict = match Command::parse() {
+    let report = match Command::parse() {
         Command::Soak { folder, seconds, slow_workers, layout, load } => {
             soak(&folder, seconds, slow_workers, &layout, load)?
         }
         Command::Clients { history, cluster, shared, program, host, services, load } => {
-            let (through, program) = (Vec::new(), program.canonicalize()?);
-            clients(&history, Target { through, host, program, addresses: cluster, services }, load, &shared)?
+            let (command_prefix, program) = (Vec::new(), program.canonicalize()?);
+            clients(&history, ClusterTarget { command_prefix, host, program, addresses: cluster, services }, load, &shared)?
         }
         Command::Share { folder, load } => return load.write_shared(&folder).map(|_| ExitCode::SUCCESS),
-        Command::Struck { history, fault, addresses } => {
-            return note(&history, Event::Fault { at: now(), fault, workers: addresses });
+        Command::Injected { history, fault, addresses } => {
+            return note(&history, HistoryEvent::Fault { at: now(), fault, workers: addresses });
         }
-        Command::Healing { history } => return note(&history, Event::Healing { at: now() }),
-        Command::Whole { history } => return note(&history, Event::Whole { at: now() }),
+        Command::Healing { history } => return note(&history, HistoryEvent::Healing { at: now() }),
+        Command::Recovered { history } => return note(&history, HistoryEvent::Recovered { at: now() }),
         Command::Check { history } => check(&history::read(&history)?),
     };
-    println!("{verdict}");
-    Ok(if verdict.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    println!("{report}");
+    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn soak(folder: &Path, seconds: u64, slow_workers: bool, layout: &Layout, load: Load) -> io::Result<Verdict> {
+fn soak(folder: &Path, seconds: u64, slow_workers: bool, layout: &TestbedOptions, load: WorkloadOptions) -> io::Result<CheckReport> {
     fs::create_dir(folder)?;
     let (trial, began) = (Trial::start(layout, load, folder)?, Instant::now());
     let mut random = StdRng::seed_from_u64(load.seed);
@@ -110,12 +110,12 @@ fn soak(folder: &Path, seconds: u64, slow_workers: bool, layout: &Layout, load: 
         if slow_workers { episode.with_slow_worker(&mut slow_random, layout.workers) } else { episode }
     });
     let episodes = episodes.take_while(|_| began.elapsed().as_secs() < seconds);
-    trial.play(episodes.inspect(|episode| eprintln!("{} {episode:?}", now())))
+    trial.run_episodes(episodes.inspect(|episode| eprintln!("{} {episode:?}", now())))
 }
 
-fn clients(history: &Path, target: Target, load: Load, shared: &Path) -> io::Result<Verdict> {
+fn clients(history: &Path, target: ClusterTarget, load: WorkloadOptions, shared: &Path) -> io::Result<CheckReport> {
     let scratch = tempfile::tempdir()?;
-    let workload = Workload::prepare(Caller::new(target, scratch.path(), history)?, load, shared)?;
+    let workload = Workload::prepare(CallRecorder::new(target, scratch.path(), history)?, load, shared)?;
     eprintln!("The inputs are stored, and the clients are starting.");
     workload.run(|| {
         while !history.with_added_extension("stop").exists() {

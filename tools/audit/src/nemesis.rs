@@ -12,22 +12,22 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
 use crate::check::{DEATH_BOUND_MS, DEATH_SLACK_MS};
-use crate::history::{Event, Fault, Sight, Worker, now};
-use crate::rig::{Flip, Rig, Signal};
-use crate::within;
-use crate::workload::{CALL_BOUND, Caller, DEFAULT_COPIES, PATIENCE, Workload};
+use crate::history::{HistoryEvent, Fault, Observation, WorkerEntry, now};
+use crate::testbed::{BitFlip, Testbed, Signal};
+use crate::wait_until;
+use crate::workload::{CALL_TIMEOUT, CallRecorder, DEFAULT_COPIES, LEADER_TIMEOUT, Workload};
 
 /// For workers to be up again, for copies to be repaired, and for files to be removed.
-pub const RECOVERY_BOUND: Duration = Duration::from_secs(120);
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Long enough to see that a death was not declared in time.
-const LEAST_HOLD: Duration = Duration::from_secs(8);
+const MIN_FAULT_DURATION: Duration = Duration::from_secs(8);
 /// A worker's grace after SIGTERM, and the second that it may take beyond that.
-const STOP_BOUND: Duration = Duration::from_secs(26);
+const STOP_TIMEOUT: Duration = Duration::from_secs(26);
 /// A slow disk stands still for this long, again and again.
-const STUTTER: Duration = Duration::from_millis(400);
+const DISK_STALL: Duration = Duration::from_millis(400);
 /// Kills a worker's executors about twice a second.
 const EXECUTOR_KILL_CHANCE: f64 = 0.1;
-/// A slow processor is paused for this long, and then runs until the next round of [`Nemesis::keep_up`].
+/// A slow processor is paused for this long, and then runs until the next round of [`Nemesis::maintain_faults`].
 const PROCESSOR_PAUSE: Duration = Duration::from_millis(450);
 const SLOW_LINK_MBIT_PER_SECOND: u32 = 20;
 
@@ -60,7 +60,7 @@ impl Fault {
         )
     }
 
-    fn spoils_disk(self) -> bool {
+    fn damages_disk(self) -> bool {
         matches!(self, Self::EmptyDisk | Self::OldDisk | Self::CorruptLog | Self::FlipBits)
     }
 }
@@ -107,7 +107,7 @@ impl Episode {
         while faults.len() < count {
             let fault = *choices.choose(random).expect("not empty");
             let clashes = |other: &Fault| {
-                (fault.spoils_disk() && other.spoils_disk()) || (fault, *other) == (Fault::Join, Fault::Join)
+                (fault.damages_disk() && other.damages_disk()) || (fault, *other) == (Fault::Join, Fault::Join)
             };
             if !faults.iter().any(clashes) {
                 faults.push(fault);
@@ -118,79 +118,79 @@ impl Episode {
 }
 
 pub struct Nemesis<'a> {
-    rig: &'a mut Rig,
+    testbed: &'a mut Testbed,
     workload: &'a Workload,
     random: StdRng,
     /// The faults in force, with their machines.
-    struck: Vec<(Fault, usize)>,
-    flips: Vec<Flip>,
+    injected: Vec<(Fault, usize)>,
+    flips: Vec<BitFlip>,
 }
 
 impl<'a> Nemesis<'a> {
-    pub fn new(rig: &'a mut Rig, workload: &'a Workload, seed: u64) -> io::Result<Self> {
-        rig.running().into_iter().try_for_each(|machine| rig.back_up(machine))?;
-        Ok(Self { rig, workload, random: StdRng::seed_from_u64(seed), struck: Vec::new(), flips: Vec::new() })
+    pub fn new(testbed: &'a mut Testbed, workload: &'a Workload, seed: u64) -> io::Result<Self> {
+        testbed.running().into_iter().try_for_each(|machine| testbed.back_up(machine))?;
+        Ok(Self { testbed, workload, random: StdRng::seed_from_u64(seed), injected: Vec::new(), flips: Vec::new() })
     }
 
     /// Says whether the cluster was whole again afterwards.
-    pub fn play(&mut self, episode: &Episode) -> io::Result<bool> {
+    pub fn run_episode(&mut self, episode: &Episode) -> io::Result<bool> {
         sleep(Duration::from_millis(self.random.random_range(500..2000)));
         let workers = self.workload.caller.status()?;
-        self.struck = episode.faults.iter().copied().zip(self.choose(episode, &workers)).collect();
+        self.injected = episode.faults.iter().copied().zip(self.choose(episode, &workers)).collect();
         if episode.faults.contains(&Fault::PowerLoss) {
             self.workload.save_two(self.random.random())?;
         }
-        self.strike(&workers)?;
-        let struck = now();
+        self.inject(&workers)?;
+        let injected_at = now();
         self.hold(episode)?;
-        self.workload.caller.history.record(&Event::Healing { at: now() })?;
+        self.workload.caller.history.record(&HistoryEvent::Healing { at: now() })?;
         self.heal()?;
         if episode.brief {
             // Until then, a worker may be shown as up only because it has not been missed yet.
             // Silence begins with the strike, but other faults may stop a worker at any time while they last.
             let mut missed = now() + DEATH_BOUND_MS;
-            if episode.faults.iter().all(|fault| fault.silences()) {
-                missed = missed.min(struck + DEATH_BOUND_MS + DEATH_SLACK_MS);
+            if episode.faults.iter().all(|fault| fault.makes_unreachable()) {
+                missed = missed.min(injected_at + DEATH_BOUND_MS + DEATH_SLACK_MS);
             }
             sleep(Duration::from_millis(missed.saturating_sub(now())));
         }
-        Ok(await_whole(self.rig, &self.workload.caller)? && self.await_repair()?)
+        Ok(await_recovery(self.testbed, &self.workload.caller)? && self.await_repair()?)
     }
 
-    fn choose(&mut self, episode: &Episode, workers: &[Worker]) -> Vec<usize> {
-        let mut machines: Vec<usize> = (0..self.rig.founders()).collect();
+    fn choose(&mut self, episode: &Episode, workers: &[WorkerEntry]) -> Vec<usize> {
+        let mut machines: Vec<usize> = (0..self.testbed.founders()).collect();
         machines.shuffle(&mut self.random);
         let leads =
-            |machine| workers.iter().any(|one| one.leader && one.address == self.rig.address(machine));
+            |machine| workers.iter().any(|one| one.leader && one.address == self.testbed.address(machine));
         machines.sort_by_key(|&machine| leads(machine) != episode.leader);
-        let place = |(fault, machine)| if fault == &Fault::Join { self.rig.spare() } else { machine };
+        let place = |(fault, machine)| if fault == &Fault::Join { self.testbed.spare() } else { machine };
         episode.faults.iter().zip(machines).map(place).collect()
     }
 
-    fn strike(&mut self, workers: &[Worker]) -> io::Result<()> {
+    fn inject(&mut self, workers: &[WorkerEntry]) -> io::Result<()> {
         use Fault::*;
         let dying = self.machines_with(&[Kill, PowerLoss, EmptyDisk, OldDisk, CorruptLog, Remove]);
-        self.rig.kill(&dying)?;
+        self.testbed.kill(&dying)?;
         // An operator's commands take time and need a leader, so they come last.
-        self.struck.sort_by_key(|&(fault, _)| matches!(fault, Remove | Drain));
-        for (fault, machine) in self.struck.clone() {
-            let address = self.rig.address(machine).to_string();
+        self.injected.sort_by_key(|&(fault, _)| matches!(fault, Remove | Drain));
+        for (fault, machine) in self.injected.clone() {
+            let address = self.testbed.address(machine).to_string();
             match fault {
                 Kill | PowerLoss | EmptyDisk | OldDisk | CorruptLog | Remove | Drain => {}
                 SlowDisk | SlowProcessor => {}
-                SlowLink => self.rig.need_sandbox()?.limit_link(machine, SLOW_LINK_MBIT_PER_SECOND)?,
+                SlowLink => self.testbed.require_sandbox()?.limit_link(machine, SLOW_LINK_MBIT_PER_SECOND)?,
                 Stop | KillExecutors => continue,
-                Pause => self.rig.signal(machine, Signal::STOP)?,
-                Partition | Blackout | Mute | Deaf | BrokenLink => self.cut(fault, machine)?,
-                FullDisk => self.rig.disk(machine)?.fill()?,
-                HungDisk => self.rig.disk(machine)?.freeze()?,
+                Pause => self.testbed.signal(machine, Signal::STOP)?,
+                Partition | Isolate | DropOutbound | DropInbound | BrokenLink => self.cut(fault, machine)?,
+                FullDisk => self.testbed.disk(machine)?.fill()?,
+                HungDisk => self.testbed.disk(machine)?.freeze()?,
                 FlipBits => {
-                    let copies = self.rig.copies(machine).into_iter();
-                    self.flips = copies.filter_map(|path| Flip::make(path, &mut self.random)).collect();
+                    let copies = self.testbed.copies(machine).into_iter();
+                    self.flips = copies.filter_map(|path| BitFlip::make(path, &mut self.random)).collect();
                 }
-                Join => self.rig.wipe(machine).and_then(|()| self.rig.start(machine))?,
+                Join => self.testbed.wipe(machine).and_then(|()| self.testbed.start(machine))?,
             }
-            self.workload.caller.history.record(&Event::Fault {
+            self.workload.caller.history.record(&HistoryEvent::Fault {
                 at: now(),
                 fault,
                 workers: vec![address],
@@ -199,105 +199,105 @@ impl<'a> Nemesis<'a> {
         self.stop(self.machines_with(&[Stop]))?;
         self.machines_with(&[Drain])
             .into_iter()
-            .try_for_each(|machine| self.order("drain", machine, workers))?;
+            .try_for_each(|machine| self.run_admin_command("drain", machine, workers))?;
         self.machines_with(&[Remove])
             .into_iter()
-            .try_for_each(|machine| self.order("remove", machine, workers))
+            .try_for_each(|machine| self.run_admin_command("remove", machine, workers))
     }
 
     fn stop(&mut self, mut machines: Vec<usize>) -> io::Result<()> {
-        machines.iter().try_for_each(|&machine| self.rig.ask_to_stop(machine))?;
-        let (rig, history, mut outcome) = (&mut *self.rig, &self.workload.caller.history, Ok(()));
+        machines.iter().try_for_each(|&machine| self.testbed.ask_to_stop(machine))?;
+        let (testbed, history, mut outcome) = (&mut *self.testbed, &self.workload.caller.history, Ok(()));
         let gone = |worker: &str| {
-            history.record(&Event::Fault { at: now(), fault: Fault::Stop, workers: vec![worker.into()] })
+            history.record(&HistoryEvent::Fault { at: now(), fault: Fault::Stop, workers: vec![worker.into()] })
         };
-        within(STOP_BOUND + Duration::from_millis(DEATH_SLACK_MS), || {
+        wait_until(STOP_TIMEOUT + Duration::from_millis(DEATH_SLACK_MS), || {
             let ended: Vec<_> =
-                machines.extract_if(.., |&mut it| rig.has_ended(it).unwrap_or(true)).collect();
-            outcome = ended.into_iter().try_for_each(|machine| gone(rig.address(machine)));
+                machines.extract_if(.., |&mut it| testbed.has_ended(it).unwrap_or(true)).collect();
+            outcome = ended.into_iter().try_for_each(|machine| gone(testbed.address(machine)));
             machines.is_empty() || outcome.is_err()
         });
         outcome?;
-        rig.kill(&machines)?;
-        machines.into_iter().map(|machine| rig.address(machine)).try_for_each(|worker| {
-            history.saw(Sight::Lingered { worker: worker.into() }).and_then(|()| gone(worker))
+        testbed.kill(&machines)?;
+        machines.into_iter().map(|machine| testbed.address(machine)).try_for_each(|worker| {
+            history.record_observation(Observation::IgnoredSigterm { worker: worker.into() }).and_then(|()| gone(worker))
         })
     }
 
     fn cut(&mut self, fault: Fault, machine: usize) -> io::Result<()> {
         // A worker with some other fault may still lead, and so must be on the far side.
-        let near = self.machines_with(&[Fault::Partition, Fault::Blackout, Fault::Mute, Fault::Deaf]);
+        let near = self.machines_with(&[Fault::Partition, Fault::Isolate, Fault::DropOutbound, Fault::DropInbound]);
         let is_far = |host: &usize| *host != machine && !near.contains(host);
-        let mut others: Vec<usize> = (0..self.rig.founders()).filter(is_far).collect();
+        let mut others: Vec<usize> = (0..self.testbed.founders()).filter(is_far).collect();
         match fault {
-            Fault::Blackout => others = (0..=self.rig.client_host()).collect(),
+            Fault::Isolate => others = (0..=self.testbed.client_host()).collect(),
             Fault::BrokenLink => {
                 // A link to a worker that is dead or frozen carries nothing to break.
-                others.retain(|host| self.struck.iter().all(|(_, struck)| struck != host));
+                others.retain(|host| self.injected.iter().all(|(_, injected)| injected != host));
                 others = others.choose(&mut self.random).into_iter().copied().collect();
             }
             _ => {}
         }
-        let outward = others.iter().filter(|_| fault != Fault::Deaf).map(|&other| (machine, other));
-        let inward = others.iter().filter(|_| fault != Fault::Mute).map(|&other| (other, machine));
-        self.rig.need_sandbox()?.cut(outward.chain(inward))
+        let outward = others.iter().filter(|_| fault != Fault::DropInbound).map(|&other| (machine, other));
+        let inward = others.iter().filter(|_| fault != Fault::DropOutbound).map(|&other| (other, machine));
+        self.testbed.require_sandbox()?.cut(outward.chain(inward))
     }
 
     /// Gives an operator's order, again if need be: a worker can be removed only once it is known dead.
-    fn order(&self, verb: &str, machine: usize, workers: &[Worker]) -> io::Result<()> {
-        let Some(worker) = workers.iter().find(|one| one.address == self.rig.address(machine)) else {
+    fn run_admin_command(&self, verb: &str, machine: usize, workers: &[WorkerEntry]) -> io::Result<()> {
+        let Some(worker) = workers.iter().find(|one| one.address == self.testbed.address(machine)) else {
             return Ok(());
         };
         let mut outcome = Ok(());
-        within(RECOVERY_BOUND, || {
-            outcome = self.workload.caller.insist(&["cluster", verb, &worker.id]).map(drop);
+        wait_until(RECOVERY_TIMEOUT, || {
+            outcome = self.workload.caller.run_checked(&["cluster", verb, &worker.id]).map(drop);
             outcome.is_ok()
         });
         outcome
     }
 
     fn hold(&mut self, episode: &Episode) -> io::Result<()> {
-        let silent = self.struck.iter().filter(|(fault, _)| fault.silences()).count();
-        let (began, has_majority) = (now(), silent * 2 < self.rig.founders());
-        let least = match episode.brief {
+        let silent = self.injected.iter().filter(|(fault, _)| fault.makes_unreachable()).count();
+        let (began, has_majority) = (now(), silent * 2 < self.testbed.founders());
+        let min_duration = match episode.brief {
             true => Duration::from_millis(self.random.random_range(0..5000)),
-            false if has_majority => LEAST_HOLD,
-            false => PATIENCE + LEAST_HOLD,
+            false if has_majority => MIN_FAULT_DURATION,
+            false => LEADER_TIMEOUT + MIN_FAULT_DURATION,
         };
         loop {
             let held = Duration::from_millis(now() - began);
-            let awaited = has_majority && !episode.brief && !self.workload.caller.has_moved_on_from(began);
-            if held > CALL_BOUND || (held > least && !awaited) {
+            let awaited = has_majority && !episode.brief && !self.workload.caller.has_progressed_since(began);
+            if held > CALL_TIMEOUT || (held > min_duration && !awaited) {
                 return Ok(());
             }
-            self.keep_up()?;
+            self.maintain_faults()?;
         }
     }
 
     /// Some faults take constant work.
-    fn keep_up(&mut self) -> io::Result<()> {
+    fn maintain_faults(&mut self) -> io::Result<()> {
         for machine in self.machines_with(&[Fault::FullDisk]) {
-            self.rig.disk(machine)?.fill()?;
+            self.testbed.disk(machine)?.fill()?;
         }
         for machine in self.machines_with(&[Fault::FlipBits]) {
-            if let Some(run) = self.rig.runs(machine).choose(&mut self.random) {
-                Flip::make(run.clone(), &mut self.random);
+            if let Some(run) = self.testbed.runs(machine).choose(&mut self.random) {
+                BitFlip::make(run.clone(), &mut self.random);
             }
         }
         for machine in self.machines_with(&[Fault::KillExecutors]) {
             if self.random.random_bool(EXECUTOR_KILL_CHANCE) {
-                let workers = vec![self.rig.address(machine).into(); self.rig.kill_executors(machine)];
-                let event = Event::Fault { at: now(), fault: Fault::KillExecutors, workers };
+                let workers = vec![self.testbed.address(machine).into(); self.testbed.kill_executors(machine)];
+                let event = HistoryEvent::Fault { at: now(), fault: Fault::KillExecutors, workers };
                 self.workload.caller.history.record(&event)?;
             }
         }
         for machine in self.machines_with(&[Fault::SlowDisk]) {
-            self.rig.disk(machine)?.freeze()?;
-            sleep(STUTTER);
-            self.rig.disk(machine)?.thaw()?;
+            self.testbed.disk(machine)?.freeze()?;
+            sleep(DISK_STALL);
+            self.testbed.disk(machine)?.thaw()?;
         }
         for machine in self.machines_with(&[Fault::SlowProcessor]) {
-            self.rig.pause_with_executors(machine, PROCESSOR_PAUSE)?;
+            self.testbed.pause_with_executors(machine, PROCESSOR_PAUSE)?;
         }
         sleep(Duration::from_millis(50));
         Ok(())
@@ -305,26 +305,26 @@ impl<'a> Nemesis<'a> {
 
     fn heal(&mut self) -> io::Result<()> {
         use Fault::*;
-        self.rig.sandbox.iter().try_for_each(|sandbox| sandbox.mend())?;
-        for &(fault, machine) in &self.struck {
+        self.testbed.sandbox.iter().try_for_each(|sandbox| sandbox.remove_partitions())?;
+        for &(fault, machine) in &self.injected {
             match fault {
-                Pause => self.rig.signal(machine, Signal::CONT)?,
-                SlowLink => self.rig.need_sandbox()?.restore_link(machine)?,
-                PowerLoss => self.rig.lose_power(machine)?,
-                EmptyDisk => self.rig.wipe(machine)?,
-                OldDisk => self.rig.restore(machine)?,
-                CorruptLog => _ = Flip::make(self.rig.log(machine), &mut self.random),
-                FullDisk => self.rig.disk(machine)?.make_room()?,
-                HungDisk => self.rig.disk(machine)?.thaw()?,
+                Pause => self.testbed.signal(machine, Signal::CONT)?,
+                SlowLink => self.testbed.require_sandbox()?.restore_link(machine)?,
+                PowerLoss => self.testbed.lose_power(machine)?,
+                EmptyDisk => self.testbed.wipe(machine)?,
+                OldDisk => self.testbed.restore(machine)?,
+                CorruptLog => _ = BitFlip::make(self.testbed.log(machine), &mut self.random),
+                FullDisk => self.testbed.disk(machine)?.free_space()?,
+                HungDisk => self.testbed.disk(machine)?.thaw()?,
                 _ => {}
             }
         }
-        (0..self.rig.founders()).try_for_each(|machine| self.rig.start(machine))?;
+        (0..self.testbed.founders()).try_for_each(|machine| self.testbed.start(machine))?;
         // First, or the wait below would be for a worker that has rightly left.
         self.await_departure(Drain)?;
         for machine in self.machines_with(&[Join]) {
-            await_up(self.rig, &self.workload.caller)?;
-            self.order("drain", machine, &self.workload.caller.status()?)?;
+            await_up(self.testbed, &self.workload.caller)?;
+            self.run_admin_command("drain", machine, &self.workload.caller.status()?)?;
         }
         self.await_departure(Join)
     }
@@ -332,12 +332,12 @@ impl<'a> Nemesis<'a> {
     /// Waits for the workers with this fault to be drained, and starts the founders among them afresh.
     fn await_departure(&mut self, fault: Fault) -> io::Result<()> {
         for machine in self.machines_with(&[fault]) {
-            if !within(RECOVERY_BOUND, || self.rig.has_ended(machine).unwrap_or(true)) {
-                let workers = vec![format!("{}, which was never drained", self.rig.address(machine))];
-                self.workload.caller.history.saw(Sight::Absent { workers })?;
+            if !wait_until(RECOVERY_TIMEOUT, || self.testbed.has_ended(machine).unwrap_or(true)) {
+                let workers = vec![format!("{}, which was never drained", self.testbed.address(machine))];
+                self.workload.caller.history.record_observation(Observation::NotRecovered { workers })?;
             }
         }
-        (0..self.rig.founders()).try_for_each(|machine| self.rig.start(machine))
+        (0..self.testbed.founders()).try_for_each(|machine| self.testbed.start(machine))
     }
 
     /// Until this is so, the loss of another disk would be a second loss.
@@ -346,54 +346,54 @@ impl<'a> Nemesis<'a> {
         let short_now = || {
             self.workload
                 .caller
-                .short_of(DEFAULT_COPIES)
-                .map(|tables| &tables | &self.rig.short_of(DEFAULT_COPIES))
+                .under_replicated(DEFAULT_COPIES)
+                .map(|tables| &tables | &self.testbed.under_replicated(DEFAULT_COPIES))
         };
         let mut short = short_now()?;
-        let repaired = within(RECOVERY_BOUND, || {
+        let repaired = wait_until(RECOVERY_TIMEOUT, || {
             if let Ok(still) = short_now() {
                 short = &short & &still;
             }
-            self.flips.retain(Flip::remains);
+            self.flips.retain(BitFlip::remains);
             short.is_empty() && self.flips.is_empty()
         });
         if !repaired {
             let files =
                 short.into_iter().chain(self.flips.iter().map(|flip| flip.path.display().to_string()));
-            self.workload.caller.history.saw(Sight::Unrepaired { files: files.collect() })?;
+            self.workload.caller.history.record_observation(Observation::Unrepaired { files: files.collect() })?;
         }
         Ok(repaired)
     }
 
     fn machines_with(&self, faults: &[Fault]) -> Vec<usize> {
-        self.struck.iter().filter(|(fault, _)| faults.contains(fault)).map(|&(_, machine)| machine).collect()
+        self.injected.iter().filter(|(fault, _)| faults.contains(fault)).map(|&(_, machine)| machine).collect()
     }
 }
 
 /// Waits until exactly the running workers are members, and are up. Gives those that are not.
-fn await_up(rig: &mut Rig, caller: &Caller) -> io::Result<Vec<String>> {
+fn await_up(testbed: &mut Testbed, caller: &CallRecorder) -> io::Result<Vec<String>> {
     let (mut absent, mut outcome) = (Vec::new(), Ok(()));
-    within(RECOVERY_BOUND, || {
+    wait_until(RECOVERY_TIMEOUT, || {
         let workers = caller.status().map_err(|error| outcome = Err(error)).unwrap_or_default();
         let is_up = |address: &String| workers.iter().any(|one| &one.address == address && one.is_up());
-        let running = rig.running().into_iter().map(|machine| rig.address(machine).to_string());
+        let running = testbed.running().into_iter().map(|machine| testbed.address(machine).to_string());
         absent = running.filter(|address| !is_up(address)).collect();
         absent.extend(workers.iter().filter(|one| !one.is_up()).map(|one| one.id.clone()));
         absent.is_empty()
     });
-    rig.running().into_iter().try_for_each(|machine| rig.has_ended(machine).map(drop))?;
+    testbed.running().into_iter().try_for_each(|machine| testbed.has_ended(machine).map(drop))?;
     outcome.map(|()| absent)
 }
 
 /// Waits until every running worker is up, and records whether that came.
-pub fn await_whole(rig: &mut Rig, caller: &Caller) -> io::Result<bool> {
-    let workers = await_up(rig, caller)?;
-    let is_whole = workers.is_empty();
-    let sight = Sight::Absent { workers };
-    caller.history.record(&if is_whole {
-        Event::Whole { at: now() }
+pub fn await_recovery(testbed: &mut Testbed, caller: &CallRecorder) -> io::Result<bool> {
+    let workers = await_up(testbed, caller)?;
+    let has_recovered = workers.is_empty();
+    let observation = Observation::NotRecovered { workers };
+    caller.history.record(&if has_recovered {
+        HistoryEvent::Recovered { at: now() }
     } else {
-        Event::Seen { at: now(), sight }
+        HistoryEvent::Observed { at: now(), observation }
     })?;
-    Ok(is_whole)
+    Ok(has_recovered)
 }

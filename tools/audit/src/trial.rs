@@ -3,15 +3,15 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::check::{Verdict, check};
-use crate::history::{self, Sight};
-use crate::nemesis::{Episode, Nemesis, RECOVERY_BOUND, await_whole};
-use crate::rig::{Layout, Rig};
-use crate::within;
-use crate::workload::{Caller, Load, Workload};
+use crate::check::{CheckReport, check};
+use crate::history::{self, Observation};
+use crate::nemesis::{Episode, Nemesis, RECOVERY_TIMEOUT, await_recovery};
+use crate::testbed::{TestbedOptions, Testbed};
+use crate::wait_until;
+use crate::workload::{CallRecorder, WorkloadOptions, Workload};
 
 pub struct Trial {
-    pub rig: Rig,
+    pub testbed: Testbed,
     pub workload: Workload,
     seed: u64,
     history: PathBuf,
@@ -19,14 +19,14 @@ pub struct Trial {
 
 impl Trial {
     /// Starts a cluster and stores the inputs. The history and the workers' logs stay in `folder`.
-    pub fn start(layout: &Layout, load: Load, folder: &Path) -> io::Result<Self> {
+    pub fn start(layout: &TestbedOptions, load: WorkloadOptions, folder: &Path) -> io::Result<Self> {
         let history = folder.join("history.jsonl");
-        let mut rig = Rig::new(layout, folder, &history)?;
-        (0..rig.founders()).try_for_each(|machine| rig.start(machine))?;
-        let caller = Caller::new(rig.target(), &folder.join("clients"), &history)?;
-        await_whole(&mut rig, &caller)?;
+        let mut testbed = Testbed::new(layout, folder, &history)?;
+        (0..testbed.founders()).try_for_each(|machine| testbed.start(machine))?;
+        let caller = CallRecorder::new(testbed.target(), &folder.join("clients"), &history)?;
+        await_recovery(&mut testbed, &caller)?;
         Ok(Self {
-            rig,
+            testbed,
             workload: Workload::prepare(caller, load, &folder.join("shared"))?,
             seed: load.seed,
             history,
@@ -35,39 +35,39 @@ impl Trial {
 
     /// Plays the episodes under load, but for those that this host does not allow. Stops early if
     /// the cluster does not recover from one.
-    pub fn play(mut self, episodes: impl IntoIterator<Item = Episode>) -> io::Result<Verdict> {
-        let sandboxed = self.rig.sandbox.is_some();
+    pub fn run_episodes(mut self, episodes: impl IntoIterator<Item = Episode>) -> io::Result<CheckReport> {
+        let sandboxed = self.testbed.sandbox.is_some();
         let is_possible =
             |episode: &Episode| sandboxed || !episode.faults.iter().any(|fault| fault.needs_sandbox());
-        let mut nemesis = Nemesis::new(&mut self.rig, &self.workload, self.seed)?;
-        let mut is_whole = true;
+        let mut nemesis = Nemesis::new(&mut self.testbed, &self.workload, self.seed)?;
+        let mut has_recovered = true;
         self.workload.run(|| {
             let mut episodes = episodes.into_iter().filter(is_possible);
-            while is_whole && let Some(episode) = episodes.next() {
-                is_whole = nemesis.play(&episode)?;
+            while has_recovered && let Some(episode) = episodes.next() {
+                has_recovered = nemesis.run_episode(&episode)?;
             }
             Ok(())
         })?;
-        if is_whole {
+        if has_recovered {
             self.await_removal()?;
         }
         self.conclude()
     }
 
-    pub fn conclude(mut self) -> io::Result<Verdict> {
-        self.rig.kill(&self.rig.running())?;
+    pub fn conclude(mut self) -> io::Result<CheckReport> {
+        self.testbed.kill(&self.testbed.running())?;
         Ok(check(&history::read(&self.history)?))
     }
 
     /// With every table dropped, no file may stay but the results of exports.
     fn await_removal(&self) -> io::Result<()> {
-        let (kept, rig, mut files) = (self.workload.clear()?, &self.rig, Vec::new());
+        let (kept, testbed, mut files) = (self.workload.clear()?, &self.testbed, Vec::new());
         let is_left_over = |path: &PathBuf| !kept.iter().any(|job| path.to_string_lossy().contains(job));
-        let is_clear = within(RECOVERY_BOUND, || {
-            let on = |machine| rig.copies(machine).into_iter().filter(is_left_over).chain(rig.runs(machine));
-            files = rig.running().into_iter().flat_map(on).map(|path| path.display().to_string()).collect();
+        let is_clear = wait_until(RECOVERY_TIMEOUT, || {
+            let on = |machine| testbed.copies(machine).into_iter().filter(is_left_over).chain(testbed.runs(machine));
+            files = testbed.running().into_iter().flat_map(on).map(|path| path.display().to_string()).collect();
             files.is_empty()
         });
-        if is_clear { Ok(()) } else { self.workload.caller.history.saw(Sight::Leftovers { files }) }
+        if is_clear { Ok(()) } else { self.workload.caller.history.record_observation(Observation::Leftovers { files }) }
     }
 }

@@ -11,14 +11,14 @@ fn what_is_noted_by_hand_is_counted_and_judged() {
         let output = command.arg(verb).arg(history.path()).args(rest).output().unwrap();
         (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
     };
-    audit("struck", &["power-loss", "a:7440,b:7440"]);
+    audit("injected", &["power-loss", "a:7440,b:7440"]);
     audit("healing", &[]);
-    audit("whole", &[]);
-    let (code, verdict) = audit("check", &[]);
-    assert!(code == 0 && verdict.contains("2  fault: PowerLoss"), "{verdict}");
+    audit("recovered", &[]);
+    let (code, report) = audit("check", &[]);
+    assert!(code == 0 && report.contains("2  fault: PowerLoss"), "{report}");
 
-    let sight = r#"{"seen": {"at": 0, "sight": {"lingered": {"worker": "a:7440"}}}}"#;
-    fs::write(&history, fs::read_to_string(&history).unwrap() + sight).unwrap();
-    let (code, verdict) = audit("check", &[]);
-    assert!(code == 1 && verdict.contains("BROKEN Ends"), "{verdict}");
+    let observation = r#"{"observed": {"at": 0, "observation": {"ignored_sigterm": {"worker": "a:7440"}}}}"#;
+    fs::write(&history, fs::read_to_string(&history).unwrap() + observation).unwrap();
+    let (code, report) = audit("check", &[]);
+    assert!(code == 1 && report.contains("BROKEN Ends"), "{report}");
 }

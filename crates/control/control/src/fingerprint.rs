@@ -52,7 +52,7 @@ impl Fingerprint {
         let difference = if self.sql != retry.sql {
             "had different SQL"
         } else if self.destination != retry.destination {
-            "had a different --save or --copies"
+            "had a different --save or --replicas"
         } else if self.options != retry.options {
             "had different planner options"
         } else if self.path != retry.path {

@@ -30,7 +30,7 @@ impl From<tidewater_client::Error> for Error {
 
 impl Error {
     /// Tells the user, and gives the exit code.
-    pub fn announce(&self) -> ExitCode {
+    pub fn report(&self) -> ExitCode {
         let code = match self {
             // Whoever reads the output, such as `head`, has had enough.
             Self::Io(error) if error.kind() == io::ErrorKind::BrokenPipe => return ExitCode::SUCCESS,
@@ -46,6 +46,6 @@ impl Error {
 }
 
 /// For `map_err`, on a path that the user gave: it cannot be used, so nothing runs.
-pub fn unusable(path: &std::path::Path) -> impl Fn(io::Error) -> Failure {
+pub fn invalid_path(path: &std::path::Path) -> impl Fn(io::Error) -> Failure {
     move |error| Failure::invalid(format!("{}: {error}", path.display()))
 }

@@ -22,7 +22,7 @@ impl Interrupts {
     }
 
     /// Ends once there have been this many in all.
-    pub async fn reach(&self, presses: u32) {
+    pub async fn wait_for(&self, presses: u32) {
         let _ = self.0.clone().wait_for(|&count| count >= presses).await;
     }
 
@@ -30,7 +30,7 @@ impl Interrupts {
     pub async fn guard<T, E: Into<Error>>(&self, work: impl Future<Output = Result<T, E>>) -> Result<T> {
         tokio::select! {
             biased;
-            () = self.reach(1) => Err(Failure::new(FailureKind::Cancelled, "cancelled by Ctrl-C").into()),
+            () = self.wait_for(1) => Err(Failure::new(FailureKind::Cancelled, "cancelled by Ctrl-C").into()),
             outcome = work => outcome.map_err(Into::into),
         }
     }

@@ -38,7 +38,7 @@ fn main() -> ExitCode {
         return tidewater_client::planner_main();
     }
     let outcome = args::settings::parse().map_err(Into::into).and_then(execute);
-    outcome.map_or_else(|error| error.announce(), |()| ExitCode::SUCCESS)
+    outcome.map_or_else(|error| error.report(), |()| ExitCode::SUCCESS)
 }
 
 /// A panic means a broken invariant, so it ends the process, whichever thread it is on.
@@ -65,8 +65,8 @@ fn execute(command: Command) -> Result<()> {
         Command::Recover(recover) => commands::recover::execute(recover),
         Command::Credentials(command) => commands::credentials::execute(command),
         Command::Completions { shell } => print_completions(shell),
-        Command::Sweep { folder } => local::sweep(&folder),
-        Command::Supervise { folder, slots, die_with } => local::supervise(&folder, &slots, die_with),
+        Command::CleanUp { folder } => local::clean_up(&folder),
+        Command::Supervise { folder, numbers, die_with } => local::supervise(&folder, &numbers, die_with),
     }
 }
 

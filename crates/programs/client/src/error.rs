@@ -14,24 +14,24 @@ pub enum Error {
     #[error(transparent)]
     Failed(#[from] Failure),
     /// If the call asked for a change, that change may or may not have been made.
-    #[error("no majority of the workers could be reached in {patience:.0?} ({detail})")]
-    NoMajority { patience: Duration, detail: String },
+    #[error("no majority of the workers could be reached in {leader_timeout:.0?} ({detail})")]
+    NoMajority { leader_timeout: Duration, detail: String },
     /// A table is published, but might not outlast the loss of a machine.
     #[error(
-        "the table was published, but is not confirmed as saved: for {patience:.0?}, no majority with workers \
+        "the table was published, but is not confirmed as saved: for {leader_timeout:.0?}, no majority with workers \
          of two labels could be reached. Until the others are back, the loss of one machine could undo it"
     )]
-    SaveUnconfirmed { patience: Duration },
+    SaveUnconfirmed { leader_timeout: Duration },
 }
 
 impl From<TaskError> for Error {
     fn from(error: TaskError) -> Self {
-        Self::Failed(failure_of(error))
+        Self::Failed(to_failure(error))
     }
 }
 
 /// What a failed read means to a client, which has nowhere else to try it.
-pub(crate) fn failure_of(error: TaskError) -> Failure {
+pub(crate) fn to_failure(error: TaskError) -> Failure {
     match error {
         TaskError::Fatal(failure) | TaskError::Unfit(failure) => failure,
         TaskError::Cancelled => Failure::new(FailureKind::Cancelled, "cancelled"),

@@ -9,16 +9,16 @@ use tidewater_datasource::{FileOpener, InputTable, cast_to_schema, decode_schema
 use tidewater_sql::PruningPredicate;
 use tidewater_types::{Failure, Folders, Format, Input, InputFile, Location, Manifest, Slice};
 
-use crate::error::failure_of;
+use crate::error::to_failure;
 use crate::lease::Lease;
 use crate::upload::READER_MEMORY_PER_COLUMN;
-use crate::{Client, Planner, Result, no_table, wrong_reply};
+use crate::{Client, Planner, Result, no_table, unexpected_reply};
 
 const READER_MEMORY: usize = 64 << 20;
 
 /// One version of a table, or a job's result. Its files stay until this is closed or dropped, even
 /// if the table is replaced.
-pub struct Snapshot {
+pub struct TableSnapshot {
     pub(crate) client: Client,
     pub(crate) version: Version,
     manifest: Manifest,
@@ -27,7 +27,7 @@ pub struct Snapshot {
 }
 
 impl Client {
-    pub async fn open(&self, what: Readable) -> Result<Snapshot> {
+    pub async fn open(&self, what: Readable) -> Result<TableSnapshot> {
         self.try_open(what.clone()).await?.ok_or_else(|| match what {
             Readable::Table(name) => no_table(&name),
             Readable::Result(id) => {
@@ -37,22 +37,22 @@ impl Client {
         })
     }
 
-    pub(crate) async fn try_open(&self, what: Readable) -> Result<Option<Snapshot>> {
+    pub(crate) async fn try_open(&self, what: Readable) -> Result<Option<TableSnapshot>> {
         let reader = Reader(rand::random());
-        let (version, manifest) = match self.leader.ask(&Request::Open { what, reader }).await? {
+        let (version, manifest) = match self.leader.call(&Request::Open { what, reader }).await? {
             Reply::Opened { version, manifest } => (version, manifest),
             Reply::NotFound => return Ok(None),
-            _ => return Err(wrong_reply()),
+            _ => return Err(unexpected_reply()),
         };
-        let lease = Lease::keep(self, Request::Renew { version, reader }, Request::Close { version, reader });
+        let lease = Lease::start(self, Request::Renew { version, reader }, Request::Close { version, reader });
         // Asked second, so that every holder's address is known.
         self.cluster().await?;
         let schema = decode_schema(&manifest.schema)?;
-        Ok(Some(Snapshot { client: self.clone(), version, manifest, schema, lease }))
+        Ok(Some(TableSnapshot { client: self.clone(), version, manifest, schema, lease }))
     }
 }
 
-impl Snapshot {
+impl TableSnapshot {
     pub fn schema(&self) -> SchemaRef {
         self.schema.clone()
     }
@@ -62,7 +62,7 @@ impl Snapshot {
     }
 
     pub async fn close(self) {
-        self.lease.end().await;
+        self.lease.release().await;
     }
 
     /// The rows, in order. The iterator blocks, so drive it outside the runtime's own threads.
@@ -113,6 +113,6 @@ pub(crate) fn read(
             scan = scan.with_pruning(Box::new(move |extents| sieve.may_match(extents)));
         }
         scan.with_spill_dir(&std::env::temp_dir())
-            .map(move |batch| cast_to_schema(&batch.map_err(failure_of)?, &schema))
+            .map(move |batch| cast_to_schema(&batch.map_err(to_failure)?, &schema))
     })
 }

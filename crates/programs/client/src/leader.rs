@@ -22,32 +22,32 @@ use crate::binding::ClusterBinding;
 use crate::{Error, Result};
 
 /// How many workers each round of a search asks.
-const ASKED_AT_ONCE: usize = 4;
+const PROBES_PER_ROUND: usize = 4;
 /// How many silent workers a search waits on at most.
-const MOST_WAITING: usize = 128;
+const MAX_PENDING_PROBES: usize = 128;
 /// The gap between rounds doubles from the first of these to the second.
-const ROUND_GAPS: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
+const SEARCH_BACKOFF: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 /// After this much silence from the leader, the others are asked whether it still leads.
-const SUSPICION: Duration = WATCH_WAIT.saturating_mul(3);
-const MOST_IDLE_CONNECTIONS: usize = 8;
+const LEADER_RECHECK_DELAY: Duration = WATCH_WAIT.saturating_mul(3);
+const MAX_IDLE_CONNECTIONS: usize = 8;
 /// How long a silent address is given to name its cluster, if the cluster that did answer does not list it.
 const UNKNOWN_ADDRESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same if it does list it. The worker is then most likely dead or frozen, and delays every command.
 const MEMBER_ADDRESS_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
 
-pub(crate) struct Leader {
+pub(crate) struct LeaderClient {
     pub dialer: Dialer,
-    patience: Duration,
-    known: Mutex<Known>,
+    leader_timeout: Duration,
+    state: Mutex<LeaderState>,
     binding: watch::Sender<ClusterBinding>,
     address_check: OnceCell<Result<(), Failure>>,
     /// Told why, whenever the first workers asked have all refused this client for what it is.
-    shut_out: watch::Sender<Failure>,
+    rejection: watch::Sender<Failure>,
 }
 
 #[derive(Default)]
-struct Known {
+struct LeaderState {
     /// Those that the user gave, and every member heard of since.
     addresses: Vec<String>,
     /// Searches go round the addresses from here.
@@ -55,36 +55,36 @@ struct Known {
     leader: Option<String>,
     idle: Vec<(String, Connection)>,
     /// What went wrong most recently, for the message if patience runs out.
-    trouble: Option<String>,
+    last_error: Option<String>,
     /// Until some worker has let this client in, no request can have had an effect.
-    was_let_in: bool,
+    has_connected: bool,
     refused_by: HashSet<String>,
     /// A worker whose last word was that it has restarted and may not vote yet.
     unproven: Option<String>,
 }
 
-impl Known {
-    fn explain(&mut self) -> String {
+impl LeaderState {
+    fn describe_failure(&mut self) -> String {
         match &self.unproven {
             Some(address) => format!(
                 "{address} has restarted, and may not vote until more workers have compared logs with it: start \
                  a worker that is down, with its data folder or an empty one, or if the folder of {address} \
                  is surely not an old copy, restart that worker once with --trust-disk"
             ),
-            None => self.trouble.take().unwrap_or_else(|| "no worker answered".into()),
+            None => self.last_error.take().unwrap_or_else(|| "no worker answered".into()),
         }
     }
 }
 
-impl Leader {
+impl LeaderClient {
     pub fn new(
         addresses: Vec<String>,
         pinned: Option<ClusterId>,
-        patience: Duration,
+        leader_timeout: Duration,
         credentials: Option<Credentials>,
     ) -> Self {
         let binding = watch::Sender::new(ClusterBinding::new(&addresses, pinned));
-        let known = Mutex::new(Known { addresses, ..Known::default() });
+        let state = Mutex::new(LeaderState { addresses, ..LeaderState::default() });
         let dialer = Dialer::secured(
             Identity { cluster: pinned.unwrap_or_default(), worker: NOBODY },
             None,
@@ -92,11 +92,11 @@ impl Leader {
         );
         Self {
             dialer,
-            patience,
-            known,
+            leader_timeout,
+            state,
             binding,
             address_check: OnceCell::new(),
-            shut_out: watch::Sender::new(Failure::invalid("")),
+            rejection: watch::Sender::new(Failure::invalid("")),
         }
     }
 
@@ -110,7 +110,7 @@ impl Leader {
             let mut binding = self.binding.subscribe();
             tokio::select! {
                 _ = binding.wait_for(|binding| binding.mismatch().is_some()) => {}
-                () = self.hear_from_addresses() => {}
+                () = self.probe_addresses() => {}
             }
             self.binding.borrow().mismatch().map_or(Ok(()), Err)
         };
@@ -118,72 +118,72 @@ impl Leader {
     }
 
     /// Ends when a leader has been found, and each given address has answered or has had its time.
-    async fn hear_from_addresses(&self) {
+    async fn probe_addresses(&self) {
         let member_deadline = Instant::now() + MEMBER_ADDRESS_TIMEOUT;
         let addresses = self.binding.borrow().addresses_to_compare();
-        let unheard = watch::Sender::new(addresses.iter().cloned().collect::<HashSet<_>>());
-        let greet = async |address: String| {
+        let pending = watch::Sender::new(addresses.iter().cloned().collect::<HashSet<_>>());
+        let handshake = async |address: String| {
             let _ = timeout(UNKNOWN_ADDRESS_TIMEOUT, self.connect(&address)).await;
-            unheard.send_modify(|unheard| _ = unheard.remove(&address));
+            pending.send_modify(|pending| _ = pending.remove(&address));
         };
-        let greetings = async {
-            futures::stream::iter(addresses).for_each_concurrent(MAX_CONCURRENT_HANDSHAKES, greet).await;
+        let handshakes = async {
+            futures::stream::iter(addresses).for_each_concurrent(MAX_CONCURRENT_HANDSHAKES, handshake).await;
             std::future::pending().await
         };
-        let enough_are_heard = async {
-            let (_, cluster) = self.search().await;
+        let enough_answers = async {
+            let (_, cluster) = self.find_leader().await;
             let members: HashSet<_> =
                 cluster.workers.into_iter().map(|worker| worker.member.address).collect();
-            let mut unheard = unheard.subscribe();
-            let _ = unheard.wait_for(|unheard| unheard.is_subset(&members)).await;
-            let _ = timeout_at(member_deadline, unheard.wait_for(HashSet::is_empty)).await;
+            let mut pending = pending.subscribe();
+            let _ = pending.wait_for(|pending| pending.is_subset(&members)).await;
+            let _ = timeout_at(member_deadline, pending.wait_for(HashSet::is_empty)).await;
         };
         tokio::select! {
-            () = greetings => {}
-            () = enough_are_heard => {}
+            () = handshakes => {}
+            () = enough_answers => {}
         }
     }
 
     /// Gives the leader's reply. A refusal is an error.
-    pub async fn ask(&self, request: &Request) -> Result<Reply> {
+    pub async fn call(&self, request: &Request) -> Result<Reply> {
         let size = postcard::experimental::serialized_size(request).unwrap_or_default();
         if size > MOST_MESSAGE_BYTES {
-            let (size, most) = (ByteCount(size as u64), ByteCount(MOST_MESSAGE_BYTES as u64));
+            let (size, max) = (ByteCount(size as u64), ByteCount(MOST_MESSAGE_BYTES as u64));
             let message =
-                format!("the list of files takes {size}, and {most} is the most: use fewer, larger files");
+                format!("the list of files takes {size}, and {max} is the most: use fewer, larger files");
             return Err(Failure::new(FailureKind::Refused, message).into());
         }
-        let mut shut_out = self.shut_out.subscribe();
+        let mut rejection = self.rejection.subscribe();
         let outcome = tokio::select! {
-            outcome = timeout(self.patience, self.insist(request)) => outcome,
-            Ok(()) = shut_out.changed() => Ok(Reply::Refused(shut_out.borrow().clone())),
+            outcome = timeout(self.leader_timeout, self.retry_until_answered(request)) => outcome,
+            Ok(()) = rejection.changed() => Ok(Reply::Refused(rejection.borrow().clone())),
         };
         match outcome {
             Ok(Reply::Refused(failure)) => Err(failure.into()),
             Ok(reply) => Ok(reply),
             Err(_) if let Some(failure) = self.binding.borrow().pin_not_found() => Err(failure.into()),
-            Err(_) => Err(Error::NoMajority { patience: self.patience, detail: self.known.lock().explain() }),
+            Err(_) => Err(Error::NoMajority { leader_timeout: self.leader_timeout, detail: self.state.lock().describe_failure() }),
         }
     }
 
     /// Sends a request that only spares the cluster a wait, and so is not worth an election's delay.
-    pub async fn mention(&self, request: &Request) {
-        let _ = timeout(SUSPICION, self.insist(request)).await;
+    pub async fn send_best_effort(&self, request: &Request) {
+        let _ = timeout(LEADER_RECHECK_DELAY, self.retry_until_answered(request)).await;
     }
 
     pub async fn is_answering(&self, address: &str) -> bool {
-        timeout(2 * SUSPICION, self.send(address, &Request::Cluster)).await.is_ok_and(|answer| answer.is_ok())
+        timeout(2 * LEADER_RECHECK_DELAY, self.send(address, &Request::Cluster)).await.is_ok_and(|answer| answer.is_ok())
     }
 
-    async fn insist(&self, request: &Request) -> Reply {
+    async fn retry_until_answered(&self, request: &Request) -> Reply {
         if let Err(failure) = self.check_addresses().await {
             return Reply::Refused(failure);
         }
         loop {
-            let remembered = self.known.lock().leader.clone();
+            let remembered = self.state.lock().leader.clone();
             let address = match remembered {
                 Some(address) => address,
-                None => match self.search().await {
+                None => match self.find_leader().await {
                     (_, cluster) if matches!(request, Request::Cluster) => return Reply::Cluster(cluster),
                     (address, _) => address,
                 },
@@ -191,40 +191,40 @@ impl Leader {
             tokio::select! {
                 answer = self.exchange(&address, request) => match answer {
                     Ok(Reply::NotLeader { .. }) | Err(_) => {
-                        self.known.lock().leader = None;
-                        sleep(ROUND_GAPS[0]).await;
+                        self.state.lock().leader = None;
+                        sleep(SEARCH_BACKOFF[0]).await;
                     }
                     Ok(reply) => return reply,
                 },
-                () = self.successor_of(&address) => {}
+                () = self.wait_for_new_leader(&address) => {}
             }
         }
     }
 
     /// Ends when some other worker is found to lead.
-    async fn successor_of(&self, address: &str) {
+    async fn wait_for_new_leader(&self, address: &str) {
         loop {
-            sleep(SUSPICION).await;
-            if self.search().await.0 != address {
+            sleep(LEADER_RECHECK_DELAY).await;
+            if self.find_leader().await.0 != address {
                 return;
             }
         }
     }
 
     /// Asks around until a worker answers as the leader. The caller bounds the wait.
-    async fn search(&self) -> (String, Cluster) {
+    async fn find_leader(&self) -> (String, Cluster) {
         let probe =
             |address: String| async move { (self.exchange(&address, &Request::Cluster).await, address) };
         let mut probes = FuturesUnordered::new();
         let mut waiting = HashSet::new();
-        let mut gap = ROUND_GAPS[0];
+        let mut backoff = SEARCH_BACKOFF[0];
         loop {
             let mut wanted = self.next_addresses();
             // A worker is asked once a round, or two that name each other would keep this spinning.
             let mut asked = HashSet::new();
-            let round_ends = Instant::now() + gap;
-            gap = (gap * 2).min(ROUND_GAPS[1]);
-            if waiting.len() >= MOST_WAITING {
+            let round_ends = Instant::now() + backoff;
+            backoff = (backoff * 2).min(SEARCH_BACKOFF[1]);
+            if waiting.len() >= MAX_PENDING_PROBES {
                 probes.clear();
                 waiting.clear();
             }
@@ -241,7 +241,7 @@ impl Leader {
                 waiting.remove(&address);
                 match answer {
                     Ok(Reply::Cluster(cluster)) => {
-                        self.known.lock().leader = Some(address.clone());
+                        self.state.lock().leader = Some(address.clone());
                         return (address, cluster);
                     }
                     Ok(Reply::NotLeader { leader, .. }) => wanted.extend(leader),
@@ -252,31 +252,31 @@ impl Leader {
     }
 
     fn next_addresses(&self) -> Vec<String> {
-        let mut known = self.known.lock();
-        let start = known.next % known.addresses.len().max(1);
-        known.next = start + ASKED_AT_ONCE;
-        known.addresses.iter().cycle().skip(start).take(ASKED_AT_ONCE).cloned().collect()
+        let mut state = self.state.lock();
+        let start = state.next % state.addresses.len().max(1);
+        state.next = start + PROBES_PER_ROUND;
+        state.addresses.iter().cycle().skip(start).take(PROBES_PER_ROUND).cloned().collect()
     }
 
     /// One request to one worker, noting whatever its answer teaches.
     async fn exchange(&self, address: &str, request: &Request) -> Result<Reply, NetError> {
         let answer = self.send(address, request).await;
-        self.known.lock().unproven.take_if(|unproven| unproven == address);
+        self.state.lock().unproven.take_if(|unproven| unproven == address);
         match &answer {
-            Ok(Reply::NotLeader { unproven: true, .. }) => self.known.lock().unproven = Some(address.into()),
-            Ok(Reply::Cluster(cluster)) => self.learn(cluster),
+            Ok(Reply::NotLeader { unproven: true, .. }) => self.state.lock().unproven = Some(address.into()),
+            Ok(Reply::Cluster(cluster)) => self.update_members(cluster),
             Ok(Reply::NotLeader { .. }) => {
-                self.known.lock().trouble = Some(format!("{address} is not leading"))
+                self.state.lock().last_error = Some(format!("{address} is not leading"))
             }
-            Ok(_) => self.known.lock().trouble = None,
-            Err(error) => self.known.lock().trouble = Some(format!("{address}: {}", error.trouble)),
+            Ok(_) => self.state.lock().last_error = None,
+            Err(error) => self.state.lock().last_error = Some(format!("{address}: {}", error.trouble)),
         }
         answer
     }
 
     async fn send(&self, address: &str, request: &Request) -> Result<Reply, NetError> {
         let idle = {
-            let idle = &mut self.known.lock().idle;
+            let idle = &mut self.state.lock().idle;
             idle.iter().rposition(|(to, _)| to == address).map(|at| idle.remove(at).1)
         };
         let mut connection = match idle {
@@ -285,8 +285,8 @@ impl Leader {
         };
         connection.send_message(request).await?;
         let reply = connection.receive_message(MOST_MESSAGE_BYTES).await?;
-        let idle = &mut self.known.lock().idle;
-        if idle.len() == MOST_IDLE_CONNECTIONS {
+        let idle = &mut self.state.lock().idle;
+        if idle.len() == MAX_IDLE_CONNECTIONS {
             idle.remove(0);
         }
         idle.push((address.into(), connection));
@@ -297,18 +297,18 @@ impl Leader {
     /// word is not enough, since another program may have taken its address.
     async fn connect(&self, address: &str) -> Result<Connection, NetError> {
         let outcome = self.dialer.connect_to_any_cluster(address).await;
-        let mut known = self.known.lock();
-        known.was_let_in |= outcome.is_ok();
+        let mut state = self.state.lock();
+        state.has_connected |= outcome.is_ok();
         if let Err(NetError { trouble, .. }) = &outcome
             && trouble.is_mismatch()
-            && !known.was_let_in
+            && !state.has_connected
         {
-            known.refused_by.insert(address.into());
-            if known.refused_by.len() >= known.addresses.len().min(ASKED_AT_ONCE) {
-                self.shut_out.send_replace(Failure::invalid(format!("cannot talk to {address}: {trouble}")));
+            state.refused_by.insert(address.into());
+            if state.refused_by.len() >= state.addresses.len().min(PROBES_PER_ROUND) {
+                self.rejection.send_replace(Failure::invalid(format!("cannot talk to {address}: {trouble}")));
             }
         }
-        drop(known);
+        drop(state);
         let (connection, worker) = outcome?;
         self.check_cluster(address, worker.cluster).map_err(|trouble| NetError { peer: NOBODY, trouble })?;
         Ok(connection)
@@ -331,16 +331,16 @@ impl Leader {
     }
 
     /// Keeps the dialer's directory current, which also ends any transfer with a worker that has died.
-    fn learn(&self, cluster: &Cluster) {
-        let mut known = self.known.lock();
-        let old: HashSet<_> = known.addresses.iter().cloned().collect();
-        known.trouble = None;
+    fn update_members(&self, cluster: &Cluster) {
+        let mut state = self.state.lock();
+        let old: HashSet<_> = state.addresses.iter().cloned().collect();
+        state.last_error = None;
         for worker in &cluster.workers {
             let member = &worker.member;
             self.dialer.set_address(member.id, &member.address);
             self.dialer.set_dead(member.id, worker.state == WorkerState::Down);
             if !old.contains(&member.address) {
-                known.addresses.push(member.address.clone());
+                state.addresses.push(member.address.clone());
             }
         }
     }

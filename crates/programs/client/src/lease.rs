@@ -10,34 +10,34 @@ use tokio::time::sleep;
 
 use crate::{Client, Error, Result};
 
-const RENEWAL_GAP: Duration = Duration::from_secs(LEASE.as_secs() / 10);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(LEASE.as_secs() / 10);
 
 /// Renewed until it is ended or dropped. One that is dropped runs out by itself.
 pub(crate) struct Lease {
     client: Client,
-    renewing: JoinHandle<()>,
+    renewal_task: JoinHandle<()>,
     /// The outcome of the latest renewal: an error if it found no majority.
     renewals: watch::Receiver<Result<()>>,
-    ending: Request,
+    release: Request,
 }
 
 impl Lease {
-    pub fn keep(client: &Client, renewal: Request, ending: Request) -> Self {
+    pub fn start(client: &Client, renewal: Request, release: Request) -> Self {
         let leader = client.leader.clone();
-        let (tell, renewals) = watch::channel(Ok(()));
-        let renewing = tokio::spawn(async move {
+        let (sender, renewals) = watch::channel(Ok(()));
+        let renewal_task = tokio::spawn(async move {
             loop {
-                sleep(RENEWAL_GAP).await;
-                let outcome = match leader.ask(&renewal).await {
+                sleep(RENEWAL_INTERVAL).await;
+                let outcome = match leader.call(&renewal).await {
                     Err(unknown @ Error::NoMajority { .. }) => Err(unknown),
                     // If the lease is lost, the work that relies on it fails with a better message.
                     // It is held while files move, and news of a death ends any transfer stuck on it.
-                    _ => leader.ask(&Request::Cluster).await.map(drop),
+                    _ => leader.call(&Request::Cluster).await.map(drop),
                 };
-                let _ = tell.send(outcome);
+                let _ = sender.send(outcome);
             }
         });
-        Self { client: client.clone(), renewing, renewals, ending }
+        Self { client: client.clone(), renewal_task, renewals, release }
     }
 
     /// Does work that moves files, and gives up on it once no majority has answered for the client's
@@ -57,14 +57,14 @@ impl Lease {
         outcome
     }
 
-    pub async fn end(self) {
-        self.renewing.abort();
-        self.client.leader.mention(&self.ending).await;
+    pub async fn release(self) {
+        self.renewal_task.abort();
+        self.client.leader.send_best_effort(&self.release).await;
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.renewing.abort();
+        self.renewal_task.abort();
     }
 }

@@ -19,7 +19,7 @@ mod lease;
 mod output;
 mod planner;
 mod query;
-mod retry;
+mod fingerprint;
 mod table;
 mod table_names;
 mod upload;
@@ -34,11 +34,11 @@ use tidewater_types::{Failure, JobId, JobReport, QuorumRisk, WorkerId};
 use tokio::runtime::Handle;
 
 pub use error::{Error, Result};
-pub use fetch::Snapshot;
-pub use output::Output;
+pub use fetch::TableSnapshot;
+pub use output::OutputLocation;
 pub use planner::{PLANNER_ARGUMENT, Planner, PlannerLimits, StatementKind, planner_main};
-pub use query::{JobName, Options, Prepared, Query, unix_ms};
-pub use table::Table;
+pub use query::{JobIdentity, JobOptions, PreparedJob, CheckedQuery, unix_ms};
+pub use table::TableHandle;
 pub use table_names::check_table_names;
 pub use tidewater_control::protocol::{
     Cluster, Fingerprint, InputState, JobSummary, Readable, TableSummary, WorkerState, WorkerStatus,
@@ -46,12 +46,12 @@ pub use tidewater_control::protocol::{
 pub use tidewater_plan::{CostEstimate, PlanOverrides};
 pub use tidewater_sql::ExplainMode;
 
-use crate::leader::Leader;
+use crate::leader::LeaderClient;
 
 /// Clones share their connections and what they know of the cluster.
 #[derive(Clone)]
 pub struct Client {
-    leader: Arc<Leader>,
+    leader: Arc<LeaderClient>,
     remote: Arc<Remote>,
 }
 
@@ -60,18 +60,18 @@ impl Client {
     ///
     /// `patience` bounds each request, and should be several times as long as an election.
     /// With credentials, it talks only to workers that prove themselves, and only over TLS.
-    pub fn new(addresses: Vec<String>, patience: Duration, credentials: Option<Credentials>) -> Self {
-        Self::pinned(addresses, None, patience, credentials)
+    pub fn new(addresses: Vec<String>, leader_timeout: Duration, credentials: Option<Credentials>) -> Self {
+        Self::pinned(addresses, None, leader_timeout, credentials)
     }
 
     /// Like [`Client::new`], but if `cluster` is given, workers of any other cluster are ignored.
     pub fn pinned(
         addresses: Vec<String>,
         cluster: Option<ClusterId>,
-        patience: Duration,
+        leader_timeout: Duration,
         credentials: Option<Credentials>,
     ) -> Self {
-        let leader = Arc::new(Leader::new(addresses, cluster, patience, credentials));
+        let leader = Arc::new(LeaderClient::new(addresses, cluster, leader_timeout, credentials));
         Self { remote: Arc::new(Remote::new(leader.dialer.clone(), Handle::current())), leader }
     }
 
@@ -87,9 +87,9 @@ impl Client {
     }
 
     pub async fn cluster(&self) -> Result<Cluster> {
-        match self.leader.ask(&Request::Cluster).await? {
+        match self.leader.call(&Request::Cluster).await? {
             Reply::Cluster(cluster) => Ok(cluster),
-            _ => Err(wrong_reply()),
+            _ => Err(unexpected_reply()),
         }
     }
 
@@ -113,20 +113,20 @@ impl Client {
     }
 
     /// Like [`Client::jobs`], but cheap for the leader of a large cluster, and perhaps a moment out of date.
-    pub async fn glance_at_jobs(&self) -> Result<Vec<JobSummary>> {
+    pub async fn cached_jobs(&self) -> Result<Vec<JobSummary>> {
         self.list_jobs(Request::Glance).await
     }
 
     async fn list_jobs(&self, request: Request) -> Result<Vec<JobSummary>> {
-        match self.leader.ask(&request).await? {
+        match self.leader.call(&request).await? {
             Reply::Jobs(jobs) => Ok(jobs),
-            _ => Err(wrong_reply()),
+            _ => Err(unexpected_reply()),
         }
     }
 
     /// None if the cluster never accepted the job, or has forgotten it.
     pub async fn find_job(&self, id: JobId) -> Result<Option<JobReport>> {
-        self.ask_about_job(Request::Job(id)).await
+        self.request_report(Request::Job(id)).await
     }
 
     pub async fn job(&self, id: JobId) -> Result<JobReport> {
@@ -136,39 +136,39 @@ impl Client {
     /// Gives the report as soon as the job ends, or after a moment if it goes on. Call it in a loop.
     /// None is as in [`Client::find_job`].
     pub async fn watch(&self, id: JobId) -> Result<Option<JobReport>> {
-        self.ask_about_job(Request::Watch(id)).await
+        self.request_report(Request::Watch(id)).await
     }
 
     /// Gives the final report, which says that the job succeeded if it was too late to stop.
     pub async fn cancel(&self, id: JobId) -> Result<JobReport> {
-        self.ask_about_job(Request::Cancel(id)).await?.ok_or_else(|| no_job(id))
+        self.request_report(Request::Cancel(id)).await?.ok_or_else(|| no_job(id))
     }
 
     /// Waits until the tables published so far would be recoverable after the loss of any one machine.
     /// Call it when a job that saves a table has succeeded. It also says if such a loss would stop the cluster.
     pub async fn confirm_save(&self) -> Result<Option<QuorumRisk>> {
-        match self.leader.ask(&Request::ConfirmSave).await {
+        match self.leader.call(&Request::ConfirmSave).await {
             Ok(Reply::SaveConfirmed(risk)) => Ok(risk),
-            Ok(_) => Err(wrong_reply()),
-            Err(Error::NoMajority { patience, .. }) => Err(Error::SaveUnconfirmed { patience }),
+            Ok(_) => Err(unexpected_reply()),
+            Err(Error::NoMajority { leader_timeout, .. }) => Err(Error::SaveUnconfirmed { leader_timeout }),
             Err(error) => Err(error),
         }
     }
 
     /// Lets go of a job's unnamed result, which would otherwise stay until it expires.
     pub async fn release(&self, id: JobId) {
-        self.leader.mention(&Request::Release(id)).await;
+        self.leader.send_best_effort(&Request::Release(id)).await;
     }
 
     /// As [`Client::release`], for a caller that has time to wait for a leader.
-    pub async fn release_patiently(&self, id: JobId) -> Result<()> {
+    pub async fn release_and_wait(&self, id: JobId) -> Result<()> {
         self.change(Request::Release(id), || no_job(id)).await
     }
 
     pub async fn tables(&self) -> Result<Vec<TableSummary>> {
-        match self.leader.ask(&Request::Tables).await? {
+        match self.leader.call(&Request::Tables).await? {
             Reply::Tables(tables) => Ok(tables),
-            _ => Err(wrong_reply()),
+            _ => Err(unexpected_reply()),
         }
     }
 
@@ -181,28 +181,28 @@ impl Client {
     }
 
     async fn change(&self, request: Request, not_found: impl FnOnce() -> Error) -> Result<()> {
-        match self.leader.ask(&request).await? {
+        match self.leader.call(&request).await? {
             Reply::Done => Ok(()),
             Reply::NotFound => Err(not_found()),
-            _ => Err(wrong_reply()),
+            _ => Err(unexpected_reply()),
         }
     }
 
-    async fn ask_about_job(&self, request: Request) -> Result<Option<JobReport>> {
-        match self.leader.ask(&request).await? {
+    async fn request_report(&self, request: Request) -> Result<Option<JobReport>> {
+        match self.leader.call(&request).await? {
             Reply::Job(report) => Ok(Some(*report)),
             Reply::NotFound => Ok(None),
-            _ => Err(wrong_reply()),
+            _ => Err(unexpected_reply()),
         }
     }
 }
 
 /// Runs work that reads files or decodes rows, away from the threads that keep leases alive.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|error| Failure::internal(error.to_string()))?
 }
 
-fn wrong_reply() -> Error {
+fn unexpected_reply() -> Error {
     Failure::internal("the leader's reply does not fit the request").into()
 }
 

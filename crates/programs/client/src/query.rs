@@ -12,20 +12,20 @@ use tidewater_sql::ExplainMode;
 use tidewater_types::{Destination, Failure, FailureKind, JobId, JobLabel, Member, Speeds};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::planner::{Binding, JobRequest};
-use crate::retry::fingerprint;
+use crate::planner::{BoundStatement, JobRequest};
+use crate::fingerprint::fingerprint;
 use crate::table_names::{find, find_path};
-use crate::{Client, Planner, Result, Snapshot, wrong_reply};
+use crate::{Client, Planner, Result, TableSnapshot, unexpected_reply};
 
 /// A job's id, fixed before the cluster hears of the job.
 #[derive(Clone, Copy, Debug)]
-pub struct JobName {
+pub struct JobIdentity {
     pub id: JobId,
     /// Whether somebody may ask for the same job again.
     pub repeatable: bool,
 }
 
-impl JobName {
+impl JobIdentity {
     /// The same request id always gives the same job. With none, the job is new.
     pub fn new(request_id: Option<&str>) -> Self {
         let id = request_id.map_or_else(rand::random, |request| xxh3_64(request.as_bytes()));
@@ -34,16 +34,16 @@ impl JobName {
 }
 
 /// SQL that has been checked as far as it can be without a cluster.
-pub struct Query {
+pub struct CheckedQuery {
     sql: String,
     table: String,
     /// None if the table is to be found in the cluster.
-    bound: Option<Bound>,
+    bound: Option<BoundInput>,
     planner: Planner,
 }
 
 /// A statement that the planner has checked against its files, and holds.
-struct Bound {
+struct BoundInput {
     explain: ExplainMode,
     /// None for a cluster table.
     path: Option<String>,
@@ -51,29 +51,29 @@ struct Bound {
 }
 
 #[derive(Clone, Debug)]
-pub struct Options {
+pub struct JobOptions {
     pub destination: Destination,
     pub overrides: PlanOverrides,
 }
 
 /// A job that is ready to submit.
-pub struct Prepared {
+pub struct PreparedJob {
     pub explain: ExplainMode,
     pub fingerprint: Fingerprint,
     planned: PlannedJob,
     label: JobLabel,
     as_of: Version,
     /// Keeps a cluster table's files until the job has pinned them.
-    input: Option<Snapshot>,
+    input: Option<TableSnapshot>,
 }
 
-impl Query {
+impl CheckedQuery {
     /// `paths` gives tables by name and path, and hides any cluster table of the same name.
     pub async fn check(sql: String, paths: Vec<(String, String)>, planner: Planner) -> Result<Self> {
         Self::check_within(sql, paths, AllowedPaths::unrestricted(), planner).await
     }
 
-    /// As [`Query::check`], on behalf of somebody who may read less than this process can.
+    /// As [`CheckedQuery::check`], on behalf of somebody who may read less than this process can.
     pub async fn check_within(
         sql: String,
         paths: Vec<(String, String)>,
@@ -83,8 +83,8 @@ impl Query {
         let table = planner.table_name(&sql).await?;
         let bound = match find_path(&paths, &table)? {
             Some(path) => {
-                let Binding { explain, state, .. } = planner.bind_path(&sql, path, &allowed).await?;
-                Some(Bound { explain, path: Some(path.into()), state })
+                let BoundStatement { explain, state, .. } = planner.bind_path(&sql, path, &allowed).await?;
+                Some(BoundInput { explain, path: Some(path.into()), state })
             }
             None => None,
         };
@@ -111,7 +111,7 @@ impl Query {
         mut self,
         workers: Vec<Member>,
         speeds: Speeds,
-        options: Options,
+        options: JobOptions,
     ) -> Result<PlannedJob> {
         let bound = self.bound.take().ok_or_else(|| crate::no_table(&self.table))?;
         self.plan(bound, workers, speeds, false, options).await
@@ -119,11 +119,11 @@ impl Query {
 
     async fn plan(
         self,
-        bound: Bound,
+        bound: BoundInput,
         workers: Vec<Member>,
         speeds: Speeds,
         is_encrypted: bool,
-        options: Options,
+        options: JobOptions,
     ) -> Result<PlannedJob> {
         if options.overrides.input_size.is_some() && bound.explain != ExplainMode::Plan {
             return Err(Failure::invalid("--input-size is only for EXPLAIN, which runs nothing").into());
@@ -139,16 +139,16 @@ impl Query {
         self.planner.plan_job(request).await
     }
 
-    async fn bind_to_table(&self, snapshot: &Snapshot) -> Result<Bound> {
+    async fn bind_to_table(&self, snapshot: &TableSnapshot) -> Result<BoundInput> {
         snapshot.open_in(&self.planner).await?;
         let explain = self.planner.bind(&self.sql).await?;
-        Ok(Bound { explain, path: None, state: InputState::Table(snapshot.version) })
+        Ok(BoundInput { explain, path: None, state: InputState::Table(snapshot.version) })
     }
 }
 
-impl Prepared {
+impl PreparedJob {
     /// Tells whoever watches the cluster what the job is called, and when it is due.
-    pub fn labelled(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
+    pub fn with_label(self, request_id: Option<String>, due: Option<SystemTime>) -> Self {
         Self { label: JobLabel { request_id, due_ms: due.map(unix_ms), ..self.label }, ..self }
     }
 
@@ -164,7 +164,7 @@ impl Prepared {
 
 impl Client {
     /// Samples the input, and plans for the workers that are up now.
-    pub async fn prepare(&self, mut query: Query, options: Options) -> Result<Prepared> {
+    pub async fn prepare(&self, mut query: CheckedQuery, options: JobOptions) -> Result<PreparedJob> {
         let cluster = self.cluster().await?;
         let (bound, input) = match query.bound.take() {
             Some(bound) => (bound, None),
@@ -192,7 +192,7 @@ impl Client {
             Some(snapshot) => snapshot.lease.guard(planning).await?,
             None => planning.await?,
         };
-        Ok(Prepared {
+        Ok(PreparedJob {
             explain,
             fingerprint,
             planned,
@@ -203,10 +203,10 @@ impl Client {
     }
 
     /// A job in which the workers make a table of sample scans.
-    pub async fn prepare_scans(&self, night: DatasetSpec, destination: Destination) -> Result<Prepared> {
+    pub async fn prepare_scans(&self, night: DatasetSpec, destination: Destination) -> Result<PreparedJob> {
         let planned = tidewater_plan::plan_scans(night, destination.clone())?;
-        let options = Options { destination, overrides: PlanOverrides::default() };
-        Ok(Prepared {
+        let options = JobOptions { destination, overrides: PlanOverrides::default() };
+        Ok(PreparedJob {
             fingerprint: fingerprint(&planned.plan.sql, None, InputState::Absent, &options),
             explain: ExplainMode::No,
             planned,
@@ -218,8 +218,8 @@ impl Client {
 
     /// Returns once the job is accepted, now or earlier. From then on it does not need its client.
     /// It fails if a different request has the same request id.
-    pub async fn submit(&self, name: JobName, prepared: Prepared) -> Result<()> {
-        let Prepared { mut planned, label, as_of, input, fingerprint, .. } = prepared;
+    pub async fn submit(&self, name: JobIdentity, prepared: PreparedJob) -> Result<()> {
+        let PreparedJob { mut planned, label, as_of, input, fingerprint, .. } = prepared;
         let fingerprint = name.repeatable.then(|| fingerprint.into());
         let reads = input.as_ref().map(|snapshot| snapshot.version);
         if reads.is_some() {
@@ -227,14 +227,14 @@ impl Client {
         }
         let label = JobLabel { submitted_ms: unix_ms(SystemTime::now()), ..label };
         let submission = Submission { id: name.id, fingerprint, as_of, reads, plan: planned.plan, label };
-        self.change(Request::Submit(submission), wrong_reply).await?;
+        self.change(Request::Submit(submission), unexpected_reply).await?;
         if let Some(snapshot) = input {
             snapshot.close().await;
         }
         Ok(())
     }
 
-    pub(crate) async fn open_for_sql(&self, table: &str) -> Result<Snapshot> {
+    pub(crate) async fn open_for_sql(&self, table: &str) -> Result<TableSnapshot> {
         if let Some(snapshot) = self.try_open(Readable::Table(table.into())).await? {
             return Ok(snapshot);
         }

@@ -5,42 +5,42 @@ use tidewater_datasource::AllowedPaths;
 use tidewater_types::ByteCount;
 
 use crate::table_names::find_path;
-use crate::{Client, Planner, Result, Snapshot};
+use crate::{Client, Planner, Result, TableSnapshot};
 
-pub enum Table {
+pub enum TableHandle {
     /// The planner that opened it has its files.
-    Outside {
+    External {
         schema: SchemaRef,
         size: ByteCount,
     },
-    Stored(Box<Snapshot>),
+    Stored(Box<TableSnapshot>),
 }
 
 impl Client {
-    /// Finds the table that SQL means by this name. `paths` is as in [`crate::Query::check`].
+    /// Finds the table that SQL means by this name. `paths` is as in [`crate::CheckedQuery::check`].
     pub async fn table(
         &self,
         name: &str,
         paths: &[(String, String)],
         allowed: &AllowedPaths,
         planner: &Planner,
-    ) -> Result<Table> {
+    ) -> Result<TableHandle> {
         let Some(path) = find_path(paths, name)? else {
-            return Ok(Table::Stored(self.open_for_sql(name).await?.into()));
+            return Ok(TableHandle::Stored(self.open_for_sql(name).await?.into()));
         };
         let (schema, size) = planner.open_path(path, allowed).await?;
-        Ok(Table::Outside { schema, size })
+        Ok(TableHandle::External { schema, size })
     }
 }
 
 impl Planner {
     /// Starts the selection that was described, over the table that it names. [`Planner::next_rows`] then gives
     /// its rows.
-    pub async fn select(&self, table: Option<&Table>) -> Result<()> {
+    pub async fn select(&self, table: Option<&TableHandle>) -> Result<()> {
         let size = match table {
             None => ByteCount(0),
-            Some(Table::Outside { size, .. }) => *size,
-            Some(Table::Stored(snapshot)) => {
+            Some(TableHandle::External { size, .. }) => *size,
+            Some(TableHandle::Stored(snapshot)) => {
                 snapshot.open_in(self).await?;
                 ByteCount(snapshot.manifest().files.iter().map(|file| file.size.0).sum())
             }
@@ -49,10 +49,10 @@ impl Planner {
     }
 }
 
-impl Table {
+impl TableHandle {
     pub fn schema(&self) -> SchemaRef {
         match self {
-            Self::Outside { schema, .. } => schema.clone(),
+            Self::External { schema, .. } => schema.clone(),
             Self::Stored(snapshot) => snapshot.schema(),
         }
     }

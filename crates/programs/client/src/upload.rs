@@ -27,22 +27,22 @@ use tidewater_types::{
 use tokio::time::sleep;
 
 use crate::lease::Lease;
-use crate::{Client, Error, Result, blocking, wrong_reply};
+use crate::{Client, Error, Result, run_blocking, unexpected_reply};
 
 /// Small enough to spread over the workers and to repair quickly, and a terabyte still fits a manifest.
 const FILE_SIZE: ByteCount = ByteCount::mib(128);
 /// Each holds a reader and a writer, so these two bound the client's memory.
-const SPLITS_AT_ONCE: usize = 6;
+const MAX_CONCURRENT_SPLITS: usize = 6;
 const READER_OR_WRITER_MEMORY: usize = 12 << 20;
 /// An upload reads every column, and each needs buffers of its own.
 pub(crate) const READER_MEMORY_PER_COLUMN: usize = 128 << 10;
 /// Together these outlast the time in which a dead holder is declared so, and is offered no more.
-const MOST_TRIES: u32 = 12;
-const RETRY_GAP: Duration = Duration::from_secs(1);
+const MAX_ATTEMPTS: u32 = 12;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-struct Uploading {
+struct Uploader {
     client: Client,
-    terms: Upload,
+    upload: Upload,
     input: Input,
     schema: SchemaRef,
     next_copyset: AtomicU64,
@@ -50,36 +50,36 @@ struct Uploading {
 }
 
 /// A Parquet file on this machine, whose every row has been read.
-struct Checked {
+struct ValidatedFile {
     rows: u64,
-    origin: Arc<Origin>,
+    contents: Arc<FileContents>,
 }
 
-enum Origin {
-    Given(InputFile, File),
+enum FileContents {
+    Original(InputFile, File),
     Rewritten(ScratchFile),
 }
 
-impl Origin {
+impl FileContents {
     fn size(&self) -> ByteCount {
         match self {
-            Self::Given(pinned, _) => pinned.size,
+            Self::Original(pinned, _) => pinned.size,
             Self::Rewritten(file) => ByteCount(file.size()),
         }
     }
 
     fn read_exact_at(&self, out: &mut [u8], offset: u64) -> io::Result<()> {
         match self {
-            Self::Given(_, file) => file.read_exact_at(out, offset),
+            Self::Original(_, file) => file.read_exact_at(out, offset),
             Self::Rewritten(file) => file.read_exact_at(out, offset),
         }
     }
 }
 
 /// Stops the threads that decode when the upload fails or is dropped.
-struct StopOnDrop(Cancel);
+struct CancelOnDrop(Cancel);
 
-impl Drop for StopOnDrop {
+impl Drop for CancelOnDrop {
     fn drop(&mut self) {
         self.0.cancel();
     }
@@ -96,53 +96,53 @@ impl Client {
         progress: impl Fn(ByteCount, ByteCount),
     ) -> Result<(Manifest, Option<QuorumRisk>)> {
         let path = path.to_owned();
-        let (input, schema) = blocking(move || {
+        let (input, schema) = run_blocking(move || {
             let source = resolve_table(&path)?;
             Ok((build_input(&source, FILE_SIZE, &PathOpener)?, source.schema))
         })
         .await?;
         let (id, as_of) = (JobId(rand::random()), self.cluster().await?.as_of);
-        let terms = Upload { id, as_of, copies, size: input.size(), first_file: 0, files: 0 };
-        let renewal = Request::Upload(terms.clone());
-        self.leader.ask(&renewal).await?;
-        let lease = Lease::keep(self, renewal, Request::Abandon(id));
+        let upload = Upload { id, as_of, copies, size: input.size(), first_file: 0, files: 0 };
+        let renewal = Request::Upload(upload.clone());
+        self.leader.call(&renewal).await?;
+        let lease = Lease::start(self, renewal, Request::Abandon(id));
 
-        let stop = StopOnDrop(Cancel::default());
+        let stop = CancelOnDrop(Cancel::default());
         let (client, next_copyset, cancel) = (self.clone(), AtomicU64::new(0), stop.0.clone());
-        let uploading = Arc::new(Uploading { client, terms, input, schema, next_copyset, cancel });
-        match lease.guard(uploading.store_all(progress)).await {
+        let uploader = Arc::new(Uploader { client, upload, input, schema, next_copyset, cancel });
+        match lease.guard(uploader.store_all(progress)).await {
             Ok(manifest) => {
                 let publish = Request::Publish { id, name: name.into(), manifest: manifest.clone() };
-                self.change(publish, wrong_reply).await?;
+                self.change(publish, unexpected_reply).await?;
                 Ok((manifest, self.confirm_save().await?))
             }
             Err(error) => {
-                lease.end().await;
+                lease.release().await;
                 Err(error)
             }
         }
     }
 }
 
-impl Uploading {
+impl Uploader {
     async fn store_all(self: &Arc<Self>, progress: impl Fn(ByteCount, ByteCount)) -> Result<Manifest> {
         let (splits, progress) = (&Splits::of(&self.input), &progress);
         let storing = stream::iter(0..splits.count()).map(|index| async move {
             let split = splits.get(&self.input, index);
             let size = ByteCount(split.iter().map(|slice| slice.bytes.end - slice.bytes.start).sum());
             let this = self.clone();
-            let checked = blocking(move || this.check(split)).await?;
+            let checked = run_blocking(move || this.check(split)).await?;
             let stored = if checked.rows > 0 { Some(self.store(&checked).await?) } else { None };
-            progress(size, self.terms.size);
+            progress(size, self.upload.size);
             Ok::<_, Error>((index, stored))
         });
-        let mut files: Vec<_> = storing.buffer_unordered(SPLITS_AT_ONCE).try_collect().await?;
+        let mut files: Vec<_> = storing.buffer_unordered(MAX_CONCURRENT_SPLITS).try_collect().await?;
         files.sort_by_key(|(index, _)| *index);
         let files = files.into_iter().filter_map(|(_, file)| file).collect();
         Ok(Manifest { schema: encode_schema(&self.schema), files })
     }
 
-    fn check(&self, split: Split) -> Result<Checked> {
+    fn check(&self, split: Split) -> Result<ValidatedFile> {
         let whole = match &split[..] {
             [slice] if self.input.format == Format::Parquet && self.input.folders.columns.is_empty() => {
                 Some(self.input.files.get(slice.file))
@@ -156,55 +156,55 @@ impl Uploading {
             .with_spill_dir(&temp_dir())
             .map(|batch| if self.cancel.is_cancelled() { Err(TaskError::Cancelled) } else { batch })
             .inspect(|batch| rows += batch.as_ref().map_or(0, |batch| batch.num_rows() as u64));
-        let origin = match whole {
+        let contents = match whole {
             Some(file) => {
                 batches.try_for_each(|batch| batch.map(drop))?;
                 let name = file.name();
-                Origin::Given(file, File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?)
+                FileContents::Original(file, File::open(&name).map_err(|error| Error::local(Path::new(&name), error))?)
             }
             None => {
                 let file =
                     ScratchFile::create_in(&temp_dir()).map_err(|error| Error::local(&temp_dir(), error))?;
                 let mut writer = ResultWriter::new(file, self.schema.clone(), READER_OR_WRITER_MEMORY)?;
                 batches.try_for_each(|batch| writer.write(&batch?))?;
-                Origin::Rewritten(writer.finish()?)
+                FileContents::Rewritten(writer.finish()?)
             }
         };
         drop(batches);
-        Ok(Checked { rows, origin: Arc::new(origin) })
+        Ok(ValidatedFile { rows, contents: Arc::new(contents) })
     }
 
     /// Each try has a copyset and a file id of its own. What a failed try left is in no manifest, so
     /// the workers remove it.
-    async fn store(&self, checked: &Checked) -> Result<StoredFile> {
-        let size = checked.origin.size();
-        let mut tries = 1;
+    async fn store(&self, checked: &ValidatedFile) -> Result<StoredFile> {
+        let size = checked.contents.size();
+        let mut attempts = 1;
         loop {
             let (id, holders) = (FileId(rand::random()), self.copyset().await?);
-            let origin = checked.origin.clone();
-            let read_at = move |out: &mut [u8], offset| origin.read_exact_at(out, offset);
-            match self.client.remote.upload(Tag { id, owner: self.terms.id, size }, read_at, &holders).await {
+            let contents = checked.contents.clone();
+            let read_at = move |out: &mut [u8], offset| contents.read_exact_at(out, offset);
+            match self.client.remote.upload(Tag { id, owner: self.upload.id, size }, read_at, &holders).await {
                 Ok(()) => {
-                    if let Origin::Given(file, _) = &*checked.origin {
+                    if let FileContents::Original(file, _) = &*checked.contents {
                         // This fails if what was sent may differ from what was checked.
                         PathOpener.open(file)?;
                     }
                     return Ok(StoredFile { id, size, rows: checked.rows, holders });
                 }
-                Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if tries < MOST_TRIES => {
-                    tries += 1
+                Err(TaskError::Peer { .. } | TaskError::Unresponsive { .. }) if attempts < MAX_ATTEMPTS => {
+                    attempts += 1
                 }
                 Err(error) => return Err(error.into()),
             }
-            sleep(RETRY_GAP).await;
+            sleep(RETRY_DELAY).await;
         }
     }
 
     async fn copyset(&self) -> Result<Vec<WorkerId>> {
         let first_file = self.next_copyset.fetch_add(1, Ordering::Relaxed);
-        match self.client.leader.ask(&Request::Upload(Upload { first_file, files: 1, ..self.terms })).await? {
-            Reply::Copysets(mut copysets) => copysets.pop().ok_or_else(wrong_reply),
-            _ => Err(wrong_reply()),
+        match self.client.leader.call(&Request::Upload(Upload { first_file, files: 1, ..self.upload })).await? {
+            Reply::Copysets(mut copysets) => copysets.pop().ok_or_else(unexpected_reply),
+            _ => Err(unexpected_reply()),
         }
     }
 }

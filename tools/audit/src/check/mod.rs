@@ -10,10 +10,10 @@ mod timing;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use self::jobs::Requests;
+use self::jobs::RequestHistories;
 use self::outages::Outages;
 pub(crate) use self::timing::{DEATH_BOUND_MS, DEATH_SLACK_MS};
-use crate::history::{Ask, Call, Event, Millis, Sight};
+use crate::history::{Operation, RecordedCall, HistoryEvent, Millis, Observation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -47,7 +47,7 @@ pub struct Violation {
 }
 
 #[derive(Debug, Default)]
-pub struct Verdict {
+pub struct CheckReport {
     pub violations: Vec<Violation>,
     /// How often each thing happened, which shows how much the verdict is worth.
     pub counts: BTreeMap<String, u64>,
@@ -55,56 +55,56 @@ pub struct Verdict {
     pub worst: BTreeMap<&'static str, u64>,
 }
 
-pub fn check(history: &[Event]) -> Verdict {
-    let (mut verdict, mut calls) = (Verdict::default(), Vec::new());
+pub fn check(history: &[HistoryEvent]) -> CheckReport {
+    let (mut report, mut calls) = (CheckReport::default(), Vec::new());
     for event in history {
         match event {
-            Event::Call(call) => calls.push(&**call),
-            Event::Fault { fault, workers, .. } => verdict.count(format!("fault: {fault:?}"), workers.len()),
-            Event::Healing { .. } => verdict.count("episodes".into(), 1),
-            Event::Seen { sight: Sight::TaskCrashed { job, .. }, .. } if is_hostile(job, history) => {
-                verdict.count("tasks of hostile queries that crashed".into(), 1)
+            HistoryEvent::Call(call) => calls.push(&**call),
+            HistoryEvent::Fault { fault, workers, .. } => report.count(format!("fault: {fault:?}"), workers.len()),
+            HistoryEvent::Healing { .. } => report.count("episodes".into(), 1),
+            HistoryEvent::Observed { observation: Observation::TaskCrashed { job, .. }, .. } if is_hostile(job, history) => {
+                report.count("tasks of hostile queries that crashed".into(), 1)
             }
-            Event::Seen { at, sight } => verdict.judge_sight(*at, sight),
-            Event::Whole { .. } => {}
+            HistoryEvent::Observed { at, observation } => report.check_observation(*at, observation),
+            HistoryEvent::Recovered { .. } => {}
         }
     }
     calls.sort_by_key(|call| call.began);
     for call in &calls {
-        verdict.count(format!("{}: {:?}", call.name(), call.exit), 1);
+        report.count(format!("{}: {:?}", call.name(), call.exit), 1);
         for worker in &call.workers {
-            verdict.judge_memory(call.ended, &worker.address, worker.peak_rss_bytes, worker.memory_bytes);
+            report.check_memory(call.ended, &worker.address, worker.peak_rss_bytes, worker.memory_bytes);
         }
     }
-    let (requests, outages) = (Requests::of(&calls), Outages::of(history));
-    requests.check(&calls, &mut verdict);
-    tables::check(&calls, &requests, &mut verdict);
-    timing::check(&calls, &requests, &outages, &mut verdict);
-    verdict.violations.sort_by_key(|violation| violation.at);
-    verdict
+    let (requests, outages) = (RequestHistories::of(&calls), Outages::of(history));
+    requests.check(&calls, &mut report);
+    tables::check(&calls, &requests, &mut report);
+    timing::check(&calls, &requests, &outages, &mut report);
+    report.violations.sort_by_key(|violation| violation.at);
+    report
 }
 
-fn is_hostile(job: &str, history: &[Event]) -> bool {
-    let names_it = |call: &Call| matches!(call.ask, Ask::Hostile { .. }) && call.message.contains(job);
-    history.iter().any(|event| matches!(event, Event::Call(call) if names_it(call)))
+fn is_hostile(job: &str, history: &[HistoryEvent]) -> bool {
+    let names_it = |call: &RecordedCall| matches!(call.operation, Operation::Hostile { .. }) && call.message.contains(job);
+    history.iter().any(|event| matches!(event, HistoryEvent::Call(call) if names_it(call)))
 }
 
-impl Verdict {
+impl CheckReport {
     pub fn breaks(&self, promise: Promise) -> bool {
         self.violations.iter().any(|violation| violation.promise == promise)
     }
 
-    fn report(&mut self, promise: Promise, at: Millis, what: String) {
+    fn add_violation(&mut self, promise: Promise, at: Millis, what: String) {
         self.violations.push(Violation { promise, at, what });
     }
 
-    fn blame(&mut self, promise: Promise, call: &Call, what: &str) {
-        let Call { began, ended, door, ask, exit, message, .. } = call;
+    fn report_call(&mut self, promise: Promise, call: &RecordedCall, what: &str) {
+        let RecordedCall { began, ended, interface, operation, exit, message, .. } = call;
         let took = ended - began;
-        self.report(
+        self.add_violation(
             promise,
             *ended,
-            format!("{what}: {ask:?} by {door:?} gave {exit:?} after {took} ms, and {message:?}"),
+            format!("{what}: {operation:?} by {interface:?} gave {exit:?} after {took} ms, and {message:?}"),
         );
     }
 
@@ -117,29 +117,29 @@ impl Verdict {
         *worst = value.max(*worst);
     }
 
-    fn judge_memory(&mut self, at: Millis, worker: &str, bytes: u64, cap: u64) {
+    fn check_memory(&mut self, at: Millis, worker: &str, bytes: u64, cap: u64) {
         self.measure("peak memory, KiB", bytes >> 10);
         if bytes > cap {
-            self.report(Promise::Bounded, at, format!("{worker} took {bytes} bytes of {cap}"));
+            self.add_violation(Promise::Bounded, at, format!("{worker} took {bytes} bytes of {cap}"));
         }
     }
 
-    fn judge_sight(&mut self, at: Millis, sight: &Sight) {
-        let promise = match sight {
-            Sight::PeakMemory { worker, bytes, cap } => return self.judge_memory(at, worker, *bytes, *cap),
+    fn check_observation(&mut self, at: Millis, observation: &Observation) {
+        let promise = match observation {
+            Observation::PeakMemory { worker, bytes, cap } => return self.check_memory(at, worker, *bytes, *cap),
             // Nothing else kills a worker but the kernel, at its cgroup's limit.
-            Sight::Crashed { how, .. } if how.contains("SIGKILL") => Promise::Bounded,
-            Sight::OomKills { .. } => Promise::Bounded,
-            Sight::Crashed { .. } | Sight::TaskCrashed { .. } | Sight::Absent { .. } => Promise::Available,
-            Sight::Lingered { .. } => Promise::Ends,
-            Sight::Unrepaired { .. } => Promise::Repaired,
-            Sight::Leftovers { .. } => Promise::Tidy,
+            Observation::Crashed { how, .. } if how.contains("SIGKILL") => Promise::Bounded,
+            Observation::OomKills { .. } => Promise::Bounded,
+            Observation::Crashed { .. } | Observation::TaskCrashed { .. } | Observation::NotRecovered { .. } => Promise::Available,
+            Observation::IgnoredSigterm { .. } => Promise::Ends,
+            Observation::Unrepaired { .. } => Promise::Repaired,
+            Observation::Leftovers { .. } => Promise::Tidy,
         };
-        self.report(promise, at, format!("{sight:?}"));
+        self.add_violation(promise, at, format!("{observation:?}"));
     }
 }
 
-impl fmt::Display for Verdict {
+impl fmt::Display for CheckReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.counts.iter().try_for_each(|(what, count)| writeln!(f, "{count:>8}  {what}"))?;
         self.worst.iter().try_for_each(|(what, value)| writeln!(f, "{value:>8}  worst {what}"))?;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use crate::history::{Call, Event, Fault, Millis};
+use crate::history::{RecordedCall, HistoryEvent, Fault, Millis};
 
 /// A fault is recorded once it has struck, which takes a while.
-const STRIKING_MS: Millis = 3_000;
+const INJECTION_MS: Millis = 3_000;
 
-pub struct Strike<'a> {
+pub struct InjectedFault<'a> {
     pub at: Millis,
     pub fault: Fault,
     pub worker: &'a str,
@@ -15,9 +15,9 @@ pub struct Strike<'a> {
 
 /// From the first fault of an episode until every worker is up again.
 pub struct Outage<'a> {
-    pub strikes: Vec<Strike<'a>>,
+    pub faults: Vec<InjectedFault<'a>>,
     pub healing: Millis,
-    whole: Millis,
+    recovered: Millis,
 }
 
 pub struct Outages<'a> {
@@ -31,43 +31,43 @@ impl Outage<'_> {
     pub fn lost(&self) -> usize {
         use Fault::*;
         let lost = self
-            .strikes
+            .faults
             .iter()
-            .filter(|strike| !matches!(strike.fault, Join | Drain | SlowProcessor | SlowLink));
-        lost.map(|strike| strike.worker).collect::<BTreeSet<_>>().len()
+            .filter(|injected| !matches!(injected.fault, Join | Drain | SlowProcessor | SlowLink));
+        lost.map(|injected| injected.worker).collect::<BTreeSet<_>>().len()
     }
 
     pub fn began(&self) -> Millis {
-        self.strikes[0].at
+        self.faults[0].at
     }
 
     fn overlaps(&self, began: Millis, ended: Millis) -> bool {
-        self.began() <= ended + STRIKING_MS && began <= self.whole
+        self.began() <= ended + INJECTION_MS && began <= self.recovered
     }
 }
 
 impl<'a> Outages<'a> {
-    pub fn of(history: &'a [Event]) -> Self {
+    pub fn of(history: &'a [HistoryEvent]) -> Self {
         let (mut all, mut workers) = (Vec::<Outage>::new(), 0);
         for event in history {
-            let open = all.last_mut().filter(|outage| outage.whole == Millis::MAX);
+            let open = all.last_mut().filter(|outage| outage.recovered == Millis::MAX);
             match (event, open) {
-                (Event::Fault { fault: Fault::KillExecutors, .. }, _) => {}
-                (Event::Fault { at, fault, workers }, open) => {
-                    let strikes = workers.iter().map(|worker| Strike { at: *at, fault: *fault, worker });
+                (HistoryEvent::Fault { fault: Fault::KillExecutors, .. }, _) => {}
+                (HistoryEvent::Fault { at, fault, workers }, open) => {
+                    let faults = workers.iter().map(|worker| InjectedFault { at: *at, fault: *fault, worker });
                     match open {
-                        Some(outage) => outage.strikes.extend(strikes),
+                        Some(outage) => outage.faults.extend(faults),
                         None if workers.is_empty() => {}
                         None => all.push(Outage {
-                            strikes: strikes.collect(),
+                            faults: faults.collect(),
                             healing: Millis::MAX,
-                            whole: Millis::MAX,
+                            recovered: Millis::MAX,
                         }),
                     }
                 }
-                (Event::Healing { at }, Some(outage)) => outage.healing = outage.healing.min(*at),
-                (Event::Whole { at }, Some(outage)) => outage.whole = *at,
-                (Event::Call(call), None) if !call.workers.is_empty() => workers = call.workers.len(),
+                (HistoryEvent::Healing { at }, Some(outage)) => outage.healing = outage.healing.min(*at),
+                (HistoryEvent::Recovered { at }, Some(outage)) => outage.recovered = *at,
+                (HistoryEvent::Call(call), None) if !call.workers.is_empty() => workers = call.workers.len(),
                 _ => {}
             }
         }
@@ -79,7 +79,7 @@ impl<'a> Outages<'a> {
     }
 
     /// Those that overlap a call, or the time since `began` that led up to it.
-    pub fn around(&self, began: Millis, call: &Call) -> impl Iterator<Item = &Outage<'a>> {
+    pub fn around(&self, began: Millis, call: &RecordedCall) -> impl Iterator<Item = &Outage<'a>> {
         let ended = call.ended;
         self.all.iter().filter(move |outage| outage.overlaps(began, ended))
     }

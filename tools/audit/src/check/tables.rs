@@ -8,13 +8,13 @@
 
 use std::collections::BTreeMap;
 
-use super::jobs::Requests;
-use super::{Promise, Verdict};
-use crate::history::{Ask, Call, Exit, Millis};
+use super::jobs::RequestHistories;
+use super::{Promise, CheckReport};
+use crate::history::{Operation, RecordedCall, Exit, Millis};
 
 #[derive(Clone, Copy)]
 struct Version<'a> {
-    made_by: &'a Call,
+    made_by: &'a RecordedCall,
     /// It had been made by then. It is never, for a change that may not have been made.
     from: Millis,
     /// It was current at some time no earlier than this.
@@ -22,11 +22,11 @@ struct Version<'a> {
 }
 
 impl<'a> Version<'a> {
-    fn new(made_by: &'a Call, confirmed: Option<Millis>) -> Self {
+    fn new(made_by: &'a RecordedCall, confirmed: Option<Millis>) -> Self {
         Self { made_by, from: confirmed.unwrap_or(Millis::MAX), until: made_by.began }
     }
 
-    fn seen_by(self, read: &Call) -> Self {
+    fn seen_by(self, read: &RecordedCall) -> Self {
         Self { from: self.from.min(read.ended), until: self.until.max(read.began), ..self }
     }
 
@@ -40,45 +40,45 @@ struct Table<'a> {
     writes: BTreeMap<u32, Version<'a>>,
     drops: Vec<Version<'a>>,
     /// The calls that were told that there is no such table.
-    misses: Vec<&'a Call>,
+    misses: Vec<&'a RecordedCall>,
 }
 
-pub fn check(calls: &[&Call], requests: &Requests, verdict: &mut Verdict) {
+pub fn check(calls: &[&RecordedCall], requests: &RequestHistories, report: &mut CheckReport) {
     let mut tables = BTreeMap::<&str, Table>::new();
     for (&number, request) in &requests.0 {
-        if let Some((table, first)) = request.sendings().find_map(|sent| Some((sent.table?, sent.call))) {
+        if let Some((table, first)) = request.submissions().find_map(|sent| Some((sent.table?, sent.call))) {
             tables.entry(table).or_default().writes.insert(number, Version::new(first, request.confirmed()));
         }
     }
     for &call in calls {
-        let (Ask::Get { table } | Ask::Drop { table }) = &call.ask else { continue };
+        let (Operation::Get { table } | Operation::Drop { table }) = &call.operation else { continue };
         let table = tables.entry(table).or_default();
-        match (&call.ask, call.exit) {
+        match (&call.operation, call.exit) {
             (_, Exit::Code(2)) => table.misses.push(call),
-            (Ask::Drop { .. }, Exit::Code(1 | 3)) => {}
-            (Ask::Drop { .. }, _) => {
+            (Operation::Drop { .. }, Exit::Code(1 | 3)) => {}
+            (Operation::Drop { .. }, _) => {
                 table.drops.push(Version::new(call, call.succeeded().then_some(call.ended)))
             }
             _ => {
-                for stamp in call.content.iter().flat_map(|content| &content.stamps) {
-                    table.writes.entry(stamp.request).and_modify(|version| *version = version.seen_by(call));
+                for write_id in call.content.iter().flat_map(|content| &content.write_ids) {
+                    table.writes.entry(write_id.request).and_modify(|version| *version = version.seen_by(call));
                 }
             }
         }
     }
-    tables.values().for_each(|table| table.check(verdict));
+    tables.values().for_each(|table| table.check(report));
 }
 
 impl Table<'_> {
-    fn check(&self, verdict: &mut Verdict) {
+    fn check(&self, report: &mut CheckReport) {
         let versions: Vec<_> = self.writes.values().chain(&self.drops).collect();
         for (position, one) in versions.iter().enumerate() {
             if let Some(other) = versions[position + 1..].iter().find(|other| one.clashes_with(other)) {
                 let what = format!(
                     "{:?} was read until {}, though {:?} had replaced it by {}, or the other way round",
-                    one.made_by.ask, one.until, other.made_by.ask, other.from
+                    one.made_by.operation, one.until, other.made_by.operation, other.from
                 );
-                verdict.report(Promise::Saved, one.from.max(other.from), what);
+                report.add_violation(Promise::Saved, one.from.max(other.from), what);
             }
         }
         for &miss in &self.misses {
@@ -89,7 +89,7 @@ impl Table<'_> {
                     && !self.writes.values().any(|write| dropped.clashes_with(write))
             };
             if !never_written && !self.drops.iter().any(explains) {
-                verdict.blame(Promise::Saved, miss, "a saved table is gone, and no drop explains it");
+                report.report_call(Promise::Saved, miss, "a saved table is gone, and no drop explains it");
             }
         }
     }

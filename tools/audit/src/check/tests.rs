@@ -2,53 +2,53 @@
 
 use super::Promise::*;
 use super::*;
-use crate::history::{Ask, Content, Door, Exit, Fault, Job, Run, Stamp, State, Worker};
+use crate::history::{Operation, ObservedRows, Interface, Exit, Fault, ObservedJob, RollupRequest, WriteId, ObservedState, WorkerEntry};
 
 const RIGHT: &str = "the reference";
 
 /// Times are in seconds.
-fn call((began, ended): (u64, u64), ask: Ask, code: i32) -> Call {
+fn call((began, ended): (u64, u64), operation: Operation, code: i32) -> RecordedCall {
     let (began, ended, message) = (began * 1000, ended * 1000, "job 1: the cause".into());
-    let (door, exit) = (Door::Command, Exit::Code(code));
-    Call { began, ended, door, ask, exit, message, job: None, content: None, workers: Vec::new() }
+    let (interface, exit) = (Interface::Command, Exit::Code(code));
+    RecordedCall { began, ended, interface, operation, exit, message, job: None, content: None, workers: Vec::new() }
 }
 
-fn job(request: u32, state: Option<State>) -> Option<Job> {
-    let cause = (state == Some(State::Failed)).then(|| "faults".into());
-    Some(Job { id: request.to_string(), state, cause, copies: 3 })
+fn job(request: u32, state: Option<ObservedState>) -> Option<ObservedJob> {
+    let cause = (state == Some(ObservedState::Failed)).then(|| "faults".into());
+    Some(ObservedJob { id: request.to_string(), state, cause, copies: 3 })
 }
 
-fn save(during: (u64, u64), request: u32, sending: u32, code: i32) -> Call {
-    let (stamp, save) = (Stamp { request, sending }, Some("t".into()));
-    let run = Run {
-        stamp,
+fn save(during: (u64, u64), request: u32, submission: u32, code: i32) -> RecordedCall {
+    let (write_id, save) = (WriteId { request, submission }, Some("t".into()));
+    let run = RollupRequest {
+        write_id,
         reads_shared: false,
         save,
         detach: false,
         has_strings_and_doubles: false,
         expected: RIGHT.into(),
     };
-    let state = [Some(State::Succeeded), Some(State::Failed), None, None, None][code as usize];
-    Call { job: job(request, state), ..call(during, Ask::Run(run), code) }
+    let state = [Some(ObservedState::Succeeded), Some(ObservedState::Failed), None, None, None][code as usize];
+    RecordedCall { job: job(request, state), ..call(during, Operation::Run(run), code) }
 }
 
-fn read(during: (u64, u64), stamps: &[(u32, u32)], fingerprint: &str) -> Call {
-    let stamps = stamps.iter().map(|&(request, sending)| Stamp { request, sending }).collect();
-    let content = Some(Content { stamps, fingerprint: fingerprint.into() });
-    Call { content, ..call(during, Ask::Get { table: "t".into() }, 0) }
+fn read(during: (u64, u64), write_ids: &[(u32, u32)], fingerprint: &str) -> RecordedCall {
+    let write_ids = write_ids.iter().map(|&(request, submission)| WriteId { request, submission }).collect();
+    let content = Some(ObservedRows { write_ids, fingerprint: fingerprint.into() });
+    RecordedCall { content, ..call(during, Operation::Get { table: "t".into() }, 0) }
 }
 
-fn sees(during: (u64, u64), request: u32) -> Call {
+fn sees(during: (u64, u64), request: u32) -> RecordedCall {
     read(during, &[(request, 1)], RIGHT)
 }
 
-fn misses(during: (u64, u64)) -> Call {
-    call(during, Ask::Get { table: "t".into() }, 2)
+fn misses(during: (u64, u64)) -> RecordedCall {
+    call(during, Operation::Get { table: "t".into() }, 2)
 }
 
 /// Of seven workers, of which the first is in this state.
-fn status(at: u64, state: &str) -> Call {
-    let worker = |number: usize| Worker {
+fn status(at: u64, state: &str) -> RecordedCall {
+    let worker = |number: usize| WorkerEntry {
         id: format!("w{number}"),
         address: number.to_string(),
         state: if number == 0 { state } else { "up" }.into(),
@@ -56,23 +56,23 @@ fn status(at: u64, state: &str) -> Call {
         memory_bytes: 100,
         peak_rss_bytes: 100,
     };
-    Call { workers: (0..7).map(worker).collect(), ..call((at, at), Ask::Status, 0) }
+    RecordedCall { workers: (0..7).map(worker).collect(), ..call((at, at), Operation::Status, 0) }
 }
 
 /// Checks these calls, with the first `killed` workers dead from 100 s to 200 s.
 #[track_caller]
-fn expect(broken: &[Promise], killed: usize, calls: &[Call]) {
-    let event = |call: &Call| Event::Call(Box::new(call.clone()));
+fn expect(broken: &[Promise], killed: usize, calls: &[RecordedCall]) {
+    let event = |call: &RecordedCall| HistoryEvent::Call(Box::new(call.clone()));
     let workers = (0..killed).map(|number| number.to_string()).collect();
     let mut history =
-        vec![event(&status(0, "up")), Event::Fault { at: 100_000, fault: Fault::Kill, workers }];
+        vec![event(&status(0, "up")), HistoryEvent::Fault { at: 100_000, fault: Fault::Kill, workers }];
     history.extend(calls.iter().map(event));
-    history.extend([Event::Healing { at: 200_000 }, Event::Whole { at: 201_000 }]);
-    let verdict = check(&history);
-    let mut found: Vec<_> = verdict.violations.iter().map(|violation| violation.promise).collect();
+    history.extend([HistoryEvent::Healing { at: 200_000 }, HistoryEvent::Recovered { at: 201_000 }]);
+    let report = check(&history);
+    let mut found: Vec<_> = report.violations.iter().map(|violation| violation.promise).collect();
     found.sort();
     found.dedup();
-    assert_eq!(found, broken, "{verdict}");
+    assert_eq!(found, broken, "{report}");
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn a_run_counted_twice() {
 
 #[test]
 fn a_hostile_query_succeeds_or_fails_for_another_cause() {
-    let hostile = |cause: &str, code| call((1, 2), Ask::Hostile { cause: Some(cause.into()) }, code);
+    let hostile = |cause: &str, code| call((1, 2), Operation::Hostile { cause: Some(cause.into()) }, code);
     expect(&[], 0, &[hostile("the cause", 1)]);
     expect(&[Available], 0, &[hostile("the cause", 0)]);
     expect(&[Available], 0, &[hostile("another cause", 1)]);
@@ -91,12 +91,12 @@ fn a_hostile_query_succeeds_or_fails_for_another_cause() {
 
 #[test]
 fn a_retry_hides_the_death_of_an_executor() {
-    let hostile = Event::Call(Box::new(call((1, 2), Ask::Hostile { cause: Some("the cause".into()) }, 1)));
-    let judge = |sight| check(&[hostile.clone(), Event::Seen { at: 0, sight }]);
-    let crash = |job: &str| Sight::TaskCrashed { worker: "0".into(), job: job.into(), how: String::new() };
-    assert!(judge(crash("1")).violations.is_empty());
-    assert!(judge(crash("2")).breaks(Available));
-    assert!(judge(Sight::OomKills { worker: "0".into(), count: 1 }).breaks(Bounded));
+    let hostile = HistoryEvent::Call(Box::new(call((1, 2), Operation::Hostile { cause: Some("the cause".into()) }, 1)));
+    let check_content = |observation| check(&[hostile.clone(), HistoryEvent::Observed { at: 0, observation }]);
+    let crash = |job: &str| Observation::TaskCrashed { worker: "0".into(), job: job.into(), how: String::new() };
+    assert!(check_content(crash("1")).violations.is_empty());
+    assert!(check_content(crash("2")).breaks(Available));
+    assert!(check_content(Observation::OomKills { worker: "0".into(), count: 1 }).breaks(Bounded));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn a_reader_gets_a_mixture() {
 
 #[test]
 fn a_saved_table_is_lost() {
-    let drop = |during| call(during, Ask::Drop { table: "t".into() }, 0);
+    let drop = |during| call(during, Operation::Drop { table: "t".into() }, 0);
     expect(&[], 0, &[save((1, 2), 1, 1, 0), drop((3, 6)), misses((4, 5))]);
     expect(&[Saved], 0, &[save((1, 2), 1, 1, 0), misses((4, 5))]);
     expect(&[Saved], 0, &[drop((1, 2)), save((3, 4), 1, 1, 0), misses((5, 6))]);
@@ -143,8 +143,8 @@ fn a_stale_leader_commits_a_job_that_has_failed() {
 
 #[test]
 fn an_old_disk_makes_the_cluster_forget_a_job() {
-    let show = |code| call((3, 4), Ask::Show { request: 1 }, code);
-    expect(&[], 0, &[save((1, 2), 1, 1, 0), Call { job: job(1, Some(State::Succeeded)), ..show(0) }]);
+    let show = |code| call((3, 4), Operation::Show { request: 1 }, code);
+    expect(&[], 0, &[save((1, 2), 1, 1, 0), RecordedCall { job: job(1, Some(ObservedState::Succeeded)), ..show(0) }]);
     expect(&[Once], 0, &[save((1, 2), 1, 1, 0), show(2)]);
 }
 
@@ -163,12 +163,12 @@ fn a_request_runs_or_is_published_twice() {
 
 #[test]
 fn the_gateway_or_an_export_ends_early_and_calls_it_success() {
-    for door in [Door::Gateway, Door::S3] {
+    for interface in [Interface::Gateway, Interface::S3] {
         let gets = |content| {
-            let mut call = Call { door, content, ..save((1, 2), 1, 1, 0) };
-            let Ask::Run(run) = &mut call.ask else { unreachable!() };
+            let mut call = RecordedCall { interface, content, ..save((1, 2), 1, 1, 0) };
+            let Operation::Run(run) = &mut call.operation else { unreachable!() };
             run.save = None;
-            [Call { job: call.job.filter(|_| door == Door::S3), ..call }]
+            [RecordedCall { job: call.job.filter(|_| interface == Interface::S3), ..call }]
         };
         expect(&[], 0, &gets(sees((1, 2), 1).content));
         expect(&[Exact], 0, &gets(read((1, 2), &[(1, 1)], "half of the rows").content));
@@ -178,7 +178,7 @@ fn the_gateway_or_an_export_ends_early_and_calls_it_success() {
 
 #[test]
 fn a_wait_has_no_deadline() {
-    expect(&[Ends], 0, &[Call { exit: Exit::Hung, job: None, ..save((1, 151), 1, 1, 0) }]);
+    expect(&[Ends], 0, &[RecordedCall { exit: Exit::Hung, job: None, ..save((1, 151), 1, 1, 0) }]);
     expect(&[], 4, &[save((101, 122), 1, 1, 4)]);
     expect(&[Ends], 4, &[save((101, 202), 1, 1, 0)]);
 }
@@ -201,16 +201,16 @@ fn a_death_is_declared_late_or_for_nothing() {
 
 #[test]
 fn a_worker_exceeds_its_cap() {
-    let sight =
-        |bytes| Event::Seen { at: 0, sight: Sight::PeakMemory { worker: "0".into(), bytes, cap: 100 } };
-    assert!(!check(&[sight(100)]).breaks(Bounded));
-    assert!(check(&[sight(101)]).breaks(Bounded));
+    let observation =
+        |bytes| HistoryEvent::Observed { at: 0, observation: Observation::PeakMemory { worker: "0".into(), bytes, cap: 100 } };
+    assert!(!check(&[observation(100)]).breaks(Bounded));
+    assert!(check(&[observation(101)]).breaks(Bounded));
 }
 
 #[test]
 fn a_slow_worker_excuses_no_failure() {
-    let event = |call| Event::Call(Box::new(call));
-    let strike = |fault, workers: &[&str]| Event::Fault {
+    let event = |call| HistoryEvent::Call(Box::new(call));
+    let injected = |fault, workers: &[&str]| HistoryEvent::Fault {
         at: 100_000,
         fault,
         workers: workers.iter().map(|&worker| worker.into()).collect(),
@@ -218,8 +218,8 @@ fn a_slow_worker_excuses_no_failure() {
     for (fault, is_broken) in [(Fault::Kill, false), (Fault::SlowLink, true), (Fault::SlowProcessor, true)] {
         let history = [
             event(status(0, "up")),
-            strike(Fault::Kill, &["0", "1", "2"]),
-            strike(fault, &["3"]),
+            injected(Fault::Kill, &["0", "1", "2"]),
+            injected(fault, &["3"]),
             event(save((110, 130), 1, 1, 4)),
         ];
         assert_eq!(check(&history).breaks(Available), is_broken, "{fault:?}");

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{COLD_TABLES, HOT_TABLES, Workload, table_name};
-use crate::history::{Ask, Call, Door, Run, State};
+use crate::history::{Operation, RecordedCall, Interface, RollupRequest, ObservedState};
 
 /// Only so many of a client's requests are sent again later, all well within the cluster's memory.
 const REQUESTS_KEPT: usize = 16;
@@ -22,9 +22,9 @@ const MERGING_PLANS: [&[&str]; 4] = [
     &["--merge-on-reducers", "true", "--task-memory", "8MiB"],
 ];
 
-struct Request {
-    door: Door,
-    run: Run,
+struct PendingRequest {
+    interface: Interface,
+    run: RollupRequest,
     flags: Vec<String>,
     job: Option<String>,
     has_ended: bool,
@@ -34,9 +34,9 @@ pub struct Client<'a> {
     workload: &'a Workload,
     random: StdRng,
     /// Those that have ended and that saved a table, oldest first.
-    ended: Vec<Request>,
+    ended: Vec<PendingRequest>,
     /// Those whose outcome this client has not heard.
-    unknown: Vec<Request>,
+    unknown: Vec<PendingRequest>,
 }
 
 impl<'a> Client<'a> {
@@ -50,46 +50,46 @@ impl<'a> Client<'a> {
             0..30 => self.begin(Some(table), None),
             30..40 => self.begin(None, None),
             40..48 => {
-                let kill_after = self.moment();
+                let kill_after = self.random_delay();
                 self.begin(Some(table), Some(kill_after))
             }
             48..50 => {
-                let kill_after = self.moment();
+                let kill_after = self.random_delay();
                 self.begin(None, Some(kill_after))
             }
             50..60 => self.detach(table),
             60..72 => self.resume(),
             72..80 => self.repeat(),
             80..90 => caller.put(&table, None).map(drop),
-            90..94 => caller.put(&table, Some(self.moment() / 10)).map(drop),
+            90..94 => caller.put(&table, Some(self.random_delay() / 10)).map(drop),
             _ => caller.drop_table(&table).map(drop),
         }
     }
 
     pub fn read(&mut self) -> io::Result<()> {
-        sleep(self.moment() / 4);
+        sleep(self.random_delay() / 4);
         self.workload.caller.get(&self.table()).map(drop)
     }
 
     /// Goes by a door other than the command line's, and is now and then killed on the way.
-    pub fn visit(&mut self, door: Door) -> io::Result<()> {
+    pub fn use_interface(&mut self, interface: Interface) -> io::Result<()> {
         let (caller, table) = (&self.workload.caller, self.table());
-        let kill_after = self.random.random_bool(0.25).then(|| self.moment() * 2);
-        let mut request = Request { door, ..self.request(None, door == Door::S3) };
-        if door == Door::S3 {
+        let kill_after = self.random.random_bool(0.25).then(|| self.random_delay() * 2);
+        let mut request = PendingRequest { interface, ..self.request(None, interface == Interface::S3) };
+        if interface == Interface::S3 {
             self.send(&mut request, kill_after)?;
-            self.file(request);
+            self.remember(request);
             self.resume()
         } else if self.random.random() {
             caller.select(&table, kill_after).map(drop)
         } else {
             let expected = self.workload.inputs[0].expected.clone();
-            caller.run(door, &Run { reads_shared: false, expected, ..request.run }, &[], kill_after).map(drop)
+            caller.run(interface, &RollupRequest { reads_shared: false, expected, ..request.run }, &[], kill_after).map(drop)
         }
     }
 
     /// Learns the outcome of everything that it sent.
-    pub fn settle(&mut self) -> io::Result<()> {
+    pub fn resolve_unknown(&mut self) -> io::Result<()> {
         (0..self.unknown.len()).try_for_each(|_| self.resume())
     }
 
@@ -99,7 +99,7 @@ impl<'a> Client<'a> {
         let repeatable = save.is_some() || kill_after.is_some();
         let mut request = self.request(save, repeatable);
         self.send(&mut request, kill_after)?;
-        self.file(request);
+        self.remember(request);
         Ok(())
     }
 
@@ -109,14 +109,14 @@ impl<'a> Client<'a> {
         request.run.detach = true;
         self.send(&mut request, None)?;
         request.run.detach = false;
-        sleep(self.moment() / 2);
-        let number = request.run.stamp.request;
+        sleep(self.random_delay() / 2);
+        let number = request.run.write_id.request;
         if self.random.random_bool(0.6) {
-            self.ask(&mut request, Ask::Cancel { request: number }, "cancel")?;
+            self.ask(&mut request, Operation::Cancel { request: number }, "cancel")?;
         } else {
-            self.ask(&mut request, Ask::Wait { request: number }, "wait")?;
+            self.ask(&mut request, Operation::Wait { request: number }, "wait")?;
         }
-        self.file(request);
+        self.remember(request);
         Ok(())
     }
 
@@ -126,14 +126,14 @@ impl<'a> Client<'a> {
             return Ok(());
         }
         let mut request = self.unknown.remove(0);
-        let number = request.run.stamp.request;
-        self.ask(&mut request, Ask::Show { request: number }, "show")?;
+        let number = request.run.write_id.request;
+        self.ask(&mut request, Operation::Show { request: number }, "show")?;
         if request.flags.iter().any(|flag| flag == "--request-id") {
             self.send(&mut request, None)?;
         } else {
-            self.ask(&mut request, Ask::Wait { request: number }, "wait")?;
+            self.ask(&mut request, Operation::Wait { request: number }, "wait")?;
         }
-        self.file(request);
+        self.remember(request);
         Ok(())
     }
 
@@ -143,57 +143,57 @@ impl<'a> Client<'a> {
             return Ok(());
         }
         let mut request = self.ended.remove(self.random.random_range(0..self.ended.len()));
-        let number = request.run.stamp.request;
+        let number = request.run.write_id.request;
         self.send(&mut request, None)?;
-        self.ask(&mut request, Ask::Show { request: number }, "show")
+        self.ask(&mut request, Operation::Show { request: number }, "show")
     }
 
-    fn request(&mut self, save: Option<String>, repeatable: bool) -> Request {
-        let stamp = self.workload.caller.new_stamp();
+    fn request(&mut self, save: Option<String>, repeatable: bool) -> PendingRequest {
+        let write_id = self.workload.caller.new_write_id();
         let input = self.workload.inputs.choose(&mut self.random).expect("there are inputs");
         let plans = if self.workload.load.merge_on_reducers { &MERGING_PLANS } else { &PLANS };
         // Each choice of form uses another bit of the request's number, so that all combinations occur.
         let has_strings_and_doubles =
-            self.workload.load.strings_and_doubles && (stamp.request / 4).is_multiple_of(2);
+            self.workload.load.strings_and_doubles && (write_id.request / 4).is_multiple_of(2);
         let plan = plans.choose(&mut self.random).expect("there are plans");
         let mut flags: Vec<String> =
             plan.iter().map(|&flag| flag.into()).chain(input.flags.clone()).collect();
         // Left to the planner, every job on one cluster would have runs of the same form.
-        flags.push(format!("--compress={}", stamp.request.is_multiple_of(2)));
+        flags.push(format!("--compress={}", write_id.request.is_multiple_of(2)));
         if repeatable {
-            flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, stamp.request)]);
+            flags.extend(["--request-id".into(), format!("{}-{}", self.workload.name, write_id.request)]);
         }
         let (reads_shared, expected) = (!input.flags.is_empty(), input.expected.clone());
-        let run = Run { stamp, reads_shared, save, detach: false, has_strings_and_doubles, expected };
-        Request { door: Door::Command, run, flags, job: None, has_ended: false }
+        let run = RollupRequest { write_id, reads_shared, save, detach: false, has_strings_and_doubles, expected };
+        PendingRequest { interface: Interface::Command, run, flags, job: None, has_ended: false }
     }
 
-    fn send(&self, request: &mut Request, kill_after: Option<Duration>) -> io::Result<()> {
-        let call = self.workload.caller.run(request.door, &request.run, &request.flags, kill_after)?;
-        request.run.stamp.sending += 1;
+    fn send(&self, request: &mut PendingRequest, kill_after: Option<Duration>) -> io::Result<()> {
+        let call = self.workload.caller.run(request.interface, &request.run, &request.flags, kill_after)?;
+        request.run.write_id.submission += 1;
         self.learn(request, call);
         Ok(())
     }
 
-    fn ask(&self, request: &mut Request, ask: Ask, verb: &str) -> io::Result<()> {
+    fn ask(&self, request: &mut PendingRequest, operation: Operation, verb: &str) -> io::Result<()> {
         if let Some(id) = &request.job {
-            let call = self.workload.caller.call(ask, &["job", verb, id, "--json"], None)?;
+            let call = self.workload.caller.call(operation, &["job", verb, id, "--json"], None)?;
             self.learn(request, call);
         }
         Ok(())
     }
 
-    fn learn(&self, request: &mut Request, call: Call) {
-        request.has_ended |= matches!(call.state(), Some(State::Succeeded | State::Failed));
+    fn learn(&self, request: &mut PendingRequest, call: RecordedCall) {
+        request.has_ended |= matches!(call.state(), Some(ObservedState::Succeeded | ObservedState::Failed));
         if let Some(job) = call.job {
-            if request.run.save.is_none() && job.state == Some(State::Succeeded) {
+            if request.run.save.is_none() && job.state == Some(ObservedState::Succeeded) {
                 self.workload.exports.lock().insert(job.id.clone());
             }
             request.job = Some(job.id);
         }
     }
 
-    fn file(&mut self, request: Request) {
+    fn remember(&mut self, request: PendingRequest) {
         if !request.has_ended {
             self.unknown.push(request);
         } else if request.run.save.is_some() {
@@ -208,7 +208,7 @@ impl<'a> Client<'a> {
     }
 
     /// Up to about as long as a job takes.
-    fn moment(&mut self) -> Duration {
+    fn random_delay(&mut self) -> Duration {
         Duration::from_millis(self.random.random_range(0..1000))
     }
 }

@@ -15,7 +15,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
 
 use super::INPUT_TABLE;
-use crate::history::{Content, Millis, Run, Stamp};
+use crate::history::{ObservedRows, Millis, RollupRequest, WriteId};
 
 /// A table of numbers has several files, so that a reader could get a mixture.
 const NUMBER_FILES: i64 = 4;
@@ -41,12 +41,12 @@ const ROLLUP_OF_STRINGS_AND_DOUBLES: &str = "
     GROUP BY GROUPING SETS ((route_id), (depot), (customer))";
 
 /// Gives the number of a request's sending that was under way at a time.
-pub type SendingAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
+pub type SubmissionAt<'a> = &'a dyn Fn(u32, Millis) -> u32;
 
 /// A request id is refused with different SQL, so the text cannot say which sending this is. The
 /// rows carry the time at which the job was planned instead, which falls within exactly one sending.
-pub fn stamped_rollup(run: &Run) -> String {
-    let request = run.stamp.request;
+pub fn tagged_rollup(run: &RollupRequest) -> String {
+    let request = run.write_id.request;
     let rollup = if run.has_strings_and_doubles { ROLLUP_OF_STRINGS_AND_DOUBLES } else { ROLLUP };
     rollup
         .replacen("SELECT", &format!("SELECT {request} AS request, now() AS planned,"), 1)
@@ -54,7 +54,7 @@ pub fn stamped_rollup(run: &Run) -> String {
 }
 
 /// Gives the fingerprint of the night's rollup.
-pub fn write_night(night: &DatasetSpec, folder: &Path) -> io::Result<String> {
+pub fn write_dataset(night: &DatasetSpec, folder: &Path) -> io::Result<String> {
     fs::create_dir_all(folder)?;
     for file in 0..night.files() {
         let written = night.write_file(file, File::create(folder.join(format!("{file}.parquet")))?)?;
@@ -65,15 +65,15 @@ pub fn write_night(night: &DatasetSpec, folder: &Path) -> io::Result<String> {
 }
 
 /// Writes a small table, and gives its fingerprint.
-pub fn write_numbers(stamp: Stamp, folder: &Path) -> io::Result<String> {
+pub fn write_numbers(write_id: WriteId, folder: &Path) -> io::Result<String> {
     let constant = |value: u32| Arc::new(Int64Array::from_value(value.into(), NUMBERS_PER_FILE as usize));
     let mut digest = ResultDigest::default();
     for file in 0..NUMBER_FILES {
         let numbers = Int64Array::from_iter_values(file * NUMBERS_PER_FILE..(file + 1) * NUMBERS_PER_FILE);
         digest = digest + digest_of_numbers(&numbers);
         let columns: [(_, ArrayRef); 3] = [
-            ("request", constant(stamp.request)),
-            ("sending", constant(stamp.sending)),
+            ("request", constant(write_id.request)),
+            ("submission", constant(write_id.submission)),
             ("number", Arc::new(numbers)),
         ];
         let batch = RecordBatch::try_from_iter(columns).map_err(io::Error::other)?;
@@ -91,28 +91,28 @@ fn digest_of_numbers(numbers: &Int64Array) -> ResultDigest {
 }
 
 /// None if there is no such folder. One that cannot be read has a fingerprint that nothing expects.
-pub fn read(folder: &Path, sending_at: SendingAt) -> Option<Content> {
-    folder.exists().then(|| try_read(folder, &[], sending_at).unwrap_or_else(unreadable))
+pub fn read(folder: &Path, submission_at: SubmissionAt) -> Option<ObservedRows> {
+    folder.exists().then(|| try_read(folder, &[], submission_at).unwrap_or_else(unreadable))
 }
 
 /// As a reader of S3 is told to: not until there is `_SUCCESS`, and then every file but the two marks.
-pub fn read_export(folder: &Path, sending_at: SendingAt) -> Option<Content> {
+pub fn read_export(folder: &Path, submission_at: SubmissionAt) -> Option<ObservedRows> {
     folder
         .join("_SUCCESS")
         .exists()
-        .then(|| try_read(folder, &["_STARTED", "_SUCCESS"], sending_at).unwrap_or_else(unreadable))
+        .then(|| try_read(folder, &["_STARTED", "_SUCCESS"], submission_at).unwrap_or_else(unreadable))
 }
 
-fn unreadable(error: impl Display) -> Content {
-    Content { fingerprint: format!("unreadable: {error}"), ..Content::default() }
+fn unreadable(error: impl Display) -> ObservedRows {
+    ObservedRows { fingerprint: format!("unreadable: {error}"), ..ObservedRows::default() }
 }
 
 fn try_read(
     folder: &Path,
     marks: &[&str],
-    sending_at: SendingAt,
-) -> Result<Content, Box<dyn std::error::Error>> {
-    let (mut content, mut digest) = (Content::default(), ResultDigest::default());
+    submission_at: SubmissionAt,
+) -> Result<ObservedRows, Box<dyn std::error::Error>> {
+    let (mut content, mut digest) = (ObservedRows::default(), ResultDigest::default());
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         if marks.iter().any(|mark| path.ends_with(mark)) {
@@ -125,15 +125,15 @@ fn try_read(
                 Ok(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
             };
             // An upload's rows name their sending, and a rollup's give a time in microseconds.
-            let is_upload = batch.column_by_name("sending").is_some();
-            let marks = column(if is_upload { "sending" } else { "planned" })?;
+            let is_upload = batch.column_by_name("submission").is_some();
+            let marks = column(if is_upload { "submission" } else { "planned" })?;
             for (&request, &mark) in column("request")?.values().iter().zip(marks.values()) {
                 let request = request.try_into()?;
-                let sending = match is_upload {
+                let submission = match is_upload {
                     true => mark.try_into()?,
-                    false => sending_at(request, (mark / 1000).try_into()?),
+                    false => submission_at(request, (mark / 1000).try_into()?),
                 };
-                content.stamps.insert(Stamp { request, sending });
+                content.write_ids.insert(WriteId { request, submission });
             }
             let part = column("number").map(|numbers| digest_of_numbers(&numbers));
             digest = digest + part.or_else(|_| ResultDigest::of_batch(&batch))?;

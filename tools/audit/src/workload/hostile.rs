@@ -11,11 +11,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{INPUT_TABLE, Workload};
-use crate::history::{Ask, Call, Exit};
+use crate::history::{Operation, RecordedCall, Exit};
 
 const OUT_OF_MEMORY: &str = "of memory that a task may use";
 /// Each with words that its job's error must have. Those without never end, and are cancelled.
-const MISBEHAVIOURS: [(&str, Option<&str>); 9] = [
+const MISBEHAVIORS: [(&str, Option<&str>); 9] = [
     ("panic", Some("was asked to panic")),
     ("abort", Some("SIGABRT")),
     ("exit", Some("exit status: 0")),
@@ -31,7 +31,7 @@ const MAX_MS_BEFORE_CANCEL: u64 = 3000;
 const MAX_TRIES_WITHOUT_MAJORITY: usize = 10;
 
 pub fn misbehave(workload: &Workload, random: &mut impl Rng) -> io::Result<()> {
-    let &(how, cause) = MISBEHAVIOURS.choose(random).expect("not empty");
+    let &(how, cause) = MISBEHAVIORS.choose(random).expect("not empty");
     // The client evaluates a sample of the input, so the function is called only after the aggregation.
     let sql = format!(
         "SELECT misbehave(CASE WHEN count(DISTINCT shipment_id) > 0 THEN '{how}' END) FROM {INPUT_TABLE}"
@@ -39,9 +39,9 @@ pub fn misbehave(workload: &Workload, random: &mut impl Rng) -> io::Result<()> {
     let mut arguments = vec!["run", &sql];
     arguments.extend(workload.inputs[1].flags.iter().map(String::as_str));
     if let Some(cause) = cause {
-        return workload.caller.call(Ask::Hostile { cause: Some(cause.into()) }, &arguments, None).map(drop);
+        return workload.caller.call(Operation::Hostile { cause: Some(cause.into()) }, &arguments, None).map(drop);
     }
-    let request_id = format!("{}-{}", workload.name, workload.caller.new_stamp().request);
+    let request_id = format!("{}-{}", workload.name, workload.caller.new_write_id().request);
     arguments.extend(["--save", "audit_never_saved", "--detach", "--request-id", &request_id]);
     if let Some(job) = call_until_answered(workload, &arguments)?.job {
         sleep(Duration::from_millis(random.random_range(0..MAX_MS_BEFORE_CANCEL)));
@@ -50,9 +50,9 @@ pub fn misbehave(workload: &Workload, random: &mut impl Rng) -> io::Result<()> {
     Ok(())
 }
 
-fn call_until_answered(workload: &Workload, arguments: &[&str]) -> io::Result<Call> {
+fn call_until_answered(workload: &Workload, arguments: &[&str]) -> io::Result<RecordedCall> {
     for _ in 0..MAX_TRIES_WITHOUT_MAJORITY {
-        let call = workload.caller.call(Ask::Hostile { cause: None }, arguments, None)?;
+        let call = workload.caller.call(Operation::Hostile { cause: None }, arguments, None)?;
         if call.exit != Exit::Code(4) {
             return Ok(call);
         }

@@ -1,7 +1,7 @@
 //! Concurrent clients, which record what they send and get back.
 //!
 //! Writers run the rollup, replace and drop tables, cancel jobs, are killed, and send requests again.
-//! Readers fetch the same tables meanwhile, and a watcher asks who is up. With [`Services`], one more client
+//! Readers fetch the same tables meanwhile, and a watcher asks who is up. With [`ServiceOptions`], one more client
 //! goes through the gateway, and one exports to S3. Every write stamps its rows with its own number, so
 //! each read shows exactly which write it saw. The right answers come from `tidewater_datagen`, which
 //! works them out without the engine.
@@ -24,10 +24,10 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tidewater_datagen::DatasetSpec;
 
-pub use self::caller::{CALL_BOUND, Caller, PATIENCE, Target};
+pub use self::caller::{CALL_TIMEOUT, CallRecorder, LEADER_TIMEOUT, ClusterTarget};
 use self::client::Client;
-pub use self::services::{BUCKET, Services};
-use crate::history::{Door, now};
+pub use self::services::{BUCKET, ServiceOptions};
+use crate::history::{Interface, now};
 
 /// These are replaced all the time, under their readers.
 const HOT_TABLES: usize = 2;
@@ -35,11 +35,11 @@ const HOT_TABLES: usize = 2;
 const COLD_TABLES: usize = 24;
 const INPUT_TABLE: &str = "audit_scans";
 const FILES_PER_INPUT: u64 = 8;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 pub const DEFAULT_COPIES: usize = 3;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
-pub struct Load {
+pub struct WorkloadOptions {
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     #[arg(long, default_value_t = 3)]
@@ -61,16 +61,16 @@ pub struct Load {
     pub hostile: bool,
 }
 
-impl Load {
+impl WorkloadOptions {
     /// Writes the shared input, the same on every machine, and gives its rollup's fingerprint.
     pub fn write_shared(&self, folder: &Path) -> io::Result<String> {
-        self.write_night(1, folder)
+        self.write_dataset(1, folder)
     }
 
-    fn write_night(&self, number: u64, folder: &Path) -> io::Result<String> {
+    fn write_dataset(&self, number: u64, folder: &Path) -> io::Result<String> {
         let mut night = DatasetSpec::new(self.seed * 2 + number, self.rows);
         night.rows_per_file = self.rows.div_ceil(FILES_PER_INPUT);
-        content::write_night(&night, folder)
+        content::write_dataset(&night, folder)
     }
 }
 
@@ -81,8 +81,8 @@ struct Input {
 }
 
 pub struct Workload {
-    pub caller: Caller,
-    load: Load,
+    pub caller: CallRecorder,
+    load: WorkloadOptions,
     /// Sets its request ids apart from those of an earlier workload on the same cluster.
     name: String,
     /// The stored one is first.
@@ -98,16 +98,16 @@ impl Workload {
     /// Makes two inputs. One is stored in the cluster. The other goes in `shared`, where every worker
     /// must find it, and so leaves a job no excuse for failing while a minority is gone.
     /// If there is S3, an export of the first is a third.
-    pub fn prepare(caller: Caller, load: Load, shared: &Path) -> io::Result<Self> {
+    pub fn prepare(caller: CallRecorder, load: WorkloadOptions, shared: &Path) -> io::Result<Self> {
         let folder = caller.folder()?;
-        let stored = Input { flags: Vec::new(), expected: load.write_night(0, folder.path())? };
-        caller.insist(&["table", "put", INPUT_TABLE, &folder.path().to_string_lossy()])?;
+        let stored = Input { flags: Vec::new(), expected: load.write_dataset(0, folder.path())? };
+        caller.run_checked(&["table", "put", INPUT_TABLE, &folder.path().to_string_lossy()])?;
         let expected = load.write_shared(shared)?;
         let flags = vec!["--table".into(), format!("{INPUT_TABLE}={}", shared.canonicalize()?.display())];
         let mut inputs = vec![stored, Input { flags, expected }];
-        if caller.doors().contains(&Door::S3) {
+        if caller.interfaces().contains(&Interface::S3) {
             let url = format!("s3://{BUCKET}/scans");
-            caller.insist(&["table", "get", INPUT_TABLE, &url])?;
+            caller.run_checked(&["table", "get", INPUT_TABLE, &url])?;
             let flags = vec!["--table".into(), format!("{INPUT_TABLE}={url}")];
             inputs.push(Input { flags, expected: inputs[0].expected.clone() });
         }
@@ -127,26 +127,26 @@ impl Workload {
                 .take_while(|_| !over.load(Ordering::Relaxed))
                 .collect::<io::Result<()>>()
         };
-        let Load { seed, writers, readers, .. } = self.load;
+        let WorkloadOptions { seed, writers, readers, .. } = self.load;
         thread::scope(|scope| {
-            let client = |(door, number)| {
+            let client = |(interface, number)| {
                 scope.spawn(move || {
                     let mut client = Client::new(self, seed << 16 | number);
-                    repeat(&mut || match door {
-                        Door::Command if number < writers => client.write(),
-                        Door::Command => client.read(),
-                        door => client.visit(door),
+                    repeat(&mut || match interface {
+                        Interface::Command if number < writers => client.write(),
+                        Interface::Command => client.read(),
+                        interface => client.use_interface(interface),
                     })?;
-                    client.settle()
+                    client.resolve_unknown()
                 })
             };
-            let doors = (0..writers + readers).map(|_| Door::Command).chain(self.caller.doors());
-            let mut threads: Vec<_> = doors.zip(0..).map(client).collect();
+            let interfaces = (0..writers + readers).map(|_| Interface::Command).chain(self.caller.interfaces());
+            let mut threads: Vec<_> = interfaces.zip(0..).map(client).collect();
             if self.load.hostile {
                 let mut random = StdRng::seed_from_u64(seed);
                 threads.push(scope.spawn(move || repeat(&mut || hostile::misbehave(self, &mut random))));
             }
-            let mut watch = || self.caller.status().map(|_| thread::sleep(BETWEEN_LOOKS));
+            let mut watch = || self.caller.status().map(|_| thread::sleep(STATUS_INTERVAL));
             threads.push(scope.spawn(move || repeat(&mut watch)));
             let outcome = meanwhile();
             over.store(true, Ordering::Relaxed);
@@ -172,7 +172,7 @@ impl Workload {
         for number in 0..HOT_TABLES + COLD_TABLES {
             self.caller.drop_table(&table_name(number))?;
         }
-        self.caller.insist(&["table", "drop", INPUT_TABLE])?;
+        self.caller.run_checked(&["table", "drop", INPUT_TABLE])?;
         Ok(self.exports.lock().clone())
     }
 }

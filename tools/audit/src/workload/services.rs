@@ -7,14 +7,14 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf, absolute};
 use std::process::{Child, Stdio};
 
-use super::Target;
+use super::ClusterTarget;
 
 pub const BUCKET: &str = "lake";
 const S3_PORT: &str = "7444";
 const S3_KEY: &str = "audit";
 
 #[derive(Clone, Debug, Default, clap::Args)]
-pub struct Services {
+pub struct ServiceOptions {
     /// Encrypt, with a folder from `tidewater credentials new`
     #[arg(long)]
     pub credentials: Option<PathBuf>,
@@ -41,7 +41,7 @@ pub struct Bucket {
     _server: Server,
 }
 
-impl Services {
+impl ServiceOptions {
     /// For workers and clients alike. `host` is the clients' machine.
     pub fn environment(&self, host: &str) -> io::Result<Vec<(&'static str, String)>> {
         let mut environment = Vec::new();
@@ -57,7 +57,7 @@ impl Services {
 }
 
 impl Gateway {
-    pub fn start(target: &Target, scratch: &Path) -> io::Result<Option<Self>> {
+    pub fn start(target: &ClusterTarget, scratch: &Path) -> io::Result<Option<Self>> {
         let Some(python) = &target.services.python else { return Ok(None) };
         let (mut command, log) = (target.command(&target.program)?, scratch.join("gateway.log"));
         command.args(["serve", "--flight", "127.0.0.1:0", "--http", "127.0.0.1:0"]).args(target.place());
@@ -71,7 +71,7 @@ impl Gateway {
 
 impl Bucket {
     /// It may not be listening yet, but clients of S3 try again.
-    pub fn start(target: &Target, scratch: &Path) -> io::Result<Option<Self>> {
+    pub fn start(target: &ClusterTarget, scratch: &Path) -> io::Result<Option<Self>> {
         let Some(program) = &target.services.s3_server else { return Ok(None) };
         let root = scratch.join("s3");
         fs::create_dir_all(root.join(BUCKET))?;

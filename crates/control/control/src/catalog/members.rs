@@ -54,7 +54,7 @@ impl Members {
         let Some(label) = only_label(self.staying()) else { return Ok(()) };
         Err(refusal(format!(
             "a saved table needs copies in two failure domains, and all the workers have the label \
-             \"{label}\": start each with a --label that names its machine or rack"
+             \"{label}\": start each with a --failure-domain that names its machine or rack"
         )))
     }
 
@@ -89,7 +89,7 @@ impl Members {
         {
             return Err(refusal(format!(
                 "without {id}, all the workers would have the label \"{label}\", and tables would be left with \
-                 one copy: first add a worker with another --label"
+                 one copy: first add a worker with another --failure-domain"
             )));
         }
         self.draining.entry(id).or_insert(at);

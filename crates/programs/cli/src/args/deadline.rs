@@ -10,7 +10,7 @@ pub struct Deadline(DateTime<Local>);
 
 impl Deadline {
     /// Negative once it has passed.
-    pub fn seconds_away(self) -> f64 {
+    pub fn seconds_left(self) -> f64 {
         (self.0 - Local::now()).as_seconds_f64()
     }
 

@@ -9,7 +9,7 @@ use tracing_subscriber::prelude::*;
 use tracing_subscriber::{fmt, registry};
 
 #[derive(Clone, Debug, Args)]
-pub struct Logging {
+pub struct LoggingArgs {
     /// The form of log lines
     #[arg(long, value_enum, value_name = "FORM", env = "TIDEWATER_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
@@ -25,7 +25,7 @@ enum LogFormat {
     Json,
 }
 
-impl Logging {
+impl LoggingArgs {
     /// Starts no thread.
     pub fn start(&self) {
         // A log on a full disk must not end the process.

@@ -16,9 +16,9 @@ use tidewater_rpc::ClusterId;
 use tidewater_types::{ByteCount, JobId, MemoryPlan, Speeds, WorkerId};
 
 use self::deadline::Deadline;
-use self::security::{CredentialsCommand, Keys, Locks};
-pub use self::servers::{Node, Serve};
-use crate::local::MOST_WORKERS;
+use self::security::{CredentialsCommand, CredentialArgs, AccessArgs};
+pub use self::servers::{NodeArgs, ServeArgs};
+use crate::local::MAX_WORKERS;
 use crate::terminal::rows::Format;
 
 /// Exact GROUP BY over Parquet and CSV, on a cluster of small machines that may fail
@@ -28,10 +28,10 @@ use crate::terminal::rows::Format;
 pub enum Command {
     /// Make sample scans, roll them up on a local cluster, and show the totals
     #[command(after_help = examples::DEMO)]
-    Demo(Demo),
+    Demo(DemoArgs),
     /// Run a query
     #[command(after_help = examples::RUN)]
-    Run(Box<Run>),
+    Run(Box<RunArgs>),
     /// Start, stop and look at a cluster
     #[command(subcommand, after_help = examples::CLUSTER)]
     Cluster(ClusterCommand),
@@ -46,13 +46,13 @@ pub enum Command {
     Scans(ScansCommand),
     /// Offer a cluster over Arrow Flight SQL, with a web page and metrics
     #[command(after_help = examples::SERVE)]
-    Serve(Serve),
+    Serve(ServeArgs),
     /// Run one worker of a cluster
     #[command(after_help = examples::NODE)]
-    Node(Node),
+    Node(NodeArgs),
     /// Export the tables of a cluster that has lost its majority for good, from the data folders that survive
     #[command(after_help = examples::RECOVER)]
-    Recover(Recover),
+    Recover(RecoverArgs),
     /// Make the keys that a cluster needs beyond loopback
     #[command(subcommand, after_help = examples::CREDENTIALS)]
     Credentials(CredentialsCommand),
@@ -64,12 +64,12 @@ pub enum Command {
     },
     /// Once standard input ends, stop a temporary cluster and remove its folder
     #[command(hide = true)]
-    Sweep { folder: PathBuf },
+    CleanUp { folder: PathBuf },
     /// Start some of a local cluster's workers, and restart those that crash
     #[command(hide = true)]
     Supervise {
         folder: PathBuf,
-        slots: Vec<usize>,
+        numbers: Vec<usize>,
         /// The process not to outlive
         #[arg(long)]
         die_with: Option<i32>,
@@ -84,7 +84,7 @@ pub enum ScansCommand {
         /// A new folder
         dir: PathBuf,
         #[command(flatten)]
-        night: NightArgs,
+        night: DatasetArgs,
     },
     /// Have a cluster's workers make scans, and save them as a table
     #[command(after_help = examples::SCANS_SAVE)]
@@ -92,11 +92,11 @@ pub enum ScansCommand {
         /// The table's name
         name: String,
         #[command(flatten)]
-        night: NightArgs,
+        night: DatasetArgs,
         #[command(flatten)]
-        copies: Copies,
+        replicas: ReplicaArgs,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
     /// Print the rollup's SQL
     #[command(after_help = examples::SCANS_SQL)]
@@ -105,7 +105,7 @@ pub enum ScansCommand {
     #[command(after_help = examples::SCANS_EXPECT)]
     Expect {
         #[command(flatten)]
-        night: NightArgs,
+        night: DatasetArgs,
     },
     /// Print the digest of a saved rollup
     #[command(after_help = examples::SCANS_DIGEST)]
@@ -113,12 +113,12 @@ pub enum ScansCommand {
         /// The table's name
         name: String,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
 }
 
 #[derive(Clone, Copy, Debug, Args)]
-pub struct NightArgs {
+pub struct DatasetArgs {
     /// How many scans there are
     #[arg(long, value_parser = value_parser!(u64).range(1..))]
     pub rows: u64,
@@ -134,7 +134,7 @@ pub struct NightArgs {
 }
 
 #[derive(Debug, Args)]
-pub struct Recover {
+pub struct RecoverArgs {
     /// Workers' data folders, which are only read. With none, use what OUT has collected already
     #[arg(long, value_name = "DIR", num_args = 1..)]
     pub data: Vec<PathBuf>,
@@ -147,17 +147,17 @@ pub struct Recover {
 }
 
 #[derive(Debug, Args)]
-pub struct Demo {
+pub struct DemoArgs {
     /// How many scans to make
     #[arg(long, default_value_t = 16_000_000, value_parser = value_parser!(u64).range(1..))]
     pub rows: u64,
     #[command(flatten)]
-    pub size: Size,
+    pub size: ClusterSize,
 }
 
 #[derive(Debug, Args)]
 #[command(group(ArgGroup::new("query").required(true)))]
-pub struct Run {
+pub struct RunArgs {
     /// The query. EXPLAIN shows its plan, and EXPLAIN ANALYZE runs it and adds each stage's figures
     #[arg(group = "query")]
     pub sql: Option<String>,
@@ -171,7 +171,7 @@ pub struct Run {
     #[arg(long, value_name = "NAME", requires = "cluster")]
     pub save: Option<String>,
     #[command(flatten)]
-    pub delivery: Delivery,
+    pub delivery: DeliveryArgs,
     /// Print the job's id once it is accepted, and do not wait. See `job wait`
     #[arg(long, requires = "cluster", conflicts_with_all = ["output", "report"])]
     pub detach: bool,
@@ -183,31 +183,31 @@ pub struct Run {
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER", help_heading = "Cluster")]
     pub cluster: Option<String>,
     #[command(flatten, next_help_heading = "Cluster")]
-    pub pin: Pin,
+    pub pin: ClusterIdArgs,
     #[command(flatten)]
-    pub size: Size,
+    pub size: ClusterSize,
     #[command(flatten)]
-    pub keys: Keys,
+    pub keys: CredentialArgs,
     #[command(flatten)]
-    pub patience: Patience,
+    pub leader_timeout: LeaderTimeout,
     #[command(flatten)]
-    pub planning: Planning,
+    pub planning: PlanningArgs,
     #[command(flatten)]
-    pub copies: Copies,
+    pub replicas: ReplicaArgs,
 
     #[command(flatten, next_help_heading = "Planning and sizing")]
-    pub limits: Limits,
+    pub limits: HardwareArgs,
     /// With EXPLAIN, plan as if the input were this large, with the same kind of rows
     #[arg(long, value_name = "SIZE", help_heading = "Planning and sizing")]
     pub input_size: Option<ByteCount>,
 
     #[command(flatten, next_help_heading = "Overruling the planner")]
-    pub tuning: Tuning,
+    pub tuning: PlanOverrideArgs,
 }
 
 /// What happens while a job runs and after it.
 #[derive(Debug, Default, Args)]
-pub struct Delivery {
+pub struct DeliveryArgs {
     /// Write the result to a new or empty folder, here or in s3://, as Parquet: all of it or none
     #[arg(long, value_name = "DIR")]
     pub output: Option<PathBuf>,
@@ -223,7 +223,7 @@ pub struct Delivery {
 }
 
 #[derive(Debug, Args)]
-pub struct Tuning {
+pub struct PlanOverrideArgs {
     /// The most workers that one merge reads from
     #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(2..))]
     pub fan_in: Option<u32>,
@@ -246,7 +246,7 @@ pub struct Tuning {
 
 /// What the planner should assume of each worker's hardware. Nothing enforces these limits.
 #[derive(Clone, Copy, Debug, Args)]
-pub struct Limits {
+pub struct HardwareArgs {
     /// What a worker's disk can read, and write, in a second [default: 500MB]
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_DISK_BANDWIDTH")]
     pub disk_bandwidth: Option<ByteCount>,
@@ -258,8 +258,8 @@ pub struct Limits {
     pub link_bandwidth: Option<ByteCount>,
 }
 
-impl From<Limits> for Speeds {
-    fn from(limits: Limits) -> Self {
+impl From<HardwareArgs> for Speeds {
+    fn from(limits: HardwareArgs) -> Self {
         Self {
             link_bytes_per_s: limits.link_bandwidth.map(|rate| rate.0),
             disk_bytes_per_s: limits.disk_bandwidth.map(|rate| rate.0),
@@ -270,11 +270,11 @@ impl From<Limits> for Speeds {
 
 /// The size of a local cluster.
 #[derive(Clone, Copy, Debug, Args)]
-pub struct Size {
+pub struct ClusterSize {
     /// Workers in a local cluster [default: one for each core, from 3 to 8]
     ///
     /// With neither this nor --memory, `run` starts one worker with all the cores and most of the free memory.
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MOST_WORKERS)))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_WORKERS)))]
     pub workers: Option<u32>,
     /// The cap on each local worker's whole process [default: 64MiB]
     #[arg(long, value_name = "SIZE", value_parser = memory_cap)]
@@ -288,15 +288,15 @@ pub struct Size {
 }
 
 #[derive(Clone, Copy, Debug, Args)]
-pub struct Patience {
+pub struct LeaderTimeout {
     /// How long to look for a leader before giving up with exit code 4
-    #[arg(long, value_name = "TIME", env = "TIDEWATER_PATIENCE", default_value = "30s")]
-    #[arg(value_parser = humantime::parse_duration)]
-    pub patience: Duration,
+    #[arg(long, alias = "patience", value_name = "TIME", env = "TIDEWATER_LEADER_TIMEOUT")]
+    #[arg(default_value = "30s", value_parser = humantime::parse_duration)]
+    pub leader_timeout: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Args)]
-pub struct Planning {
+pub struct PlanningArgs {
     /// How long the planning of a query may take before it is refused. CSV input adds 1 s for each 10 MiB
     #[arg(long, value_name = "TIME", env = "TIDEWATER_PLANNING_TIMEOUT", default_value = "5m")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -306,7 +306,7 @@ pub struct Planning {
     planning_memory: Option<ByteCount>,
 }
 
-impl Planning {
+impl PlanningArgs {
     /// A gateway has many queries at once, from many users.
     pub const GATEWAY_MEMORY: ByteCount = ByteCount::mib(512);
     pub const CLIENT_MEMORY: ByteCount = ByteCount::mib(8 << 10);
@@ -323,47 +323,47 @@ impl Planning {
 
 fn planning_memory(text: &str) -> Result<ByteCount, String> {
     match text.parse::<ByteCount>().map_err(|error| error.to_string())? {
-        memory if memory < Planning::MIN_MEMORY => {
-            Err(format!("planning needs at least {}", Planning::MIN_MEMORY))
+        memory if memory < PlanningArgs::MIN_MEMORY => {
+            Err(format!("planning needs at least {}", PlanningArgs::MIN_MEMORY))
         }
         memory => Ok(memory),
     }
 }
 
 #[derive(Clone, Copy, Debug, Args)]
-pub struct Pin {
+pub struct ClusterIdArgs {
     /// Talk only to the cluster with this id, which `cluster status` shows [default: a local cluster's own]
     #[arg(long, value_name = "ID", env = "TIDEWATER_CLUSTER_ID", requires = "cluster")]
     pub cluster_id: Option<ClusterId>,
 }
 
 #[derive(Clone, Copy, Debug, Args)]
-pub struct Copies {
+pub struct ReplicaArgs {
     /// How many machines keep each saved file
-    #[arg(long, value_name = "N", env = "TIDEWATER_COPIES", default_value_t = 3)]
+    #[arg(long, alias = "copies", value_name = "N", env = "TIDEWATER_REPLICAS", default_value_t = 3)]
     #[arg(value_parser = value_parser!(u8).range(2..))]
-    pub copies: u8,
+    pub replicas: u8,
 }
 
 /// A cluster that is already running.
 #[derive(Debug, Args)]
-pub struct Target {
+pub struct ClusterArgs {
     /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
     pub cluster: String,
     #[command(flatten)]
-    pub pin: Pin,
+    pub pin: ClusterIdArgs,
     #[command(flatten)]
-    pub keys: Keys,
+    pub keys: CredentialArgs,
     #[command(flatten)]
-    pub patience: Patience,
+    pub leader_timeout: LeaderTimeout,
     /// Answer in JSON
     #[arg(long)]
     pub json: bool,
 }
 
 #[derive(Debug, Args)]
-pub struct Folder {
+pub struct LocalClusterArgs {
     /// The local cluster's folder
     #[arg(long, value_name = "DIR", env = "TIDEWATER_CLUSTER")]
     pub cluster: PathBuf,
@@ -376,25 +376,25 @@ pub enum ClusterCommand {
     #[command(after_help = examples::CLUSTER_UP)]
     Up {
         #[command(flatten)]
-        folder: Folder,
+        folder: LocalClusterArgs,
         #[command(flatten)]
-        size: Size,
+        size: ClusterSize,
         #[command(flatten)]
-        locks: Locks,
+        access: AccessArgs,
     },
     /// List the workers
     #[command(after_help = examples::CLUSTER_STATUS)]
-    Status(Target),
+    Status(ClusterArgs),
     /// Stop a local cluster's processes, and keep its data
     #[command(after_help = examples::CLUSTER_DOWN)]
-    Down(Folder),
+    Down(LocalClusterArgs),
     /// Move a worker's copies elsewhere, let its tasks end, and take it out of the cluster
     #[command(after_help = examples::CLUSTER_DRAIN)]
     Drain {
         /// Its id, as `cluster status` shows it
         worker: WorkerId,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
     /// Take a dead worker out of the cluster for good
     #[command(after_help = examples::CLUSTER_REMOVE)]
@@ -402,7 +402,7 @@ pub enum ClusterCommand {
         /// Its id, as `cluster status` shows it
         worker: WorkerId,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
 }
 
@@ -416,9 +416,9 @@ pub enum TableCommand {
         /// A file, a folder or a glob, here or in s3://
         path: String,
         #[command(flatten)]
-        copies: Copies,
+        replicas: ReplicaArgs,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
     /// Write a table to a new or empty folder, here or in s3://, as Parquet: all of it or none
     #[command(after_help = examples::TABLE_GET)]
@@ -428,7 +428,7 @@ pub enum TableCommand {
         /// A new or empty folder
         dir: PathBuf,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
     /// Print a table's first rows
     #[command(after_help = examples::TABLE_SHOW)]
@@ -439,18 +439,18 @@ pub enum TableCommand {
         #[arg(long, value_name = "N", default_value_t = 20)]
         rows: usize,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
     /// List the tables
     #[command(after_help = examples::TABLE_LIST)]
-    List(Target),
+    List(ClusterArgs),
     /// Remove a table
     #[command(after_help = examples::TABLE_DROP)]
     Drop {
         /// The table's name
         name: String,
         #[command(flatten)]
-        target: Target,
+        target: ClusterArgs,
     },
 }
 
@@ -458,26 +458,26 @@ pub enum TableCommand {
 pub enum JobCommand {
     /// List the jobs, oldest first
     #[command(after_help = examples::JOB_LIST)]
-    List(Target),
+    List(ClusterArgs),
     /// Show a job's report
     #[command(after_help = examples::JOB_SHOW)]
-    Show(JobTarget),
+    Show(JobArgs),
     /// Follow a job to its end, and exit as `run` would. Ctrl-C leaves the job running
     #[command(after_help = examples::JOB_WAIT)]
     Wait {
         #[command(flatten)]
-        job: JobTarget,
+        job: JobArgs,
         #[command(flatten)]
-        delivery: Delivery,
+        delivery: DeliveryArgs,
     },
     /// Stop a job
     #[command(after_help = examples::JOB_CANCEL)]
-    Cancel(JobTarget),
+    Cancel(JobArgs),
 }
 
 #[derive(Debug, Args)]
 #[group(required = true, multiple = false)]
-pub struct WhichJob {
+pub struct JobSelector {
     /// The job's id, as `run` and `job list` print it
     pub id: Option<JobId>,
     /// In place of its id, the request id that `run` was given
@@ -486,11 +486,11 @@ pub struct WhichJob {
 }
 
 #[derive(Debug, Args)]
-pub struct JobTarget {
+pub struct JobArgs {
     #[command(flatten)]
-    pub job: WhichJob,
+    pub job: JobSelector,
     #[command(flatten)]
-    pub target: Target,
+    pub target: ClusterArgs,
 }
 
 fn named_path(text: &str) -> Result<(String, String), &'static str> {

@@ -26,16 +26,16 @@ pub enum CredentialsCommand {
 }
 
 #[derive(Clone, Debug, Default, Args)]
-pub struct Keys {
+pub struct CredentialArgs {
     /// The folder from `tidewater credentials new`. With it, all traffic is authenticated and encrypted
     #[arg(long, value_name = "DIR", env = "TIDEWATER_CREDENTIALS")]
     pub credentials: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Default, Args)]
-pub struct Locks {
+pub struct AccessArgs {
     #[command(flatten)]
-    pub keys: Keys,
+    pub keys: CredentialArgs,
     /// A folder or s3:// prefix under which jobs may read. Repeat it for more
     /// [default: anywhere on loopback, and otherwise nowhere]
     #[arg(long = "allow-path", value_name = "PREFIX", env = "TIDEWATER_ALLOW_PATH", value_delimiter = ',')]
@@ -44,15 +44,15 @@ pub struct Locks {
 
 /// For a command that listens.
 #[derive(Debug, Args)]
-pub struct Door {
+pub struct ListenerArgs {
     #[command(flatten)]
-    pub locks: Locks,
+    pub access: AccessArgs,
     /// Listen beyond loopback even without credentials. Nothing is then encrypted, and workers obey anyone
     #[arg(long, env = "TIDEWATER_OPEN", value_parser = BoolishValueParser::new())]
     pub open: bool,
 }
 
-impl Keys {
+impl CredentialArgs {
     pub fn of_client(&self) -> Result<Option<Credentials>, Failure> {
         self.credentials.as_deref().map(Credentials::of_client).transpose()
     }
@@ -62,7 +62,7 @@ impl Keys {
     }
 }
 
-impl Locks {
+impl AccessArgs {
     /// Keys would be readable as CSV, so they are barred whatever was allowed.
     pub fn allowed(&self, by_default: bool) -> Result<AllowedPaths, Failure> {
         let is_free = by_default && self.allow_paths.is_empty();
@@ -71,9 +71,9 @@ impl Locks {
     }
 }
 
-impl Door {
+impl ListenerArgs {
     /// For an address that would be listened on without TLS. `needed` is the file that TLS would take.
-    pub fn check_plain(&self, address: SocketAddr, needed: &str) -> Result<(), Failure> {
+    pub fn check_plaintext(&self, address: SocketAddr, needed: &str) -> Result<(), Failure> {
         if is_loopback(address) || self.open {
             return Ok(());
         }

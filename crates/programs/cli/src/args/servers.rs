@@ -7,17 +7,17 @@ use std::time::Duration;
 use clap::{Args, value_parser};
 use tidewater_types::ByteCount;
 
-use super::logging::Logging;
-use super::security::Door;
-use super::{Patience, Pin, Planning, memory_cap, named_path};
+use super::logging::LoggingArgs;
+use super::security::ListenerArgs;
+use super::{LeaderTimeout, ClusterIdArgs, PlanningArgs, memory_cap, named_path};
 
 #[derive(Debug, Args)]
-pub struct Serve {
+pub struct ServeArgs {
     /// A local cluster's folder, or the addresses of some of a cluster's workers, separated by commas
     #[arg(long, value_name = "C", env = "TIDEWATER_CLUSTER")]
     pub cluster: String,
     #[command(flatten)]
-    pub pin: Pin,
+    pub pin: ClusterIdArgs,
     /// The address for Arrow Flight SQL
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_FLIGHT", default_value = "127.0.0.1:7441")]
     pub flight: SocketAddr,
@@ -29,7 +29,7 @@ pub struct Serve {
     #[arg(long, value_name = "FILE", env = "TIDEWATER_TOKEN_FILE")]
     pub token_file: Option<PathBuf>,
     #[command(flatten)]
-    pub door: Door,
+    pub listener: ListenerArgs,
     /// Also offer a Parquet or CSV file, a folder of them or a glob, in s3:// or where every worker can read it
     #[arg(long = "table", value_name = "NAME=PATH", env = "TIDEWATER_TABLE", value_parser = named_path)]
     pub tables: Vec<(String, String)>,
@@ -38,15 +38,15 @@ pub struct Serve {
     #[arg(value_parser = value_parser!(u16).range(1..=256))]
     pub max_queries: u16,
     #[command(flatten)]
-    pub planning: Planning,
+    pub planning: PlanningArgs,
     #[command(flatten)]
-    pub patience: Patience,
+    pub leader_timeout: LeaderTimeout,
     #[command(flatten)]
-    pub logging: Logging,
+    pub logging: LoggingArgs,
 }
 
 #[derive(Debug, Args)]
-pub struct Node {
+pub struct NodeArgs {
     /// The worker's own folder, for its log, its copies of tables and its runs
     #[arg(long, value_name = "DIR", env = "TIDEWATER_DATA")]
     pub data: PathBuf,
@@ -63,7 +63,7 @@ pub struct Node {
     #[arg(long, value_name = "ADDR,...", env = "TIDEWATER_PEERS", value_delimiter = ',')]
     pub peers: Vec<String>,
     #[command(flatten)]
-    pub door: Door,
+    pub listener: ListenerArgs,
     /// The cap on the whole process
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = memory_cap)]
     pub memory: ByteCount,
@@ -71,13 +71,13 @@ pub struct Node {
     #[arg(long, value_name = "N", env = "TIDEWATER_CORES", value_parser = value_parser!(u32).range(1..))]
     pub cores: Option<u32>,
     /// Its machine or rack. Two copies of a file never share one [default: the host's name]
-    #[arg(long, env = "TIDEWATER_LABEL")]
-    pub label: Option<String>,
+    #[arg(long, alias = "label", value_name = "NAME", env = "TIDEWATER_FAILURE_DOMAIN")]
+    pub failure_domain: Option<String>,
     /// The most data to send, and to receive, in a second
     #[arg(long, value_name = "SIZE", env = "TIDEWATER_NETWORK_RATE")]
     pub network_rate: Option<ByteCount>,
     #[command(flatten)]
-    pub limits: super::Limits,
+    pub limits: super::HardwareArgs,
     /// After SIGTERM, how long to go on serving the jobs that need this worker. Their work here is then redone
     #[arg(long, value_name = "TIME", env = "TIDEWATER_GRACE", default_value = "25s")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -90,10 +90,10 @@ pub struct Node {
     #[arg(long, value_name = "ADDR", env = "TIDEWATER_HEALTH")]
     pub health: Option<SocketAddr>,
     #[command(flatten)]
-    pub logging: Logging,
+    pub logging: LoggingArgs,
     /// In a local cluster, the file to keep locked while running
     #[arg(long, hide = true)]
-    pub hold: Option<PathBuf>,
+    pub lock_file: Option<PathBuf>,
     /// In a local cluster, the process not to outlive
     #[arg(long, hide = true)]
     pub die_with: Option<i32>,

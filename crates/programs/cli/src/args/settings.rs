@@ -17,7 +17,7 @@ use tidewater_types::Failure;
 use toml::{Table, Value};
 
 use crate::args::Command;
-use crate::error::unusable;
+use crate::error::invalid_path;
 
 const CONFIG: &str = "config";
 pub const VARIABLE: &str = "TIDEWATER_CONFIG";
@@ -32,10 +32,14 @@ pub fn flag() -> Arg {
 pub fn parse() -> Result<Command, Failure> {
     let mut words: Vec<OsString> = std::env::args_os().collect();
     let given = Command::command().ignore_errors(true).try_get_matches_from(&words).unwrap_or_default();
-    let Ok(Some(path)) = given.try_get_one::<PathBuf>(CONFIG) else { return Ok(Command::parse_from(words)) };
-    let text = fs::read_to_string(path).map_err(unusable(path))?;
-    let added =
-        flags_from(&text, &given).map_err(|why| Failure::invalid(format!("{}: {why}", path.display())))?;
+    let added = match given.try_get_one::<PathBuf>(CONFIG) {
+        Ok(Some(path)) => {
+            let text = fs::read_to_string(path).map_err(invalid_path(path))?;
+            flags_from(&text, &given).map_err(|why| format!("{}: {why}", path.display()))
+        }
+        _ => flags_from("", &given),
+    };
+    let added = added.map_err(Failure::invalid)?;
     let end = words.iter().position(|word| word == "--").unwrap_or(words.len());
     words.splice(end..end, added.into_iter().map(OsString::from));
     Ok(Command::parse_from(words))
@@ -52,18 +56,27 @@ fn flags_from(text: &str, mut given: &ArgMatches) -> Result<Vec<String>, String>
         sections.push(sections[sections.len() - 1].and_then(|section| section.get(name)?.as_table()));
     }
     // Inner sections come later, and win.
-    let values: BTreeMap<_, _> =
-        sections.into_iter().flatten().flatten().filter(|(_, it)| !it.is_table()).collect();
-    let mut flags = Vec::new();
-    for (key, value) in values {
+    let in_file = sections.into_iter().flatten().flatten().filter(|(_, it)| !it.is_table());
+    let in_file = in_file.map(|(key, value)| (key.as_str(), value.clone()));
+    let mut flags = BTreeMap::new();
+    for (key, value) in in_file.chain(aliased_variables(command)) {
         let is_unset = |arg: &&Arg| {
             matches!(given.value_source(arg.get_id().as_str()), None | Some(ValueSource::DefaultValue))
         };
         if let Some(arg) = setting(command, key).filter(is_unset) {
-            flags.extend(as_flags(key, arg, value)?);
+            flags.insert(arg.get_id(), as_flags(key, arg, &value)?);
         }
     }
-    Ok(flags)
+    Ok(flags.into_values().flatten().collect())
+}
+
+/// A renamed flag keeps its old name as an alias. This reads the variables that have those old names.
+fn aliased_variables(command: &clap::Command) -> impl Iterator<Item = (&str, Value)> {
+    let aliases = command.get_arguments().flat_map(|arg| arg.get_all_aliases().unwrap_or_default());
+    aliases.filter_map(|alias| {
+        let variable = format!("TIDEWATER_{}", alias.to_uppercase().replace('-', "_"));
+        Some((alias, std::env::var(variable).ok()?.into()))
+    })
 }
 
 /// Looks at the whole file, so that a mistake shows whichever command reads it first.
@@ -87,7 +100,10 @@ fn check(section: &Table, command: &clap::Command) -> Result<(), String> {
 
 fn settings(command: &clap::Command) -> impl Iterator<Item = (&str, &Arg)> {
     let settable = command.get_arguments().filter(|arg| arg.get_env().is_some() && arg.get_id() != CONFIG);
-    settable.filter_map(|arg| Some((arg.get_long()?, arg)))
+    settable.flat_map(|arg| {
+        let names = arg.get_long().into_iter().chain(arg.get_all_aliases().unwrap_or_default());
+        names.map(move |name| (name, arg))
+    })
 }
 
 fn setting<'a>(command: &'a clap::Command, key: &str) -> Option<&'a Arg> {

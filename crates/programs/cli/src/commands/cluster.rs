@@ -8,11 +8,11 @@ use tidewater_client::{Cluster, WorkerState, WorkerStatus};
 use tidewater_rpc::ClusterId;
 use tidewater_types::{ByteCount, QuorumRisk, Resource, Speeds, WorkerId};
 
-use super::{Place, connect, warn_of_quorum_risk};
-use crate::args::security::Locks;
-use crate::args::{ClusterCommand, Size, Target};
+use super::{ClusterLocation, connect, warn_of_quorum_risk};
+use crate::args::security::AccessArgs;
+use crate::args::{ClusterCommand, ClusterSize, ClusterArgs};
 use crate::error::Result;
-use crate::local::{LocalCluster, Slot};
+use crate::local::{LocalCluster, LocalWorker};
 use crate::terminal::report::percent;
 use crate::terminal::{count, duration, note, print, print_json, table};
 
@@ -21,7 +21,7 @@ const SHARED_MACHINE: &str =
 
 pub async fn execute(command: ClusterCommand) -> Result<()> {
     match command {
-        ClusterCommand::Up { folder, size, locks } => up(&folder.cluster, size, &locks).await?,
+        ClusterCommand::Up { folder, size, access } => up(&folder.cluster, size, &access).await?,
         ClusterCommand::Status(target) => status(&target).await?,
         ClusterCommand::Down(folder) => {
             let stopped = count(LocalCluster::open(&folder.cluster)?.down()? as u64, "worker");
@@ -36,31 +36,31 @@ pub async fn execute(command: ClusterCommand) -> Result<()> {
     Ok(())
 }
 
-async fn up(folder: &Path, size: Size, locks: &Locks) -> Result<()> {
+async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<()> {
     let began = Instant::now();
-    let started = LocalCluster::up(folder, size, locks, false).await?;
+    let started = LocalCluster::up(folder, size, access, false).await?;
     note(format!(
         "The cluster in {} is up: {} of {}, of which {} started now, in {}.\n{SHARED_MACHINE}",
         folder.display(),
-        count(started.cluster.filled_slots().len() as u64, "worker"),
+        count(started.cluster.active_workers().len() as u64, "worker"),
         started.cluster.memory(),
         indicatif::HumanCount(started.workers.len() as u64),
         duration(began.elapsed().as_secs_f64())
     ));
     warn_of_quorum_risk(started.quorum_risk);
-    if !started.frozen.is_empty() {
-        note(format!("Frozen by a signal, and left as they are: {}.", started.frozen.join(", ")));
+    if !started.paused.is_empty() {
+        note(format!("Frozen by a signal, and left as they are: {}.", started.paused.join(", ")));
     }
     Ok(())
 }
 
-async fn remove(worker: WorkerId, target: &Target) -> Result<()> {
-    let place = Place::of(&target.cluster)?;
-    let client = place.connect(target.pin, &target.keys, target.patience)?;
+async fn remove(worker: WorkerId, target: &ClusterArgs) -> Result<()> {
+    let location = ClusterLocation::of(&target.cluster)?;
+    let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
     let leaving = client.cluster().await?.workers.into_iter().find(|known| known.member.id == worker);
     client.remove(worker).await?;
-    if let (Place::Local(local), Some(left)) = (place, leaving) {
-        local.vacate(&left.member.address)?;
+    if let (ClusterLocation::Local(local), Some(left)) = (location, leaving) {
+        local.mark_removed(&left.member.address)?;
     }
     note(format!("Removed {worker}."));
     Ok(())
@@ -72,7 +72,7 @@ struct Status {
     cluster_id: Option<String>,
     /// None when there is no leader.
     term: Option<u64>,
-    copies_share_a_machine: bool,
+    replicas_share_a_machine: bool,
     warnings: Vec<String>,
     workers: Vec<Worker>,
 }
@@ -85,14 +85,14 @@ struct Worker {
     leader: bool,
     address: String,
     #[serde(flatten)]
-    facts: Option<Facts>,
+    details: Option<WorkerDetails>,
     #[serde(flatten)]
     process: Option<Process>,
 }
 
 /// What the leader knows.
 #[derive(Serialize)]
-struct Facts {
+struct WorkerDetails {
     draining: bool,
     /// None unless it has been found slow.
     slow: Option<Slow>,
@@ -100,7 +100,7 @@ struct Facts {
     excluded: Option<Excluded>,
     /// None unless it is down.
     down_for_s: Option<u64>,
-    label: String,
+    failure_domain: String,
     cores: u32,
     memory_bytes: ByteCount,
     peak_rss_bytes: ByteCount,
@@ -131,34 +131,34 @@ struct Process {
 }
 
 /// With no leader to ask, a local cluster's processes are still listed.
-async fn status(target: &Target) -> Result<()> {
-    let place = Place::of(&target.cluster)?;
-    let (answer, cluster_id) = match &place {
-        Place::Local(local) if local.is_stopped() => (Ok(None), local.id()),
+async fn status(target: &ClusterArgs) -> Result<()> {
+    let location = ClusterLocation::of(&target.cluster)?;
+    let (answer, cluster_id) = match &location {
+        ClusterLocation::Local(local) if local.is_stopped() => (Ok(None), local.id()),
         _ => {
-            let client = place.connect(target.pin, &target.keys, target.patience)?;
+            let client = location.connect(target.pin, &target.keys, target.leader_timeout)?;
             (client.cluster().await.map(Some), client.cluster_id())
         }
     };
-    let slots = match (&place, &answer) {
+    let local_workers = match (&location, &answer) {
         (_, Err(tidewater_client::Error::Failed(failure))) => return Err(failure.clone().into()),
-        (Place::Local(local), _) => local.slots(),
+        (ClusterLocation::Local(local), _) => local.workers(),
         (_, Err(error)) => return Err(error.clone().into()),
         (_, Ok(_)) => Vec::new(),
     };
-    let status = Status::new(cluster_id, answer.as_ref().ok().and_then(Option::as_ref), slots);
+    let status = Status::new(cluster_id, answer.as_ref().ok().and_then(Option::as_ref), local_workers);
     if target.json { print_json(&status) } else { status.print() }?;
     Ok(answer.map(drop)?)
 }
 
 impl Status {
-    fn new(id: Option<ClusterId>, cluster: Option<&Cluster>, slots: Vec<Slot>) -> Self {
+    fn new(id: Option<ClusterId>, cluster: Option<&Cluster>, local_workers: Vec<LocalWorker>) -> Self {
         let known = cluster.iter().flat_map(|cluster| &cluster.workers).map(|worker| Worker {
             id: worker.member.id.to_string(),
             state: worker.state,
             leader: cluster.is_some_and(|cluster| cluster.leader == worker.member.id),
             address: worker.member.address.clone(),
-            facts: Some(Facts {
+            details: Some(WorkerDetails {
                 draining: worker.draining,
                 slow: worker
                     .slowness
@@ -169,7 +169,7 @@ impl Status {
                     ended_s_ago: it.ago.as_secs(),
                 }),
                 down_for_s: worker.down_for.map(|time| time.as_secs()),
-                label: worker.member.label.clone(),
+                failure_domain: worker.member.label.clone(),
                 cores: worker.member.cores,
                 memory_bytes: worker.member.memory,
                 peak_rss_bytes: worker.peak_rss,
@@ -187,27 +187,27 @@ impl Status {
         let mut status = Self {
             cluster_id: id.map(|id| id.to_string()),
             term,
-            copies_share_a_machine: !slots.is_empty(),
+            replicas_share_a_machine: !local_workers.is_empty(),
             warnings,
             workers,
         };
-        slots.into_iter().for_each(|slot| status.add(slot));
+        local_workers.into_iter().for_each(|local| status.add(local));
         status
     }
 
-    fn add(&mut self, slot: Slot) {
-        let pid = slot.pid().map(|pid| pid.as_raw_pid());
-        let at = match self.workers.iter().rposition(|worker| worker.address == slot.address) {
+    fn add(&mut self, local: LocalWorker) {
+        let pid = local.pid().map(|pid| pid.as_raw_pid());
+        let at = match self.workers.iter().rposition(|worker| worker.address == local.address) {
             Some(at) => at,
             // It was drained or removed.
             None if pid.is_none() && self.term.is_some() => return,
             None => {
-                let (id, state, address) = (String::new(), WorkerState::Joining, slot.address);
-                self.workers.push(Worker { id, state, leader: false, address, facts: None, process: None });
+                let (id, state, address) = (String::new(), WorkerState::Joining, local.address);
+                self.workers.push(Worker { id, state, leader: false, address, details: None, process: None });
                 self.workers.len() - 1
             }
         };
-        self.workers[at].process = Some(Process { pid, data_dir: slot.data });
+        self.workers[at].process = Some(Process { pid, data_dir: local.data });
         if pid.is_none() {
             self.workers[at].state = WorkerState::Down;
         }
@@ -217,29 +217,29 @@ impl Status {
         let rows = self.workers.iter().map(|worker| {
             let state = match worker.state {
                 WorkerState::Down => "down",
-                _ if worker.facts.as_ref().is_some_and(|facts| facts.draining) => "draining",
-                _ if worker.facts.as_ref().is_some_and(|facts| facts.excluded.is_some()) => "excluded",
+                _ if worker.details.as_ref().is_some_and(|details| details.draining) => "draining",
+                _ if worker.details.as_ref().is_some_and(|details| details.excluded.is_some()) => "excluded",
                 _ if worker.leader => "leader",
-                _ if worker.facts.as_ref().is_some_and(|facts| facts.slow.is_some()) => "slow",
+                _ if worker.details.as_ref().is_some_and(|details| details.slow.is_some()) => "slow",
                 WorkerState::Up => "up",
                 WorkerState::Joining => "joining",
             };
-            let fact = |text: fn(&Facts) -> String| worker.facts.as_ref().map(text).unwrap_or_default();
+            let detail = |text: fn(&WorkerDetails) -> String| worker.details.as_ref().map(text).unwrap_or_default();
             vec![
                 worker.id.clone(),
                 state.into(),
                 worker.address.clone(),
-                fact(|facts| facts.label.clone()),
-                fact(|facts| facts.cores.to_string()),
-                fact(|facts| format!("{} of {}", facts.peak_rss_bytes, facts.memory_bytes)),
-                fact(|facts| facts.free_disk_bytes.to_string()),
+                detail(|details| details.failure_domain.clone()),
+                detail(|details| details.cores.to_string()),
+                detail(|details| format!("{} of {}", details.peak_rss_bytes, details.memory_bytes)),
+                detail(|details| details.free_disk_bytes.to_string()),
             ]
         });
-        print(table(&["worker", "state", "address", "label", ">cores", ">peak memory", ">free disk"], rows))?;
+        print(table(&["worker", "state", "address", "failure domain", ">cores", ">peak memory", ">free disk"], rows))?;
         if let Some(id) = &self.cluster_id {
             note(format!("The cluster's id is {id}."));
         }
-        if self.copies_share_a_machine {
+        if self.replicas_share_a_machine {
             note(format!("This is a local cluster. {SHARED_MACHINE}"));
         }
         self.warnings.iter().for_each(|warning| note(format!("warning: {warning}.")));

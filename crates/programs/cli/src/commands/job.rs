@@ -1,15 +1,15 @@
 //! `tidewater job`.
 
 use serde_json::json;
-use tidewater_client::{JobName, JobSummary};
+use tidewater_client::{JobIdentity, JobSummary};
 use tidewater_types::{JobId, JobReport};
 
 use super::connect;
-use super::follow::Follower;
-use crate::args::{Delivery, JobCommand, JobTarget, WhichJob};
+use super::monitor::JobMonitor;
+use crate::args::{DeliveryArgs, JobCommand, JobArgs, JobSelector};
 use crate::error::{Error, Result};
 use crate::interrupt::Interrupts;
-use crate::terminal::grid::Grid;
+use crate::terminal::text_table::TextTable;
 use crate::terminal::report::{describe, state_name, summary};
 use crate::terminal::{duration, note, print, print_json, screen_width};
 
@@ -19,12 +19,12 @@ const SQL_WIDTHS: [usize; 2] = [16, 80];
 pub async fn execute(command: JobCommand) -> Result<()> {
     match command {
         JobCommand::List(target) => list(&connect(&target)?.jobs().await?, target.json),
-        JobCommand::Show(JobTarget { job, target }) => {
+        JobCommand::Show(JobArgs { job, target }) => {
             let report = connect(&target)?.job(id_of(job)).await?;
             Ok(if target.json { print_json(&report) } else { print(describe(&report)) }?)
         }
         JobCommand::Wait { job, delivery } => wait(job, delivery).await,
-        JobCommand::Cancel(JobTarget { job, target }) => {
+        JobCommand::Cancel(JobArgs { job, target }) => {
             let id = id_of(job);
             let report = connect(&target)?.cancel(id).await?;
             note(match &report.error {
@@ -36,33 +36,33 @@ pub async fn execute(command: JobCommand) -> Result<()> {
     }
 }
 
-async fn wait(JobTarget { job, target }: JobTarget, delivery: Delivery) -> Result<()> {
+async fn wait(JobArgs { job, target }: JobArgs, delivery: DeliveryArgs) -> Result<()> {
     let (id, interrupts) = (id_of(job), Interrupts::listen()?);
-    let mut follower = interrupts.guard(Follower::new(id, delivery)).await?;
+    let mut monitor = interrupts.guard(JobMonitor::new(id, delivery)).await?;
     let following = async {
         let client = connect(&target)?;
         // An id that was never accepted is a bad argument, and no unknown outcome.
         client.job(id).await?;
         // A job that is too old to be listed may have saved a table too.
-        let listed = client.glance_at_jobs().await?.into_iter().find(|job| job.id == id);
+        let listed = client.cached_jobs().await?.into_iter().find(|job| job.id == id);
         if listed.is_none_or(|job| job.table.is_some()) {
-            follower.expect_save();
+            monitor.expect_save();
         }
-        follower.watch(&client).await?;
-        follower.deliver(&client).await.map(|()| note(summary(follower.report())))
+        monitor.watch(&client).await?;
+        monitor.deliver(&client).await.map(|()| note(summary(monitor.report())))
     };
     let outcome = tokio::select! {
         outcome = following => outcome,
-        () = interrupts.reach(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
+        () = interrupts.wait_for(1) => Err(Error::Unknown("no longer waiting, but the job goes on".into())),
     };
-    if follower.report().state.has_ended() {
-        print_if(target.json, follower.report())?;
+    if monitor.report().state.has_ended() {
+        print_if(target.json, monitor.report())?;
     }
-    follower.conclude(outcome)
+    monitor.finish(outcome)
 }
 
-fn id_of(WhichJob { id, request_id }: WhichJob) -> JobId {
-    id.unwrap_or_else(|| JobName::new(request_id.as_deref()).id)
+fn id_of(JobSelector { id, request_id }: JobSelector) -> JobId {
+    id.unwrap_or_else(|| JobIdentity::new(request_id.as_deref()).id)
 }
 
 fn print_if(as_json: bool, report: &JobReport) -> Result<()> {
@@ -83,7 +83,7 @@ fn list(jobs: &[JobSummary], as_json: bool) -> Result<()> {
         let progress = format!("{:.0}%", job.progress * 100.0);
         vec![job.id.to_string(), state_name(job.state).into(), progress, duration(job.seconds), String::new()]
     });
-    let mut grid = Grid::new(&["job", "state", ">progress", ">time", "sql"], rows);
+    let mut grid = TextTable::new(&["job", "state", ">progress", ">time", "sql"], rows);
     let room =
         (screen_width().saturating_sub(grid.width()) + "sql".len()).clamp(SQL_WIDTHS[0], SQL_WIDTHS[1]);
     for (row, job) in grid.rows.iter_mut().zip(jobs) {

@@ -3,7 +3,7 @@
 pub mod cluster;
 pub mod credentials;
 pub mod demo;
-mod follow;
+mod monitor;
 pub mod job;
 pub mod node;
 pub mod recover;
@@ -15,23 +15,23 @@ pub mod table;
 use std::io::{self, BufWriter};
 use std::path::Path;
 
-use tidewater_client::{Client, Output, Snapshot};
+use tidewater_client::{Client, OutputLocation, TableSnapshot};
 use tidewater_types::QuorumRisk;
 
-use crate::args::security::Keys;
-use crate::args::{Patience, Pin, Target};
+use crate::args::security::CredentialArgs;
+use crate::args::{LeaderTimeout, ClusterIdArgs, ClusterArgs};
 use crate::error::{Error, Result};
 use crate::local::LocalCluster;
-use crate::terminal::rows::{Format, Printer};
+use crate::terminal::rows::{Format, RowPrinter};
 use crate::terminal::{note, progress, screen_width};
 
 /// What `--cluster` names.
-enum Place {
+enum ClusterLocation {
     Local(LocalCluster),
     Addresses(Vec<String>),
 }
 
-impl Place {
+impl ClusterLocation {
     fn of(cluster: &str) -> Result<Self> {
         let addresses: Vec<_> = cluster.split(',').map(|address| address.trim().to_string()).collect();
         let is_address =
@@ -44,29 +44,29 @@ impl Place {
 
     fn connect(
         &self,
-        Pin { cluster_id }: Pin,
-        keys: &Keys,
-        Patience { patience }: Patience,
+        ClusterIdArgs { cluster_id }: ClusterIdArgs,
+        keys: &CredentialArgs,
+        LeaderTimeout { leader_timeout }: LeaderTimeout,
     ) -> Result<Client> {
         match self {
             Self::Local(local) if local.is_stopped() => Err(Error::Unknown(
                 "no majority can be reached, as no worker is running: `tidewater cluster up` starts them"
                     .into(),
             )),
-            Self::Local(local) => local.connect(cluster_id, keys, patience),
+            Self::Local(local) => local.connect(cluster_id, keys, leader_timeout),
             Self::Addresses(addresses) => {
-                Ok(Client::pinned(addresses.clone(), cluster_id, patience, keys.of_client()?))
+                Ok(Client::pinned(addresses.clone(), cluster_id, leader_timeout, keys.of_client()?))
             }
         }
     }
 }
 
-fn connect(target: &Target) -> Result<Client> {
-    Place::of(&target.cluster)?.connect(target.pin, &target.keys, target.patience)
+fn connect(target: &ClusterArgs) -> Result<Client> {
+    ClusterLocation::of(&target.cluster)?.connect(target.pin, &target.keys, target.leader_timeout)
 }
 
 /// A cluster of one worker can make only one copy, and that must not pass for safe.
-fn warn_of_a_lone_copy(copies: usize) {
+fn warn_of_single_replica(copies: usize) {
     if copies == 1 {
         note("warning: there is only one copy, because the cluster has only one worker");
     }
@@ -78,21 +78,21 @@ fn warn_of_quorum_risk(risk: Option<QuorumRisk>) {
     }
 }
 
-async fn export(snapshot: &Snapshot, output: &Output) -> Result<()> {
+async fn export(snapshot: &TableSnapshot, output: &OutputLocation) -> Result<()> {
     let bar = progress::transfer("fetching", snapshot.manifest().size());
     Ok(snapshot.export(output, |size| bar.inc(size.0)).await?)
 }
 
-async fn print_rows(snapshot: &Snapshot, format: Format, mut most_rows: usize) -> Result<()> {
+async fn print_rows(snapshot: &TableSnapshot, format: Format, mut max_rows: usize) -> Result<()> {
     let (schema, mut batches) = (snapshot.schema(), snapshot.batches());
     let printing = tokio::task::spawn_blocking(move || {
-        let mut printer = Printer::start(BufWriter::new(io::stdout()), format, schema, screen_width())?;
-        while most_rows > 0
+        let mut printer = RowPrinter::start(BufWriter::new(io::stdout()), format, schema, screen_width())?;
+        while max_rows > 0
             && let Some(batch) = batches.next().transpose()?
         {
-            let rows = batch.num_rows().min(most_rows);
+            let rows = batch.num_rows().min(max_rows);
             printer.print(&batch.slice(0, rows))?;
-            most_rows -= rows;
+            max_rows -= rows;
         }
         Ok(printer.finish()?)
     });

@@ -4,25 +4,25 @@ use tidewater_rpc::credentials::NODE_FILE;
 use tidewater_types::{Failure, FailureKind};
 use tidewater_worker::Config;
 
-use crate::args::Node;
+use crate::args::NodeArgs;
 use crate::args::security::is_loopback;
-use crate::error::{Result, unusable};
+use crate::error::{Result, invalid_path};
 use crate::local;
 
 /// Starts no thread before the worker does, which must first set up the allocator.
-pub fn serve(node: Node) -> Result<()> {
+pub fn serve(node: NodeArgs) -> Result<()> {
     if let Some(parent) = node.die_with {
         local::die_with(parent)?;
     }
-    let _held = node.hold.map(|lock| local::hold(&lock).map_err(unusable(&lock))).transpose()?;
+    let _held = node.lock_file.map(|lock| local::lock_exclusive(&lock).map_err(invalid_path(&lock))).transpose()?;
     node.logging.start();
-    let credentials = node.door.locks.keys.of_worker()?;
+    let credentials = node.listener.access.keys.of_worker()?;
     if credentials.is_none() {
-        node.door.check_plain(node.listen, NODE_FILE)?;
+        node.listener.check_plaintext(node.listen, NODE_FILE)?;
     }
     let config = Config {
         credentials,
-        allowed: node.door.locks.allowed(is_loopback(node.listen))?,
+        allowed: node.listener.access.allowed(is_loopback(node.listen))?,
         data: node.data,
         runtime_dir: node.runtime_dir,
         listen: node.listen,
@@ -31,7 +31,7 @@ pub fn serve(node: Node) -> Result<()> {
         peers: node.peers,
         memory: node.memory,
         cores: node.cores.unwrap_or(local::usable_cores() as u32),
-        label: node.label,
+        label: node.failure_domain,
         network_rate: node.network_rate,
         speeds: node.limits.into(),
         trust_disk: node.trust_disk,

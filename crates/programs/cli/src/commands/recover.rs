@@ -4,11 +4,11 @@ use indicatif::HumanCount;
 use tidewater_recovery::{Report, TableReport};
 use tidewater_types::{ByteCount, Failure, FailureKind};
 
-use crate::args::Recover;
+use crate::args::RecoverArgs;
 use crate::error::Result;
 use crate::terminal::{count, note, print, print_json, progress, table};
 
-pub fn execute(Recover { data, output, json }: Recover) -> Result<()> {
+pub fn execute(RecoverArgs { data, output, json }: RecoverArgs) -> Result<()> {
     let bar = progress::transfer("collecting", ByteCount(0));
     let report = tidewater_recovery::recover(&data, &output, |size, total| {
         bar.set_length(total.0);

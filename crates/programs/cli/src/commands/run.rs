@@ -1,47 +1,47 @@
 //! `tidewater run`: check, plan, submit, follow, fetch.
 
 use tidewater_client::{
-    Client, CostEstimate, ExplainMode, InputState, JobName, Options, PlanOverrides, Planner, Prepared, Query,
+    Client, CostEstimate, ExplainMode, InputState, JobIdentity, JobOptions, PlanOverrides, Planner, PreparedJob, CheckedQuery,
     check_table_names,
 };
 use tidewater_types::{Destination, Failure, FailureKind, Speeds};
 
-use super::follow::Follower;
-use super::{Place, warn_of_a_lone_copy};
-use crate::args::{Run, Tuning};
-use crate::error::{Error, Result, unusable};
+use super::monitor::JobMonitor;
+use super::{ClusterLocation, warn_of_single_replica};
+use crate::args::{RunArgs, PlanOverrideArgs};
+use crate::error::{Error, Result, invalid_path};
 use crate::interrupt::Interrupts;
-use crate::local::{Temporary, imagined_members, size_for_one_query};
-use crate::terminal::progress::while_doing;
+use crate::local::{TemporaryCluster, hypothetical_members, size_for_one_query};
+use crate::terminal::progress::with_spinner;
 use crate::terminal::report::{describe, summary};
 use crate::terminal::rows::Format;
 use crate::terminal::{count, note, print, screen_width, wrap};
 
 const PLANNING: &str = "Planning";
 
-pub async fn run(mut args: Run) -> Result<()> {
+pub async fn run(mut args: RunArgs) -> Result<()> {
     let interrupts = Interrupts::listen()?;
-    let name = JobName::new(args.request_id.as_deref());
-    let follower = interrupts.guard(Follower::new(name.id, std::mem::take(&mut args.delivery))).await?;
-    let mut running = Running { args, name, follower, temporary: None, is_retry: false };
+    let name = JobIdentity::new(args.request_id.as_deref());
+    let monitor = interrupts.guard(JobMonitor::new(name.id, std::mem::take(&mut args.delivery))).await?;
+    let mut running = QueryRun { args, name, monitor, temporary: None, is_retry: false };
     let outcome = running.run(&interrupts).await;
-    running.follower.conclude(outcome)
+    running.monitor.finish(outcome)
 }
 
-struct Running {
-    args: Run,
-    name: JobName,
-    follower: Follower,
-    temporary: Option<Temporary>,
+struct QueryRun {
+    args: RunArgs,
+    name: JobIdentity,
+    monitor: JobMonitor,
+    temporary: Option<TemporaryCluster>,
     /// Whether the cluster had accepted this request before.
     is_retry: bool,
 }
 
-impl Running {
+impl QueryRun {
     async fn run(&mut self, interrupts: &Interrupts) -> Result<()> {
         let Some((client, prepared)) = interrupts.guard(self.prepare()).await? else { return Ok(()) };
-        let (request_id, due) = (self.args.request_id.clone(), self.follower.deadline().map(Into::into));
-        let prepared = prepared.map(|prepared| prepared.labelled(request_id, due));
+        let (request_id, due) = (self.args.request_id.clone(), self.monitor.deadline().map(Into::into));
+        let prepared = prepared.map(|prepared| prepared.with_label(request_id, due));
         let explained = prepared.as_ref().filter(|prepared| prepared.explain != ExplainMode::No);
         let analyzing = explained.is_some();
         if let Some(prepared) = explained {
@@ -54,30 +54,30 @@ impl Running {
             note(format!("This request was accepted before, as job {}, so nothing new runs.", self.name.id));
         }
         if self.args.detach {
-            unless_abandoned(submit(&client, self.name, prepared), interrupts).await?;
+            until_second_interrupt(submit(&client, self.name, prepared), interrupts).await?;
             return Ok(print(self.name.id)?);
         }
         if !analyzing && self.args.save.is_none() {
-            self.follower.print_unless_exported(Format::Table);
+            self.monitor.print_unless_exported(Format::Table);
         }
         if self.args.save.is_some() {
-            self.follower.expect_save();
+            self.monitor.expect_save();
         }
-        see_through(&client, self.name, prepared, &mut self.follower, interrupts).await?;
+        run_job(&client, self.name, prepared, &mut self.monitor, interrupts).await?;
         if analyzing {
-            print(format!("\n{}", describe(self.follower.report())))?;
+            print(format!("\n{}", describe(self.monitor.report())))?;
         } else {
-            note(summary(self.follower.report()));
+            note(summary(self.monitor.report()));
         }
         match &self.args.save {
             Some(table) => {
-                let copies = self.follower.report().output.copies;
+                let copies = self.monitor.report().output.copies;
                 let made = count(copies.into(), "copy");
                 note(match self.is_retry {
                     true => format!("That job saved {table}, in {made}. This run did not save it again."),
                     false => format!("Saved as {table}, in {made}."),
                 });
-                warn_of_a_lone_copy(copies as usize);
+                warn_of_single_replica(copies as usize);
             }
             // The result of a request id stays for a while, for whoever tries again.
             None if self.name.repeatable => {}
@@ -88,23 +88,23 @@ impl Running {
 
     /// Gives no plan if the job exists already and cannot be planned again, and nothing at all if an
     /// EXPLAIN has been answered without a cluster.
-    async fn prepare(&mut self) -> Result<Option<(Client, Option<Prepared>)>> {
+    async fn prepare(&mut self) -> Result<Option<(Client, Option<PreparedJob>)>> {
         check_table_names(&self.args.tables)?;
         let sql = match &self.args.file {
-            Some(path) => std::fs::read_to_string(path).map_err(unusable(path))?,
+            Some(path) => std::fs::read_to_string(path).map_err(invalid_path(path))?,
             None => self.args.sql.clone().unwrap_or_default(),
         };
-        let checking = Query::check(sql.clone(), self.args.tables.clone(), self.planner());
-        let query = while_doing("Looking at the input", checking).await;
-        let Some(cluster) = &self.args.cluster else { return self.prepare_alone(query?).await };
+        let checking = CheckedQuery::check(sql.clone(), self.args.tables.clone(), self.planner());
+        let query = with_spinner("Looking at the input", checking).await;
+        let Some(cluster) = &self.args.cluster else { return self.prepare_without_cluster(query?).await };
         // Bad SQL needs no cluster to be refused, but a retry may come when its input has gone.
         let query = if self.name.repeatable { query } else { Ok(query?) };
-        let client = Place::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.patience)?;
-        match while_doing(PLANNING, async { client.prepare(query?, self.options()).await }).await {
+        let client = ClusterLocation::of(cluster)?.connect(self.args.pin, &self.args.keys, self.args.leader_timeout)?;
+        match with_spinner(PLANNING, async { client.prepare(query?, self.options()).await }).await {
             Ok(prepared) => {
                 if self.name.repeatable && prepared.explain != ExplainMode::Plan {
                     self.is_retry = client.recognize(self.name.id, prepared.fingerprint).await?;
-                    self.follower.bind_to_request(prepared.fingerprint, !self.is_retry)?;
+                    self.monitor.bind_to_request(prepared.fingerprint, !self.is_retry)?;
                 }
                 Ok(Some((client, Some(prepared))))
             }
@@ -133,10 +133,10 @@ impl Running {
             }
             Err(error) => return Err(error.into()),
         }
-        self.follower.bind_to_request(fingerprint, false)
+        self.monitor.bind_to_request(fingerprint, false)
     }
 
-    async fn prepare_alone(&mut self, query: Query) -> Result<Option<(Client, Option<Prepared>)>> {
+    async fn prepare_without_cluster(&mut self, query: CheckedQuery) -> Result<Option<(Client, Option<PreparedJob>)>> {
         if let Some(table) = query.cluster_table() {
             let advice = format!("give --table {table}=PATH, or --cluster for a cluster's tables");
             return Err(Failure::invalid(format!("there is no table \"{table}\": {advice}")).into());
@@ -145,22 +145,22 @@ impl Running {
         if query.needs_no_cluster() {
             let link_bytes_per_s = size.network_rate.map(|rate| rate.0);
             let speeds = Speeds { link_bytes_per_s, ..Speeds::default() };
-            let planning = query.plan_for(imagined_members(size), speeds, self.options());
-            let planned = while_doing(PLANNING, planning).await?;
+            let planning = query.plan_for(hypothetical_members(size), speeds, self.options());
+            let planned = with_spinner(PLANNING, planning).await?;
             self.explain(&planned.explanation, planned.estimate, ExplainMode::Plan)?;
             return Ok(None);
         }
-        let cluster = self.temporary.insert(Temporary::new()?).start(size).await?;
-        let client = Client::new(cluster.addresses(), self.args.patience.patience, None);
-        let prepared = while_doing(PLANNING, client.prepare(query, self.options())).await?;
+        let cluster = self.temporary.insert(TemporaryCluster::new()?).start(size).await?;
+        let client = Client::new(cluster.addresses(), self.args.leader_timeout.leader_timeout, None);
+        let prepared = with_spinner(PLANNING, client.prepare(query, self.options())).await?;
         if self.name.repeatable {
-            self.follower.bind_to_request(prepared.fingerprint, true)?;
+            self.monitor.bind_to_request(prepared.fingerprint, true)?;
         }
         Ok(Some((client, Some(prepared))))
     }
 
     fn explain(&self, text: &str, estimate: CostEstimate, kind: ExplainMode) -> Result<()> {
-        match self.follower.format() {
+        match self.monitor.format() {
             Some(Format::Json) if kind == ExplainMode::Plan => {
                 Ok(print(serde_json::json!({ "estimate": estimate, "plan": text }))?)
             }
@@ -169,14 +169,14 @@ impl Running {
     }
 
     fn planner(&self) -> Planner {
-        Planner::new(self.args.planning.limits(crate::args::Planning::CLIENT_MEMORY))
+        Planner::new(self.args.planning.limits(crate::args::PlanningArgs::CLIENT_MEMORY))
     }
 
-    fn options(&self) -> Options {
-        let Tuning { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
+    fn options(&self) -> JobOptions {
+        let PlanOverrideArgs { fan_in, levels, merge_on_reducers, task_memory, split_size, compress } =
             self.args.tuning;
-        Options {
-            destination: Destination { table: self.args.save.clone(), copies: self.args.copies.copies },
+        JobOptions {
+            destination: Destination { table: self.args.save.clone(), copies: self.args.replicas.replicas },
             overrides: PlanOverrides {
                 fan_in,
                 levels,
@@ -192,26 +192,26 @@ impl Running {
 }
 
 /// Submits a job, follows it and delivers its result. Ctrl-C cancels it.
-pub async fn see_through(
+pub async fn run_job(
     client: &Client,
-    name: JobName,
-    prepared: Option<Prepared>,
-    follower: &mut Follower,
+    name: JobIdentity,
+    prepared: Option<PreparedJob>,
+    monitor: &mut JobMonitor,
     interrupts: &Interrupts,
 ) -> Result<()> {
     let running = async {
         // A submission is never dropped half way, or a cancellation might overtake it.
         submit(client, name, prepared).await?;
         tokio::select! {
-            ended = follower.watch(client) => ended,
-            () = interrupts.reach(1) => follower.cancel(client).await,
+            ended = monitor.watch(client) => ended,
+            () = interrupts.wait_for(1) => monitor.cancel(client).await,
         }
     };
-    unless_abandoned(running, interrupts).await?;
-    interrupts.guard(follower.deliver(client)).await
+    until_second_interrupt(running, interrupts).await?;
+    interrupts.guard(monitor.deliver(client)).await
 }
 
-async fn submit(client: &Client, name: JobName, prepared: Option<Prepared>) -> Result<()> {
+async fn submit(client: &Client, name: JobIdentity, prepared: Option<PreparedJob>) -> Result<()> {
     match prepared {
         Some(prepared) => Ok(client.submit(name, prepared).await?),
         None => Ok(()),
@@ -219,14 +219,14 @@ async fn submit(client: &Client, name: JobName, prepared: Option<Prepared>) -> R
 }
 
 /// Lets the work outlast one Ctrl-C, but not two.
-async fn unless_abandoned(work: impl Future<Output = Result<()>>, interrupts: &Interrupts) -> Result<()> {
+async fn until_second_interrupt(work: impl Future<Output = Result<()>>, interrupts: &Interrupts) -> Result<()> {
     let abandoned = async {
-        interrupts.reach(1).await;
+        interrupts.wait_for(1).await;
         tokio::select! {
-            () = interrupts.reach(2) => {}
+            () = interrupts.wait_for(2) => {}
             () = tokio::time::sleep(std::time::Duration::from_secs(1)) => {
                 note("Waiting for the cluster to confirm. Press Ctrl-C again to leave now.");
-                interrupts.reach(2).await;
+                interrupts.wait_for(2).await;
             }
         }
     };

@@ -4,16 +4,16 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter};
 use std::path::Path;
 
-use tidewater_client::{JobName, Readable};
+use tidewater_client::{JobIdentity, Readable};
 use tidewater_datagen::{ResultDigest, DatasetSpec, ROLLUP};
 use tidewater_types::{Destination, Failure};
 use tokio::task::JoinSet;
 
 use super::connect;
-use super::follow::Follower;
-use super::run::see_through;
-use crate::args::{Delivery, NightArgs, ScansCommand, Target};
-use crate::error::{Error, Result, unusable};
+use super::monitor::JobMonitor;
+use super::run::run_job;
+use crate::args::{DeliveryArgs, DatasetArgs, ScansCommand, ClusterArgs};
+use crate::error::{Error, Result, invalid_path};
 use crate::interrupt::Interrupts;
 use crate::local::usable_cores;
 use crate::terminal::{count, note, print};
@@ -21,8 +21,8 @@ use crate::terminal::{count, note, print};
 pub async fn execute(command: ScansCommand) -> Result<()> {
     match command {
         ScansCommand::Write { dir, night } => write(night.into(), &dir).await,
-        ScansCommand::Save { name, night, copies, target } => {
-            save(night.into(), Destination { table: Some(name), copies: copies.copies }, &target).await
+        ScansCommand::Save { name, night, replicas, target } => {
+            save(night.into(), Destination { table: Some(name), copies: replicas.replicas }, &target).await
         }
         ScansCommand::Sql => Ok(print(ROLLUP.trim_end())?),
         ScansCommand::Expect { night } => Ok(print(DatasetSpec::from(night).reference())?),
@@ -30,15 +30,15 @@ pub async fn execute(command: ScansCommand) -> Result<()> {
     }
 }
 
-impl From<NightArgs> for DatasetSpec {
-    fn from(NightArgs { rows, seed, hub, rows_per_file }: NightArgs) -> Self {
+impl From<DatasetArgs> for DatasetSpec {
+    fn from(DatasetArgs { rows, seed, hub, rows_per_file }: DatasetArgs) -> Self {
         Self { seed, rows, hub, rows_per_file }
     }
 }
 
 /// Writes the files into a new folder, on every core.
 pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
-    fs::create_dir(folder).map_err(unusable(folder))?;
+    fs::create_dir(folder).map_err(invalid_path(folder))?;
     let writers = usable_cores();
     let mut writing = JoinSet::new();
     for first in 0..writers as u64 {
@@ -53,19 +53,19 @@ pub async fn write(night: DatasetSpec, folder: &Path) -> Result<()> {
     writing.join_all().await.into_iter().try_for_each(|written| written.map_err(Error::from))
 }
 
-async fn save(night: DatasetSpec, destination: Destination, target: &Target) -> Result<()> {
-    let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobName::new(None));
+async fn save(night: DatasetSpec, destination: Destination, target: &ClusterArgs) -> Result<()> {
+    let (client, interrupts, name) = (connect(target)?, Interrupts::listen()?, JobIdentity::new(None));
     let prepared = interrupts.guard(client.prepare_scans(night, destination)).await?;
-    let mut follower = Follower::new(name.id, Delivery::default()).await?;
-    follower.expect_save();
-    see_through(&client, name, Some(prepared), &mut follower, &interrupts).await?;
-    let (output, seconds) = (&follower.report().output, follower.report().seconds);
+    let mut monitor = JobMonitor::new(name.id, DeliveryArgs::default()).await?;
+    monitor.expect_save();
+    run_job(&client, name, Some(prepared), &mut monitor, &interrupts).await?;
+    let (output, seconds) = (&monitor.report().output, monitor.report().seconds);
     let copies = count(output.copies.into(), "copy");
     note(format!("Saved {} ({}) in {copies}, in {seconds:.1} s.", count(output.rows, "scan"), output.bytes));
     Ok(())
 }
 
-async fn digest(name: String, target: &Target) -> Result<ResultDigest> {
+async fn digest(name: String, target: &ClusterArgs) -> Result<ResultDigest> {
     let snapshot = connect(target)?.open(Readable::Table(name.clone())).await?;
     let batches = snapshot.batches();
     let not_a_rollup =

@@ -10,21 +10,21 @@ use tidewater_types::Failure;
 use tidewater_worker::QueuedStderr;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::Place;
-use crate::args::Serve;
+use super::ClusterLocation;
+use crate::args::ServeArgs;
 use crate::args::security::is_loopback;
 use crate::error::Result;
 use crate::terminal::print;
 use crate::terminal::report::describe_within;
 
-pub async fn serve(args: Serve) -> Result<()> {
+pub async fn serve(args: ServeArgs) -> Result<()> {
     args.logging.start();
     check_table_names(&args.tables)?;
     let token = read_token(&args)?;
-    let client = Place::of(&args.cluster)?.connect(args.pin, &args.door.locks.keys, args.patience)?;
+    let client = ClusterLocation::of(&args.cluster)?.connect(args.pin, &args.listener.access.keys, args.leader_timeout)?;
     let (flight, http) = (listen(&args, args.flight).await?, listen(&args, args.http).await?);
     // It reads only the tables that its operator has named, wherever those are.
-    let allowed = args.door.locks.allowed(true)?;
+    let allowed = args.listener.access.allowed(true)?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let (grpc, web) = if flight.is_encrypted() { ("grpc+tls", "https") } else { ("grpc", "http") };
     print(format!("flight {grpc}://{}\nhttp {web}://{}", flight.address(), http.address()))?;
@@ -42,7 +42,7 @@ pub async fn serve(args: Serve) -> Result<()> {
         tables: args.tables,
         allowed,
         max_queries: args.max_queries,
-        planner_limits: args.planning.limits(crate::args::Planning::GATEWAY_MEMORY),
+        planner_limits: args.planning.limits(crate::args::PlanningArgs::GATEWAY_MEMORY),
         describe,
     };
     // The gateway starts even while its cluster is down, so wrong addresses may show only later.
@@ -53,8 +53,8 @@ pub async fn serve(args: Serve) -> Result<()> {
     Ok(QueuedStderr.flush()?)
 }
 
-fn read_token(args: &Serve) -> Result<BearerToken, Failure> {
-    let usual = args.door.locks.keys.credentials.as_ref().map(|folder| folder.join(TOKEN_FILE));
+fn read_token(args: &ServeArgs) -> Result<BearerToken, Failure> {
+    let usual = args.listener.access.keys.credentials.as_ref().map(|folder| folder.join(TOKEN_FILE));
     let path = args.token_file.clone().or(usual);
     let path = path.ok_or_else(|| Failure::invalid("give --token-file, or --credentials with a token"))?;
     let token = BearerToken::read(&path)?;
@@ -65,14 +65,14 @@ fn read_token(args: &Serve) -> Result<BearerToken, Failure> {
 }
 
 /// With TLS if the credentials have a certificate for it. A mere client's serve on loopback.
-async fn listen(args: &Serve, address: SocketAddr) -> Result<GatewayListener, Failure> {
-    let folder = args.door.locks.keys.credentials.as_deref();
+async fn listen(args: &ServeArgs, address: SocketAddr) -> Result<GatewayListener, Failure> {
+    let folder = args.listener.access.keys.credentials.as_deref();
     let tls = folder
         .filter(|folder| folder.join(GATEWAY_FILE).exists())
         .map(credentials::of_gateway)
         .transpose()?;
     if tls.is_none() {
-        args.door.check_plain(address, GATEWAY_FILE)?;
+        args.listener.check_plaintext(address, GATEWAY_FILE)?;
     }
     GatewayListener::bind(address, tls).await
 }

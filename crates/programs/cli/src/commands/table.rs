@@ -1,11 +1,11 @@
 //! `tidewater table`.
 
 use serde_json::json;
-use tidewater_client::{Output, Readable, TableSummary};
+use tidewater_client::{OutputLocation, Readable, TableSummary};
 use tidewater_types::{ByteCount, Manifest};
 
-use super::{connect, export, print_rows, warn_of_a_lone_copy, warn_of_quorum_risk};
-use crate::args::{TableCommand, Target};
+use super::{connect, export, print_rows, warn_of_single_replica, warn_of_quorum_risk};
+use crate::args::{TableCommand, ClusterArgs};
 use crate::error::Result;
 use crate::interrupt::Interrupts;
 use crate::terminal::rows::Format;
@@ -13,17 +13,17 @@ use crate::terminal::{count, note, print, print_json, progress, table};
 
 pub async fn execute(command: TableCommand) -> Result<()> {
     match command {
-        TableCommand::Put { name, path, copies, target } => {
+        TableCommand::Put { name, path, replicas, target } => {
             let (client, bar) = (connect(&target)?, progress::transfer("storing", ByteCount(0)));
             let stored = |size: ByteCount, total: ByteCount| {
                 bar.set_length(total.0);
                 bar.inc(size.0);
             };
-            let (manifest, risk) = client.put(&name, &path, copies.copies, stored).await?;
+            let (manifest, risk) = client.put(&name, &path, replicas.replicas, stored).await?;
             drop(bar);
             warn_of_quorum_risk(risk);
-            warn_of_a_lone_copy(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
-            announce(&format!("Stored {name}"), &name, &manifest, &target)
+            warn_of_single_replica(manifest.files.iter().map(|file| file.holders.len()).min().unwrap_or(0));
+            report(&format!("Stored {name}"), &name, &manifest, &target)
         }
         TableCommand::Get { name, dir, target } => {
             let (client, interrupts) = (connect(&target)?, Interrupts::listen()?);
@@ -33,10 +33,10 @@ pub async fn execute(command: TableCommand) -> Result<()> {
             let version = manifest.files.first().map_or("no rows".into(), |file| format!("file {}", file.id));
             let owner = format!("table {name}, with {version}");
             let exported =
-                interrupts.guard(async { export(&snapshot, &Output::check(&dir, owner).await?).await }).await;
+                interrupts.guard(async { export(&snapshot, &OutputLocation::check(&dir, owner).await?).await }).await;
             snapshot.close().await;
             exported?;
-            announce(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)
+            report(&format!("Wrote {name} to {}", dir.display()), &name, &manifest, &target)
         }
         TableCommand::Show { name, rows, target } => {
             let snapshot = connect(&target)?.open(Readable::Table(name)).await?;
@@ -54,7 +54,7 @@ pub async fn execute(command: TableCommand) -> Result<()> {
     }
 }
 
-fn announce(done: &str, name: &str, manifest: &Manifest, target: &Target) -> Result<()> {
+fn report(done: &str, name: &str, manifest: &Manifest, target: &ClusterArgs) -> Result<()> {
     let (rows, bytes, files) = (manifest.rows(), manifest.size(), manifest.files.len() as u64);
     note(format!("{done}: {}, {bytes}.", count(rows, "row")));
     if target.json {

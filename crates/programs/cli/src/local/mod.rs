@@ -35,31 +35,31 @@ use tidewater_sys::available_memory;
 use tidewater_types::{ByteCount, Failure, FailureKind, Member, WorkerId};
 use tidewater_worker::{DEFAULT_RUNTIME_DIR, Layout, departure_mark, mark_departure, remove_restart_markers};
 
-pub use process::{die_with, hold};
-pub use start::Started;
+pub use process::{die_with, lock_exclusive};
+pub use start::StartedCluster;
 pub use supervisor::supervise;
-pub use temporary::{Temporary, sweep};
+pub use temporary::{TemporaryCluster, clean_up};
 
-use crate::args::Size;
-use crate::args::security::{Keys, Locks};
-use crate::error::{Result, unusable};
+use crate::args::ClusterSize;
+use crate::args::security::{CredentialArgs, AccessArgs};
+use crate::error::{Result, invalid_path};
 
-pub const MOST_WORKERS: u32 = 4096;
+pub const MAX_WORKERS: u32 = 4096;
 const DEFAULT_MEMORY: ByteCount = ByteCount::mib(64);
-const ROSTER: &str = "cluster.json";
+const CONFIG_FILE: &str = "cluster.json";
 const SUBFOLDERS: [&str; 3] = ["workers", "logs", "locks"];
 /// Below those that the kernel hands out by itself.
 const PORTS: std::ops::Range<u16> = 20_000..32_000;
 /// A killed process ends at once, unless it is stuck in the disk's driver.
-const DYING: Duration = Duration::from_secs(30);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct LocalCluster {
     folder: PathBuf,
-    roster: Roster,
+    config: ClusterConfig,
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Roster {
+struct ClusterConfig {
     memory: ByteCount,
     /// The first this many founded the cluster, and the rest joined it.
     founders: usize,
@@ -72,7 +72,7 @@ struct Roster {
     cores: Option<u32>,
 }
 
-pub struct Slot {
+pub struct LocalWorker {
     number: usize,
     pub address: String,
     pub data: PathBuf,
@@ -80,13 +80,13 @@ pub struct Slot {
     lock: PathBuf,
 }
 
-impl Slot {
+impl LocalWorker {
     /// None when its process is not running.
     pub fn pid(&self) -> Option<Pid> {
         process::holder(&self.lock)
     }
 
-    fn is_empty(&self) -> bool {
+    fn is_removed(&self) -> bool {
         departure_mark(&self.data).exists()
     }
 }
@@ -100,31 +100,31 @@ impl LocalCluster {
     }
 
     fn find(folder: &Path) -> Result<Option<Self>> {
-        let folder = path::absolute(folder).map_err(unusable(folder))?;
-        let path = folder.join(ROSTER);
+        let folder = path::absolute(folder).map_err(invalid_path(folder))?;
+        let path = folder.join(CONFIG_FILE);
         let text = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            read => read.map_err(unusable(&path))?,
+            read => read.map_err(invalid_path(&path))?,
         };
-        let roster = serde_json::from_slice(&text).map_err(|error| unusable(&path)(error.into()))?;
-        Ok(Some(Self { folder, roster }))
+        let config = serde_json::from_slice(&text).map_err(|error| invalid_path(&path)(error.into()))?;
+        Ok(Some(Self { folder, config }))
     }
 
     /// Makes the cluster's folder, or adds slots to it. It starts no process.
-    fn lay_out(folder: &Path, size: Size, locks: &Locks) -> Result<Self> {
+    fn create_or_grow(folder: &Path, size: ClusterSize, access: &AccessArgs) -> Result<Self> {
         let mut cluster = match Self::find(folder)? {
             Some(cluster) => cluster,
             None => {
                 check_unclaimed(folder)?;
                 let founders = size.workers.map_or_else(default_workers, |workers| workers as usize);
-                let roster = Roster { memory: DEFAULT_MEMORY, founders, ..Roster::default() };
-                Self { folder: path::absolute(folder)?, roster }
+                let config = ClusterConfig { memory: DEFAULT_MEMORY, founders, ..ClusterConfig::default() };
+                Self { folder: path::absolute(folder)?, config }
             }
         };
-        cluster.change_locks(locks)?;
-        let (empty, filled): (Vec<_>, Vec<_>) = cluster.slots().into_iter().partition(Slot::is_empty);
-        let (roster, present) = (&mut cluster.roster, filled.len());
-        let usual = if present == 0 { roster.founders } else { present };
+        cluster.update_access(access)?;
+        let (empty, filled): (Vec<_>, Vec<_>) = cluster.workers().into_iter().partition(LocalWorker::is_removed);
+        let (config, present) = (&mut cluster.config, filled.len());
+        let usual = if present == 0 { config.founders } else { present };
         let wanted = size.workers.map_or(usual, |workers| workers as usize);
         if wanted < present {
             return Err(Failure::invalid(format!(
@@ -133,19 +133,19 @@ impl LocalCluster {
             ))
             .into());
         }
-        roster.memory = size.memory.unwrap_or(roster.memory);
-        roster.network_rate = size.network_rate.or(roster.network_rate);
-        roster.cores = size.cores.or(roster.cores);
-        roster.grow_to(wanted.max(roster.addresses.len()))?;
-        for slot in empty.iter().take(wanted - present) {
-            fs::remove_file(departure_mark(&slot.data)).map_err(unusable(&slot.data))?;
+        config.memory = size.memory.unwrap_or(config.memory);
+        config.network_rate = size.network_rate.or(config.network_rate);
+        config.cores = size.cores.or(config.cores);
+        config.grow_to(wanted.max(config.addresses.len()))?;
+        for worker in empty.iter().take(wanted - present) {
+            fs::remove_file(departure_mark(&worker.data)).map_err(invalid_path(&worker.data))?;
         }
-        cluster.save().map_err(unusable(folder))?;
+        cluster.save().map_err(invalid_path(folder))?;
         Ok(cluster)
     }
 
     /// What is not given stays as it was. All the workers must agree, so none may be running at a change.
-    fn change_locks(&mut self, Locks { keys, allow_paths }: &Locks) -> Result<()> {
+    fn update_access(&mut self, AccessArgs { keys, allow_paths }: &AccessArgs) -> Result<()> {
         keys.of_worker()?;
         AllowedPaths::only(allow_paths)?;
         let absolute = |prefix: &String| match prefix.contains("://") {
@@ -153,16 +153,16 @@ impl LocalCluster {
             false => path::absolute(prefix).map(|folder| folder.to_string_lossy().into_owned()),
         };
         let credentials = keys.credentials.as_deref().map(path::absolute).transpose()?;
-        let credentials = credentials.or(self.roster.credentials.clone());
-        let given = if allow_paths.is_empty() { &self.roster.allow_paths } else { allow_paths };
+        let credentials = credentials.or(self.config.credentials.clone());
+        let given = if allow_paths.is_empty() { &self.config.allow_paths } else { allow_paths };
         let allow_paths: Vec<_> = given.iter().map(absolute).collect::<Result<_, _>>()?;
-        if (&credentials, &allow_paths) != (&self.roster.credentials, &self.roster.allow_paths)
+        if (&credentials, &allow_paths) != (&self.config.credentials, &self.config.allow_paths)
             && !self.is_stopped()
         {
             let advice = "--credentials and --allow-path cannot change while workers run: see `cluster down`";
             return Err(Failure::invalid(advice).into());
         }
-        (self.roster.credentials, self.roster.allow_paths) = (credentials, allow_paths);
+        (self.config.credentials, self.config.allow_paths) = (credentials, allow_paths);
         Ok(())
     }
 
@@ -170,8 +170,8 @@ impl LocalCluster {
     /// when the cluster is founded afresh.
     pub fn id(&self) -> Option<ClusterId> {
         let mut folders = BTreeMap::<u64, usize>::new();
-        for slot in self.slots() {
-            for cluster in Layout::new(&slot.data).marked_clusters().unwrap_or_default() {
+        for worker in self.workers() {
+            for cluster in Layout::new(&worker.data).marked_clusters().unwrap_or_default() {
                 *folders.entry(cluster.0).or_default() += 1;
             }
         }
@@ -182,13 +182,13 @@ impl LocalCluster {
     /// The client is pinned to this cluster's id, unless another is given.
     ///
     /// The cluster's own credentials serve unless others are given. One that has none is reached without.
-    pub fn connect(&self, pinned: Option<ClusterId>, given: &Keys, patience: Duration) -> Result<Client> {
-        let credentials = self.roster.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
+    pub fn connect(&self, pinned: Option<ClusterId>, given: &CredentialArgs, leader_timeout: Duration) -> Result<Client> {
+        let credentials = self.config.credentials.clone().map(|own| given.credentials.clone().unwrap_or(own));
         Ok(Client::pinned(
             self.addresses(),
             pinned.or_else(|| self.id()),
-            patience,
-            Keys { credentials }.of_client()?,
+            leader_timeout,
+            CredentialArgs { credentials }.of_client()?,
         ))
     }
 
@@ -196,9 +196,9 @@ impl LocalCluster {
         // The umask narrows these permissions, as for any new file.
         let permissions = fs::Permissions::from_mode(0o666);
         let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(&self.folder)?;
-        draft.write_all(&serde_json::to_vec_pretty(&self.roster)?)?;
+        draft.write_all(&serde_json::to_vec_pretty(&self.config)?)?;
         draft.as_file().sync_all()?;
-        draft.persist(self.folder.join(ROSTER))?;
+        draft.persist(self.folder.join(CONFIG_FILE))?;
         // After the roster, which is what marks these folders as the cluster's.
         for name in SUBFOLDERS {
             fs::create_dir_all(self.folder.join(name))?;
@@ -206,56 +206,56 @@ impl LocalCluster {
         File::open(&self.folder)?.sync_all()
     }
 
-    pub fn slots(&self) -> Vec<Slot> {
-        let slot = |(number, address): (usize, &SocketAddr)| Slot {
+    pub fn workers(&self) -> Vec<LocalWorker> {
+        let worker = |(number, address): (usize, &SocketAddr)| LocalWorker {
             number,
             address: address.to_string(),
             data: self.folder.join(format!("workers/{number}")),
             log: self.folder.join(format!("logs/{number}.log")),
             lock: self.folder.join(format!("locks/{number}")),
         };
-        (1..).zip(&self.roster.addresses).map(slot).collect()
+        (1..).zip(&self.config.addresses).map(worker).collect()
     }
 
     /// Those that are meant to have a worker.
-    pub fn filled_slots(&self) -> Vec<Slot> {
-        self.slots().into_iter().filter(|slot| !slot.is_empty()).collect()
+    pub fn active_workers(&self) -> Vec<LocalWorker> {
+        self.workers().into_iter().filter(|worker| !worker.is_removed()).collect()
     }
 
     /// Empties the slot of a worker that has been removed. One that is only frozen joins again if it wakes.
-    pub fn vacate(&self, address: &str) -> Result<()> {
-        for slot in self.slots().iter().filter(|slot| slot.address == address) {
-            mark_departure(&slot.data).map_err(unusable(&slot.data))?;
+    pub fn mark_removed(&self, address: &str) -> Result<()> {
+        for worker in self.workers().iter().filter(|worker| worker.address == address) {
+            mark_departure(&worker.data).map_err(invalid_path(&worker.data))?;
         }
         Ok(())
     }
 
     pub fn addresses(&self) -> Vec<String> {
-        self.roster.addresses.iter().map(SocketAddr::to_string).collect()
+        self.config.addresses.iter().map(SocketAddr::to_string).collect()
     }
 
     pub fn memory(&self) -> ByteCount {
-        self.roster.memory
+        self.config.memory
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.slots().iter().all(|slot| slot.pid().is_none())
+        self.workers().iter().all(|worker| worker.pid().is_none())
     }
 
     /// Kills every worker, and says how many were running. A worker must survive a power cut anyway,
     /// and a frozen one would not hear anything gentler.
     pub fn down(&self) -> Result<usize> {
-        let _turn = take_turn(&self.folder)?;
-        let running = kill(&self.slots())?;
+        let _lock = lock_cluster(&self.folder)?;
+        let running = kill(&self.workers())?;
         // A supervisor may have been about to restart a worker, or may just have done so.
         while process::holder(&self.supervisors_lock()).is_some() {
             if let Some(supervisor) = process::kill_holder(&self.supervisors_lock())?
-                && !process::await_end(&supervisor, DYING)?
+                && !process::wait_for_exit(&supervisor, EXIT_TIMEOUT)?
             {
                 break;
             }
         }
-        kill(&self.slots())?;
+        kill(&self.workers())?;
         if let Some(cluster) = self.id() {
             remove_restart_markers(DEFAULT_RUNTIME_DIR.as_ref(), cluster);
         }
@@ -268,7 +268,7 @@ impl LocalCluster {
     }
 }
 
-impl Roster {
+impl ClusterConfig {
     fn grow_to(&mut self, workers: usize) -> Result<()> {
         let random_ip =
             || Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
@@ -287,25 +287,25 @@ impl Roster {
 
 /// The workers that a new local cluster of this size would have. If their stated cores do not fit this
 /// machine, they are planned as separate machines.
-pub fn imagined_members(size: Size) -> Vec<Member> {
+pub fn hypothetical_members(size: ClusterSize) -> Vec<Member> {
     let workers = size.workers.map_or_else(default_workers, |workers| workers as usize);
     let are_apart = size.cores.is_some_and(|cores| workers * cores as usize > usable_cores());
     let member = |number: usize| Member {
         id: WorkerId(number as u64),
         address: if are_apart { format!("host-{number}:0") } else { String::new() },
-        label: label(number),
+        label: failure_domain(number),
         memory: size.memory.unwrap_or(DEFAULT_MEMORY),
-        cores: size.cores.unwrap_or(cores_each(workers)),
+        cores: size.cores.unwrap_or(cores_per_worker(workers)),
     };
     (1..=workers).map(member).collect()
 }
 
 /// The size of a cluster that runs one query. Unless the user has chosen a size, that is one worker with all
 /// the cores and most of the free memory: more workers would only add copying between them.
-pub fn size_for_one_query(size: Size) -> Size {
+pub fn size_for_one_query(size: ClusterSize) -> ClusterSize {
     match available_memory() {
         Some(available) if size.workers.is_none() && size.memory.is_none() => {
-            Size { workers: Some(1), memory: Some(worker_memory_within(ByteCount(available))), ..size }
+            ClusterSize { workers: Some(1), memory: Some(worker_memory_within(ByteCount(available))), ..size }
         }
         _ => size,
     }
@@ -327,12 +327,12 @@ fn default_workers() -> usize {
     usable_cores().clamp(3, 8)
 }
 
-fn cores_each(workers: usize) -> u32 {
+fn cores_per_worker(workers: usize) -> u32 {
     (usable_cores() / workers).max(1) as u32
 }
 
 /// Each slot plays a machine of its own, so that files get their copies.
-fn label(number: usize) -> String {
+fn failure_domain(number: usize) -> String {
     format!("local-{number}")
 }
 
@@ -342,30 +342,30 @@ fn check_unclaimed(folder: &Path) -> Result<(), Failure> {
         return Ok(());
     };
     Err(Failure::invalid(format!(
-        "{} has no {ROSTER}, so it is not a cluster's folder, but it already holds \"{name}\": choose another \
+        "{} has no {CONFIG_FILE}, so it is not a cluster's folder, but it already holds \"{name}\": choose another \
          folder. If it was a cluster's, `tidewater recover` can export the tables from its workers' folders",
         folder.display()
     )))
 }
 
 /// Keeps two commands from starting or stopping one cluster's workers at once. Each turn is bounded.
-fn take_turn(folder: &Path) -> Result<File> {
-    let turn = fs::create_dir_all(folder).and_then(|()| File::open(folder)).map_err(unusable(folder))?;
-    turn.lock()?;
-    Ok(turn)
+fn lock_cluster(folder: &Path) -> Result<File> {
+    let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder)).map_err(invalid_path(folder))?;
+    lock.lock()?;
+    Ok(lock)
 }
 
 /// Says how many were running. All are signalled before any is waited for, so that none spends effort on
 /// the others' deaths.
-fn kill(slots: &[Slot]) -> Result<usize> {
+fn kill(workers: &[LocalWorker]) -> Result<usize> {
     tidewater_sys::process::raise_open_file_limit();
     let mut dying = Vec::new();
-    for slot in slots {
-        dying.extend(process::kill_holder(&slot.lock)?.map(|handle| (handle, &slot.address)));
+    for worker in workers {
+        dying.extend(process::kill_holder(&worker.lock)?.map(|handle| (handle, &worker.address)));
     }
     for (handle, address) in &dying {
-        if !process::await_end(handle, DYING)? {
-            let message = format!("the worker at {address} was killed, but is still there after {DYING:?}");
+        if !process::wait_for_exit(handle, EXIT_TIMEOUT)? {
+            let message = format!("the worker at {address} was killed, but is still there after {EXIT_TIMEOUT:?}");
             return Err(Failure::new(FailureKind::Faults, message).into());
         }
     }

@@ -16,14 +16,14 @@ use rustix::io::Errno;
 use rustix::process::{self, FlockType, Pid, PidfdFlags, Signal};
 
 /// Takes the lock until the file is closed or the process ends.
-pub fn hold(lock: &Path) -> io::Result<File> {
+pub fn lock_exclusive(lock: &Path) -> io::Result<File> {
     let file = File::options().append(true).create(true).open(lock)?;
     fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive)?;
     Ok(file)
 }
 
 /// Takes a lock that many may hold at once. [`holder`] then gives any one of them.
-pub fn hold_shared(lock: &Path) -> io::Result<File> {
+pub fn lock_shared(lock: &Path) -> io::Result<File> {
     let file = File::options().read(true).append(true).create(true).open(lock)?;
     fcntl_lock(&file, FlockOperation::NonBlockingLockShared)?;
     Ok(file)
@@ -34,7 +34,7 @@ pub fn holder(lock: &Path) -> Option<Pid> {
 }
 
 /// Whether a signal such as SIGSTOP has stopped the process.
-pub fn is_frozen(pid: Pid) -> bool {
+pub fn is_paused(pid: Pid) -> bool {
     fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("State:\tT"))
 }
 
@@ -42,7 +42,7 @@ pub fn is_frozen(pid: Pid) -> bool {
 pub fn kill_holder(lock: &Path) -> io::Result<Option<OwnedFd>> {
     let Some(pid) = holder(lock) else { return Ok(None) };
     // The handle names one process for good. If that pid holds the lock still, it is the right one.
-    let Some(handle) = handle_of(pid)?.filter(|_| holder(lock) == Some(pid)) else { return Ok(None) };
+    let Some(handle) = open_pidfd(pid)?.filter(|_| holder(lock) == Some(pid)) else { return Ok(None) };
     match process::pidfd_send_signal(&handle, Signal::KILL) {
         Ok(()) | Err(Errno::SRCH) => Ok(Some(handle)),
         Err(error) => Err(error.into()),
@@ -50,12 +50,12 @@ pub fn kill_holder(lock: &Path) -> io::Result<Option<OwnedFd>> {
 }
 
 /// Says whether the process was gone within `timeout`. It loses its lock before its port and folder.
-pub fn await_end(handle: &OwnedFd, timeout: Duration) -> io::Result<bool> {
+pub fn wait_for_exit(handle: &OwnedFd, timeout: Duration) -> io::Result<bool> {
     let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
     Ok(rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(handle, PollFlags::IN)], Some(&timeout)))? > 0)
 }
 
-pub fn handle_of(pid: Pid) -> io::Result<Option<OwnedFd>> {
+pub fn open_pidfd(pid: Pid) -> io::Result<Option<OwnedFd>> {
     match process::pidfd_open(pid, PidfdFlags::empty()) {
         // Older kernels say that a process which is just being reaped is invalid, and a pid may have passed
         // to another process's thread.

@@ -15,20 +15,20 @@ use tidewater_client::WorkerState;
 use tidewater_types::{Failure, FailureKind, QuorumRisk};
 use tokio::time::{Instant, sleep};
 
-use super::{LocalCluster, Slot, kill, process, take_turn};
-use crate::args::Size;
-use crate::args::security::{Keys, Locks};
+use super::{LocalCluster, LocalWorker, kill, process, lock_cluster};
+use crate::args::ClusterSize;
+use crate::args::security::{CredentialArgs, AccessArgs};
 use crate::error::{Error, Result};
 
 /// How long a cluster may take to be ready: this much, and as much again for each 250 workers.
-const STARTING: Duration = Duration::from_secs(45);
+const START_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long one look for the leader lasts, before the processes are looked at again.
-const LOOK: Duration = Duration::from_secs(2);
+const LEADER_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a supervisor whose workers have been killed is given to reap them.
 const REAP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What [`LocalCluster::up`] did.
-pub struct Started {
+pub struct StartedCluster {
     pub cluster: LocalCluster,
     /// The numbers of the slots whose workers it started, with the reason for each that has ended.
     pub workers: HashMap<usize, Option<String>>,
@@ -36,29 +36,29 @@ pub struct Started {
     /// What the supervisors print.
     exits: (mpsc::Sender<String>, mpsc::Receiver<String>),
     /// The addresses of workers that somebody has frozen. They are left alone, and not waited for.
-    pub frozen: Vec<String>,
+    pub paused: Vec<String>,
     /// As the leader last described the cluster.
     pub quorum_risk: Option<QuorumRisk>,
     /// Whether the workers end when this process does.
-    tied: bool,
+    dies_with_client: bool,
 }
 
 impl LocalCluster {
     /// Starts every worker that is not running, and returns when all are up.
-    pub async fn up(folder: &Path, size: Size, locks: &Locks, tied: bool) -> Result<Started> {
-        let _turn = take_turn(folder)?;
-        let cluster = Self::lay_out(folder, size, locks)?;
+    pub async fn up(folder: &Path, size: ClusterSize, access: &AccessArgs, dies_with_client: bool) -> Result<StartedCluster> {
+        let _lock = lock_cluster(folder)?;
+        let cluster = Self::create_or_grow(folder, size, access)?;
         let was_stopped = cluster.is_stopped();
-        let mut started = Started {
+        let mut started = StartedCluster {
             cluster,
             workers: HashMap::new(),
             supervisors: Vec::new(),
             exits: mpsc::channel(),
-            frozen: Vec::new(),
+            paused: Vec::new(),
             quorum_risk: None,
-            tied,
+            dies_with_client,
         };
-        match started.bring_up().await {
+        match started.start_and_wait().await {
             Err(error) if was_stopped => {
                 started.stop_children();
                 Err(error)
@@ -68,14 +68,14 @@ impl LocalCluster {
     }
 }
 
-impl Started {
+impl StartedCluster {
     pub fn stop_children(&mut self) {
-        let mut slots = self.cluster.slots();
-        slots.retain(|slot| self.workers.contains_key(&slot.number));
-        let _ = kill(&slots);
+        let mut workers = self.cluster.workers();
+        workers.retain(|worker| self.workers.contains_key(&worker.number));
+        let _ = kill(&workers);
         for mut supervisor in self.supervisors.drain(..) {
-            if let Ok(Some(handle)) = process::handle_of(Pid::from_child(&supervisor)) {
-                let _ = process::await_end(&handle, REAP_TIMEOUT);
+            if let Ok(Some(handle)) = process::open_pidfd(Pid::from_child(&supervisor)) {
+                let _ = process::wait_for_exit(&handle, REAP_TIMEOUT);
             }
             // Any worker that it has started since dies with it.
             let _ = supervisor.kill();
@@ -83,14 +83,14 @@ impl Started {
         }
     }
 
-    async fn bring_up(&mut self) -> Result<()> {
-        let client = self.cluster.connect(None, &Keys::default(), LOOK)?;
-        let limit = STARTING * (1 + self.cluster.roster.addresses.len() as u32 / 250);
+    async fn start_and_wait(&mut self) -> Result<()> {
+        let client = self.cluster.connect(None, &CredentialArgs::default(), LEADER_POLL_TIMEOUT)?;
+        let limit = START_TIMEOUT * (1 + self.cluster.config.addresses.len() as u32 / 250);
         let began = Instant::now();
         loop {
-            let slots = self.cluster.filled_slots();
+            let workers = self.cluster.active_workers();
             // Looked at in every round, because a worker that was just killed may still have been dying.
-            let all_running = self.tend(&slots)?;
+            let all_running = self.start_missing(&workers)?;
             let up: HashSet<_> = match client.cluster().await {
                 Ok(cluster) => {
                     self.quorum_risk = cluster.quorum_risk();
@@ -100,17 +100,17 @@ impl Started {
                 Err(_) => HashSet::new(),
             };
             let is_awaited =
-                |slot: &&Slot| !up.contains(&slot.address) && !self.frozen.contains(&slot.address);
-            let awaited = slots.iter().find(is_awaited);
+                |worker: &&LocalWorker| !up.contains(&worker.address) && !self.paused.contains(&worker.address);
+            let awaited = workers.iter().find(is_awaited);
             if all_running && awaited.is_none() && !up.is_empty() {
                 return Ok(());
             }
             if began.elapsed() > limit {
-                let log = awaited.or(slots.first()).map_or(&self.cluster.folder, |slot| &slot.log).display();
+                let log = awaited.or(workers.first()).map_or(&self.cluster.folder, |worker| &worker.log).display();
                 let message = format!(
                     "only {} of {} workers were up after {limit:?}: see {log}",
                     up.len(),
-                    slots.len()
+                    workers.len()
                 );
                 return Err(Error::Unknown(message));
             }
@@ -120,30 +120,30 @@ impl Started {
     }
 
     /// Starts a process for each slot that has none, and says whether all were running already.
-    fn tend(&mut self, slots: &[Slot]) -> Result<bool> {
+    fn start_missing(&mut self, workers: &[LocalWorker]) -> Result<bool> {
         for line in self.exits.1.try_iter() {
             let exit = line.split_once(' ').and_then(|(number, reason)| Some((number.parse().ok()?, reason)));
             self.workers.extend(exit.map(|(number, reason)| (number, Some(reason.into()))));
         }
         let mut all_running = true;
         let mut missing = Vec::new();
-        self.frozen.clear();
-        for slot in slots {
-            match slot.pid() {
-                Some(pid) if !process::is_frozen(pid) => continue,
-                Some(_) if slot.data.exists() => {
-                    self.frozen.push(slot.address.clone());
+        self.paused.clear();
+        for worker in workers {
+            match worker.pid() {
+                Some(pid) if !process::is_paused(pid) => continue,
+                Some(_) if worker.data.exists() => {
+                    self.paused.push(worker.address.clone());
                     continue;
                 }
                 // Frozen and without its disk: a dead machine, whose address is needed.
-                Some(_) => _ = kill(std::slice::from_ref(slot))?,
+                Some(_) => _ = kill(std::slice::from_ref(worker))?,
                 None => {}
             }
             all_running = false;
-            match self.workers.get(&slot.number) {
-                Some(Some(reason)) => return Err(describe_exit(slot, reason).into()),
+            match self.workers.get(&worker.number) {
+                Some(Some(reason)) => return Err(describe_exit(worker, reason).into()),
                 Some(None) => {}
-                None => missing.push(slot.number),
+                None => missing.push(worker.number),
             }
         }
         if !missing.is_empty() {
@@ -152,10 +152,10 @@ impl Started {
         Ok(all_running)
     }
 
-    fn start_supervisor(&mut self, slots: &[usize]) -> Result<()> {
+    fn start_supervisor(&mut self, workers: &[usize]) -> Result<()> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("supervise").arg(&self.cluster.folder).args(slots.iter().map(usize::to_string));
-        command.args(self.tied.then(|| format!("--die-with={}", std::process::id())));
+        command.arg("supervise").arg(&self.cluster.folder).args(workers.iter().map(usize::to_string));
+        command.args(self.dies_with_client.then(|| format!("--die-with={}", std::process::id())));
         command.env_remove(crate::args::settings::VARIABLE);
         // In a process group of its own, Ctrl-C at the terminal does not reach it.
         command.process_group(0).current_dir("/");
@@ -165,15 +165,15 @@ impl Started {
         let exits = self.exits.0.clone();
         thread::spawn(move || lines.map_while(Result::ok).try_for_each(|line| exits.send(line)));
         self.supervisors.push(supervisor);
-        self.workers.extend(slots.iter().map(|&number| (number, None)));
+        self.workers.extend(workers.iter().map(|&number| (number, None)));
         Ok(())
     }
 }
 
-fn describe_exit(slot: &Slot, reason: &str) -> Failure {
-    let log = fs::read_to_string(&slot.log).unwrap_or_default();
+fn describe_exit(worker: &LocalWorker, reason: &str) -> Failure {
+    let log = fs::read_to_string(&worker.log).unwrap_or_default();
     let last_line = log.lines().last().unwrap_or_default();
     let message =
-        format!("the worker at {} ended ({reason}). {} ends: {last_line}", slot.address, slot.log.display());
+        format!("the worker at {} ended ({reason}). {} ends: {last_line}", worker.address, worker.log.display());
     Failure::new(FailureKind::Faults, message)
 }

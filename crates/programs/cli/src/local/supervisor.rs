@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, WaitOptions};
 use tidewater_sys::crash::FATAL_SIGNALS;
 
-use super::{LocalCluster, Slot, cores_each, label, process};
-use crate::error::{Result, unusable};
+use super::{LocalCluster, LocalWorker, cores_per_worker, failure_domain, process};
+use crate::error::{Result, invalid_path};
 
 /// The delay before a restart. It doubles with each crash of a worker that has not run for `MAX_BACKOFF`.
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
@@ -25,10 +25,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(10);
 /// How often the workers are looked at while a restart is pending.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How many workers one that joins later is told of.
-const PEERS_OF_A_JOINER: usize = 32;
+const MAX_SEEDS: usize = 32;
 
-struct Worker {
-    slot: Slot,
+struct SupervisedWorker {
+    local: LocalWorker,
     started: Instant,
     /// The delay before this process was started.
     backoff: Duration,
@@ -38,20 +38,20 @@ struct Supervisor {
     /// Looked up once, since the file may be replaced while the cluster runs.
     program: PathBuf,
     cluster: LocalCluster,
-    running: HashMap<Pid, Worker>,
+    running: HashMap<Pid, SupervisedWorker>,
     /// Workers that have crashed, by when each is to be restarted and by its slot's number.
-    crashed: BTreeMap<(Instant, usize), Worker>,
+    crashed: BTreeMap<(Instant, usize), SupervisedWorker>,
 }
 
 /// The supervisor's whole life. For each worker that ends for good, it prints the slot's number and the reason.
-pub fn supervise(folder: &Path, slots: &[usize], die_with: Option<i32>) -> Result<()> {
+pub fn supervise(folder: &Path, numbers: &[usize], die_with: Option<i32>) -> Result<()> {
     die_with.map(process::die_with).transpose()?;
     let cluster = LocalCluster::open(folder)?;
-    let _held = process::hold_shared(&cluster.supervisors_lock())?;
+    let _held = process::lock_shared(&cluster.supervisors_lock())?;
     let program = std::env::current_exe()?;
     let mut supervisor = Supervisor { program, cluster, running: HashMap::new(), crashed: BTreeMap::new() };
-    for slot in supervisor.cluster.slots().into_iter().filter(|slot| slots.contains(&slot.number)) {
-        supervisor.start(slot, Duration::ZERO);
+    for local in supervisor.cluster.workers().into_iter().filter(|local| numbers.contains(&local.number)) {
+        supervisor.start(local, Duration::ZERO);
     }
     while !(supervisor.running.is_empty() && supervisor.crashed.is_empty()) {
         let options = if supervisor.crashed.is_empty() { WaitOptions::empty() } else { WaitOptions::NOHANG };
@@ -70,80 +70,80 @@ impl Supervisor {
         let has_crashed = status.signal().is_some_and(|signal| {
             FATAL_SIGNALS.contains(&signal)
                 || (signal == Signal::KILL.as_raw()
-                    && tidewater_worker::was_killed_for_memory(&worker.slot.data))
+                    && tidewater_worker::was_killed_for_memory(&worker.local.data))
         });
         if !has_crashed {
-            return report(&worker.slot, status);
+            return report(&worker.local, status);
         }
         let backoff = match worker.started.elapsed() < MAX_BACKOFF {
             true => (2 * worker.backoff).clamp(MIN_BACKOFF, MAX_BACKOFF),
             false => MIN_BACKOFF,
         };
-        self.crashed.insert((Instant::now() + backoff, worker.slot.number), Worker { backoff, ..worker });
+        self.crashed.insert((Instant::now() + backoff, worker.local.number), SupervisedWorker { backoff, ..worker });
     }
 
     fn restart_due(&mut self) {
         while let Some(due) = self.crashed.first_entry().filter(|entry| entry.key().0 <= Instant::now()) {
-            let Worker { slot, backoff, .. } = due.remove();
+            let SupervisedWorker { local, backoff, .. } = due.remove();
             // Meanwhile another command may have changed the settings, or have started or removed this worker.
             let Ok(cluster) = LocalCluster::open(&self.cluster.folder) else { continue };
             self.cluster = cluster;
-            if slot.pid().is_none() && !slot.is_empty() {
-                self.start(slot, backoff);
+            if local.pid().is_none() && !local.is_removed() {
+                self.start(local, backoff);
             }
         }
     }
 
-    fn start(&mut self, slot: Slot, backoff: Duration) {
-        match self.spawn(&slot) {
-            Ok(pid) => drop(self.running.insert(pid, Worker { slot, started: Instant::now(), backoff })),
-            Err(error) => report(&slot, error),
+    fn start(&mut self, local: LocalWorker, backoff: Duration) {
+        match self.spawn(&local) {
+            Ok(pid) => drop(self.running.insert(pid, SupervisedWorker { local, started: Instant::now(), backoff })),
+            Err(error) => report(&local, error),
         }
     }
 
-    fn spawn(&self, slot: &Slot) -> Result<Pid> {
-        let log = File::options().append(true).create(true).open(&slot.log).map_err(unusable(&slot.log))?;
-        let roster = &self.cluster.roster;
+    fn spawn(&self, local: &LocalWorker) -> Result<Pid> {
+        let log = File::options().append(true).create(true).open(&local.log).map_err(invalid_path(&local.log))?;
+        let config = &self.cluster.config;
         let mut command = Command::new(&self.program);
-        command.arg("node").arg("--data").arg(&slot.data).arg("--hold").arg(&slot.lock);
+        command.arg("node").arg("--data").arg(&local.data).arg("--lock-file").arg(&local.lock);
         command.args([
             "--listen",
-            &slot.address,
+            &local.address,
             "--advertise",
-            &slot.address,
-            "--label",
-            &label(slot.number),
+            &local.address,
+            "--failure-domain",
+            &failure_domain(local.number),
         ]);
-        command.args(["--memory", &roster.memory.0.to_string()]);
-        command.args(["--cores", &roster.cores.unwrap_or(cores_each(roster.addresses.len())).to_string()]);
-        command.args(roster.network_rate.map(|rate| format!("--network-rate={}", rate.0)));
+        command.args(["--memory", &config.memory.0.to_string()]);
+        command.args(["--cores", &config.cores.unwrap_or(cores_per_worker(config.addresses.len())).to_string()]);
+        command.args(config.network_rate.map(|rate| format!("--network-rate={}", rate.0)));
         command.env_remove("TIDEWATER_HEALTH").env_remove("TIDEWATER_RUNTIME_DIR");
         command.env_remove("TIDEWATER_CREDENTIALS").env_remove("TIDEWATER_ALLOW_PATH");
-        if let Some(folder) = &roster.credentials {
+        if let Some(folder) = &config.credentials {
             command.arg("--credentials").arg(folder);
         }
-        command.args(roster.allow_paths.iter().flat_map(|prefix| ["--allow-path", prefix]));
+        command.args(config.allow_paths.iter().flat_map(|prefix| ["--allow-path", prefix]));
         command.args(["--die-with", &std::process::id().to_string()]);
-        command.args(["--peers", &self.peers(slot).join(",")]);
+        command.args(["--peers", &self.peers(local).join(",")]);
         command.process_group(0).current_dir("/").stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         Ok(Pid::from_child(&command.spawn()?))
     }
 
     /// A worker that is among its own peers is a founder.
-    fn peers(&self, slot: &Slot) -> Vec<String> {
+    fn peers(&self, local: &LocalWorker) -> Vec<String> {
         let mut addresses = self.cluster.addresses();
-        let founders = self.cluster.roster.founders;
-        if slot.number <= founders {
+        let founders = self.cluster.config.founders;
+        if local.number <= founders {
             addresses.truncate(founders);
         } else {
-            addresses.retain(|address| *address != slot.address);
-            addresses.truncate(PEERS_OF_A_JOINER);
+            addresses.retain(|address| *address != local.address);
+            addresses.truncate(MAX_SEEDS);
         }
         addresses
     }
 }
 
 /// Nobody is listening once the command that started the supervisor has ended.
-fn report(slot: &Slot, reason: impl std::fmt::Display) {
-    let _ = writeln!(io::stdout(), "{} {reason}", slot.number);
+fn report(local: &LocalWorker, reason: impl std::fmt::Display) {
+    let _ = writeln!(io::stdout(), "{} {reason}", local.number);
 }

@@ -8,33 +8,33 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::{env, fs, io};
 
-use super::{LocalCluster, Started};
-use crate::args::Size;
-use crate::args::security::Locks;
-use crate::error::{Result, unusable};
+use super::{LocalCluster, StartedCluster};
+use crate::args::ClusterSize;
+use crate::args::security::AccessArgs;
+use crate::error::{Result, invalid_path};
 
 const PREFIX: &str = "tidewater-temporary-";
 /// An empty file, without which the sweeper removes nothing.
-const OWNERSHIP_MARK: &str = "tidewater-temporary";
+const OWNERSHIP_MARKER: &str = "tidewater-temporary";
 const CLUSTER: &str = "cluster";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
-pub struct Temporary {
+pub struct TemporaryCluster {
     folder: PathBuf,
-    sweeper: Child,
-    started: Option<Started>,
+    cleaner: Child,
+    started: Option<StartedCluster>,
 }
 
-impl Temporary {
+impl TemporaryCluster {
     /// Makes the folder, and no workers yet.
     pub fn new() -> Result<Self> {
-        let place = place();
-        let folder = tempfile::Builder::new().prefix(PREFIX).tempdir_in(&place).map_err(unusable(&place))?;
-        fs::File::create(folder.path().join(OWNERSHIP_MARK)).map_err(unusable(&place))?;
+        let parent_folder = parent_folder();
+        let folder = tempfile::Builder::new().prefix(PREFIX).tempdir_in(&parent_folder).map_err(invalid_path(&parent_folder))?;
+        fs::File::create(folder.path().join(OWNERSHIP_MARKER)).map_err(invalid_path(&parent_folder))?;
         let mut command = Command::new(env::current_exe()?);
-        command.arg("sweep").arg(folder.path()).process_group(0);
-        let sweeper = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        Ok(Self { folder: folder.keep(), sweeper, started: None })
+        command.arg("clean-up").arg(folder.path()).process_group(0);
+        let cleaner = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        Ok(Self { folder: folder.keep(), cleaner, started: None })
     }
 
     /// For other files that should go when the cluster does.
@@ -43,26 +43,26 @@ impl Temporary {
     }
 
     /// Await it on the main thread: the kernel ties a worker to the thread that started it.
-    pub async fn start(&mut self, size: Size) -> Result<&LocalCluster> {
-        let started = LocalCluster::up(&self.folder.join(CLUSTER), size, &Locks::default(), true).await?;
+    pub async fn start(&mut self, size: ClusterSize) -> Result<&LocalCluster> {
+        let started = LocalCluster::up(&self.folder.join(CLUSTER), size, &AccessArgs::default(), true).await?;
         Ok(&self.started.insert(started).cluster)
     }
 }
 
-impl Drop for Temporary {
+impl Drop for TemporaryCluster {
     fn drop(&mut self) {
         if let Some(started) = &mut self.started {
             started.stop_children();
         }
         // Waiting closes the sweeper's pipe first.
-        let _ = self.sweeper.wait();
+        let _ = self.cleaner.wait();
     }
 }
 
 /// The sweeper's whole life.
-pub fn sweep(folder: &Path) -> Result<()> {
-    if !folder.join(OWNERSHIP_MARK).is_file() {
-        return Err(unusable(folder)(io::Error::other("not a temporary cluster's folder")).into());
+pub fn clean_up(folder: &Path) -> Result<()> {
+    if !folder.join(OWNERSHIP_MARKER).is_file() {
+        return Err(invalid_path(folder)(io::Error::other("not a temporary cluster's folder")).into());
     }
     io::copy(&mut io::stdin(), &mut io::sink())?;
     if let Some(cluster) = LocalCluster::find(&folder.join(CLUSTER))? {
@@ -73,7 +73,7 @@ pub fn sweep(folder: &Path) -> Result<()> {
 }
 
 /// The user's choice if there is one, and otherwise a real disk: spilling to tmpfs fills memory.
-fn place() -> PathBuf {
+fn parent_folder() -> PathBuf {
     let on_disk = |folder: &&str| {
         rustix::fs::statfs(*folder).is_ok_and(|system| system.f_type as u64 != TMPFS_MAGIC)
             && tempfile::tempfile_in(folder).is_ok()

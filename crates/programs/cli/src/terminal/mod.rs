@@ -1,6 +1,6 @@
 //! What people see. Results go to standard output, and everything else to standard error.
 
-pub mod grid;
+pub mod text_table;
 pub mod progress;
 pub mod report;
 pub mod rows;
@@ -10,7 +10,7 @@ use std::io::{self, Write};
 use console::{Term, measure_text_width};
 use indicatif::HumanCount;
 
-use self::grid::Grid;
+use self::text_table::TextTable;
 
 /// Says something on standard error. Unlike `eprintln!`, it survives a closed terminal.
 pub fn note(text: impl AsRef<str>) {
@@ -27,7 +27,7 @@ pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
 
 /// A table for standard output. Headings that start with `>` are aligned to the right.
 pub fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
-    Grid::new(headings, rows).draw(screen_width())
+    TextTable::new(headings, rows).draw(screen_width())
 }
 
 /// The width of standard output. What is piped has no limit, so that each row stays one line.

@@ -14,7 +14,7 @@ use super::{count, duration, note, width_of};
 use crate::args::deadline::Deadline;
 
 /// Plain lines come this often at first, and then ever less, so that a night's job leaves a short log.
-const LINE_GAPS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
+const LOG_LINE_INTERVALS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
 /// What a line of the frame needs beside its name and its bar.
 const DETAIL_WIDTH: usize = 42;
 
@@ -58,13 +58,13 @@ impl Progress {
             self.say(&format!("Excluded {}, which is alive: {}.", worker.id, worker.reason));
         }
         self.excluded_workers = report.excluded_workers.len();
-        let outlook = outlook(report, self.deadline.map(Deadline::seconds_away));
-        let gap = Duration::from_secs(report.seconds as u64 / 10).clamp(LINE_GAPS[0], LINE_GAPS[1]);
+        let time_estimate = time_estimate(report, self.deadline.map(Deadline::seconds_left));
+        let gap = Duration::from_secs(report.seconds as u64 / 10).clamp(LOG_LINE_INTERVALS[0], LOG_LINE_INTERVALS[1]);
         match &mut self.screen {
-            Some(screen) => screen.draw(&frame(report, &outlook, width_of(&Term::stderr()))),
+            Some(screen) => screen.draw(&frame(report, &time_estimate, width_of(&Term::stderr()))),
             None if self.last_line.elapsed() >= gap && report.progress < 1.0 => {
                 self.last_line = Instant::now();
-                note(plain_line(report, &outlook));
+                note(plain_line(report, &time_estimate));
             }
             None => {}
         }
@@ -112,7 +112,7 @@ pub fn transfer(name: &str, total: ByteCount) -> ProgressBar {
 }
 
 /// Shows, on a terminal, that work of unknown length goes on.
-pub async fn while_doing<T>(what: &'static str, work: impl Future<Output = T>) -> T {
+pub async fn with_spinner<T>(what: &'static str, work: impl Future<Output = T>) -> T {
     let spinner =
         ProgressBar::new_spinner().with_style(style("{spinner:.cyan} {wide_msg}")).with_message(what);
     let mut work = std::pin::pin!(work);
@@ -128,33 +128,33 @@ fn style(template: &str) -> ProgressStyle {
     ProgressStyle::with_template(template).expect("a valid template").progress_chars("━╸─")
 }
 
-fn frame(report: &JobReport, outlook: &Outlook, width: usize) -> Vec<String> {
-    let ink = || Style::new().for_stderr();
+fn frame(report: &JobReport, time_estimate: &TimeEstimate, width: usize) -> Vec<String> {
+    let style_for_stderr = || Style::new().for_stderr();
     let name_width = report.stages.iter().map(|stage| stage.name.len()).fold("hottest".len(), usize::max);
     let bar_width = width.saturating_sub(name_width + DETAIL_WIDTH).clamp(6, 30);
     let line = |name: &str, colour: Style, share: f64, detail: String| {
         let done = ((share * bar_width as f64) as usize).min(bar_width);
         let (done, left) =
-            (colour.apply_to("━".repeat(done)), ink().dim().apply_to("─".repeat(bar_width - done)));
+            (colour.apply_to("━".repeat(done)), style_for_stderr().dim().apply_to("─".repeat(bar_width - done)));
         format!(
             "  {name:name_width$} {done}{left} {:>3}%  {}",
             (share * 100.0) as u32,
-            ink().dim().apply_to(detail)
+            style_for_stderr().dim().apply_to(detail)
         )
     };
-    let margin = outlook.margin.as_ref().map(|margin| {
-        let colour = if outlook.is_late { ink().red().bold() } else { ink().green() };
+    let margin = time_estimate.margin.as_ref().map(|margin| {
+        let colour = if time_estimate.is_late { style_for_stderr().red().bold() } else { style_for_stderr().green() };
         colour.apply_to(margin).to_string()
     });
-    let times = outlook.times.iter().cloned().chain(margin).collect::<Vec<_>>().join(" · ");
-    let title = ink().bold().apply_to(format!("Job {}", report.id));
+    let times = time_estimate.times.iter().cloned().chain(margin).collect::<Vec<_>>().join(" · ");
+    let title = style_for_stderr().bold().apply_to(format!("Job {}", report.id));
     let mut lines = vec![format!("{title} · {times}")];
     if console::measure_text_width(&lines[0]) >= width {
         lines = vec![title.to_string(), format!("  {times}")];
     }
     lines.push(line(
         "in all",
-        ink().green(),
+        style_for_stderr().green(),
         report.progress,
         format!("{} read", count(report.input.rows, "row")),
     ));
@@ -162,7 +162,7 @@ fn frame(report: &JobReport, outlook: &Outlook, width: usize) -> Vec<String> {
         let share = f64::from(stage.done) / f64::from(stage.tasks.max(1));
         let detail =
             if stage.done + stage.running == 0 { "waiting".into() } else { tasks(report, at, " · ") };
-        lines.push(line(&stage.name, ink().cyan(), share, detail));
+        lines.push(line(&stage.name, style_for_stderr().cyan(), share, detail));
     }
     if let Some(hot) = report.hot_keys.first().filter(|hot| !hot.exact) {
         lines.push(format!("  {:name_width$} about {} of rows: {}", "hottest", percent(hot.share), hot.key));
@@ -172,11 +172,11 @@ fn frame(report: &JobReport, outlook: &Outlook, width: usize) -> Vec<String> {
 }
 
 /// ASCII, for a log.
-fn plain_line(report: &JobReport, outlook: &Outlook) -> String {
+fn plain_line(report: &JobReport, time_estimate: &TimeEstimate) -> String {
     let busy = report.stages.iter().enumerate().filter(|(_, stage)| stage.running > 0);
     let busy: String =
         busy.map(|(at, stage)| format!("; {} {}", stage.name, tasks(report, at, ", "))).collect();
-    let times = outlook.times.iter().chain(&outlook.margin).cloned().collect::<Vec<_>>().join(", ");
+    let times = time_estimate.times.iter().chain(&time_estimate.margin).cloned().collect::<Vec<_>>().join(", ");
     format!("Job {} {:3}%: {times}{busy}", report.id, (report.progress * 100.0) as u32)
 }
 
@@ -188,17 +188,17 @@ fn tasks(report: &JobReport, at: usize, separator: &str) -> String {
 }
 
 /// The time taken and the time left, and how those stand against the deadline.
-struct Outlook {
+struct TimeEstimate {
     times: Vec<String>,
     margin: Option<String>,
     is_late: bool,
 }
 
-fn outlook(report: &JobReport, due_in_s: Option<f64>) -> Outlook {
+fn time_estimate(report: &JobReport, due_in_s: Option<f64>) -> TimeEstimate {
     let (taken, left_s) = (duration(report.seconds), report.seconds_left());
     let taken = if report.state == JobState::Queued { format!("queued for {taken}") } else { taken };
     let spare_s = due_in_s.map(|due| due - left_s.unwrap_or(0.0));
-    Outlook {
+    TimeEstimate {
         times: [taken].into_iter().chain(left_s.map(|left| format!("{} left", duration(left)))).collect(),
         margin: spare_s.map(|spare| match left_s {
             None if spare >= 0.0 => format!("due in {}", duration(spare)),
@@ -230,7 +230,7 @@ mod tests {
                 seconds: 10.0,
                 ..Default::default()
             };
-            plain_line(&report, &outlook(&report, due_in_s))
+            plain_line(&report, &time_estimate(&report, due_in_s))
         };
         assert_eq!(line(0.25, None), "Job j  25%: 10.0 s, 30.0 s left");
         assert_eq!(line(0.25, Some(50.0)), "Job j  25%: 10.0 s, 30.0 s left, 20.0 s to spare");

@@ -5,11 +5,11 @@ use tidewater_types::{
     ByteCount, JobReport, JobState, PrunedReport, Receipt, SlowWorkerReport, WorkerReport,
 };
 
-use super::grid::Grid;
+use super::text_table::TextTable;
 use super::{count, duration, screen_width, wrap};
 
 /// Facts start in this column, after their names.
-const FACT_COLUMN: usize = 10;
+const DETAIL_COLUMN: usize = 10;
 
 pub fn state_name(state: JobState) -> &'static str {
     match state {
@@ -57,12 +57,12 @@ pub fn describe_within(report: &JobReport, width: usize) -> String {
     let mut lines = vec![wrap(&format!("Job {} {state}", report.id), width, 2)];
     let grids = [stages(report), hot_keys(report)];
     lines.extend(grids.iter().filter(|grid| !grid.rows.is_empty()).map(|grid| grid.draw(width)));
-    for (name, fact) in facts(report) {
-        let fact = wrap(&fact, width.saturating_sub(FACT_COLUMN), 0);
+    for (name, detail) in details(report) {
+        let detail = wrap(&detail, width.saturating_sub(DETAIL_COLUMN), 0);
         lines.extend(
-            fact.lines()
+            detail.lines()
                 .zip([name].into_iter().chain(std::iter::repeat("")))
-                .map(|(line, name)| format!("{name:FACT_COLUMN$}{line}")),
+                .map(|(line, name)| format!("{name:DETAIL_COLUMN$}{line}")),
         );
     }
     lines.join("\n")
@@ -86,7 +86,7 @@ pub fn rate(report: &JobReport, at: usize) -> Option<String> {
     (read > 0.0 && seconds > 0.0).then(|| format!("{}/s", ByteCount((read / seconds) as u64)))
 }
 
-fn stages(report: &JobReport) -> Grid {
+fn stages(report: &JobReport) -> TextTable {
     let rows = report.stages.iter().enumerate().map(|(at, stage)| {
         let time = |seconds| if stage.done > 0 { duration(seconds) } else { String::new() };
         vec![
@@ -99,33 +99,33 @@ fn stages(report: &JobReport) -> Grid {
             stage.spilled_bytes.to_string(),
         ]
     });
-    Grid::new(&["stage", ">tasks", ">from", ">to", ">reading", ">received", ">spilled"], rows)
+    TextTable::new(&["stage", ">tasks", ">from", ">to", ">reading", ">received", ">spilled"], rows)
 }
 
-fn hot_keys(report: &JobReport) -> Grid {
+fn hot_keys(report: &JobReport) -> TextTable {
     let rows = report
         .hot_keys
         .iter()
         .map(|hot| vec![hot.key.clone(), HumanCount(hot.rows).to_string(), percent(hot.share)]);
     let title =
         if report.hot_keys.iter().all(|hot| hot.exact) { "hottest keys" } else { "hottest keys, estimated" };
-    Grid::new(&[title, ">rows", ">share"], rows)
+    TextTable::new(&[title, ">rows", ">share"], rows)
 }
 
-fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
+fn details(report: &JobReport) -> Vec<(&'static str, String)> {
     let JobReport { input, output, shuffle, redone, workers, .. } = report;
-    let mut facts = vec![("input", format!("{}, {}", count(input.rows, "row"), input.bytes))];
+    let mut details = vec![("input", format!("{}, {}", count(input.rows, "row"), input.bytes))];
     if input.pruned != PrunedReport::default() {
         let PrunedReport { files, file_bytes, row_groups } = input.pruned;
         let (files, row_groups) = (count(files, "file"), count(row_groups, "row group"));
-        facts
+        details
             .push(("pruned", format!("{files} ({file_bytes}) by their folders, {row_groups} by statistics")));
     }
     if report.state == JobState::Succeeded {
         let copies = count(output.copies.into(), "copy");
-        facts.push(("output", format!("{}, {}, {copies}", count(output.rows, "row"), output.bytes)));
+        details.push(("output", format!("{}, {}, {copies}", count(output.rows, "row"), output.bytes)));
     }
-    facts.push((
+    details.push((
         "shuffle",
         format!(
             "{}, fan-in {}; {} in {} (median {}) over {}",
@@ -138,27 +138,27 @@ fn facts(report: &JobReport) -> Vec<(&'static str, String)> {
         ),
     ));
     let spilled: ByteCount = report.stages.iter().map(|stage| stage.spilled_bytes).sum();
-    let spill = spread(workers, "wrote", |worker| worker.spilled_bytes);
-    facts.push(("spill", spill.map_or(spilled.to_string(), |spread| format!("{spilled}; {spread}"))));
-    facts.extend(spread(workers, "received", |worker| worker.received_bytes).map(|fact| ("skew", fact)));
-    facts.extend(report.stages.iter().filter(|stage| stage.split > 0).map(|stage| {
+    let spill = describe_skew(workers, "wrote", |worker| worker.spilled_bytes);
+    details.push(("spill", spill.map_or(spilled.to_string(), |describe_skew| format!("{spilled}; {describe_skew}"))));
+    details.extend(describe_skew(workers, "received", |worker| worker.received_bytes).map(|detail| ("skew", detail)));
+    details.extend(report.stages.iter().filter(|stage| stage.split > 0).map(|stage| {
         let tasks = count(stage.split.into(), "task");
         (
             "split",
             format!("{tasks} of stage {}, into {}", stage.name, count(stage.fragments.into(), "fragment")),
         )
     }));
-    facts.extend(spread(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|fact| ("memory", fact)));
+    details.extend(describe_skew(workers, "peaked at", |worker| worker.peak_rss_bytes).map(|detail| ("memory", detail)));
     let lost =
         if redone.lost_workers.is_empty() { "no worker".into() } else { redone.lost_workers.join(", ") };
     let (tasks, backups) = (count(redone.tasks, "task"), count(redone.backup_attempts, "backup attempt"));
-    facts.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
-    facts.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
-    facts.extend(report.excluded_workers.iter().map(|worker| {
+    details.push(("redone", format!("{tasks} and {} of input; {backups}; lost {lost}", redone.input_bytes)));
+    details.extend(report.slow_workers.iter().map(|worker| ("slow", slow_worker(worker))));
+    details.extend(report.excluded_workers.iter().map(|worker| {
         ("excluded", format!("{} after {}: {}", worker.id, duration(worker.at_s), worker.reason))
     }));
-    facts.extend(report.coverage.as_ref().map(|receipt| ("coverage", coverage(receipt))));
-    facts
+    details.extend(report.coverage.as_ref().map(|receipt| ("coverage", coverage(receipt))));
+    details
 }
 
 fn slow_worker(worker: &SlowWorkerReport) -> String {
@@ -168,17 +168,17 @@ fn slow_worker(worker: &SlowWorkerReport) -> String {
 }
 
 /// The worker with the most of one figure, against the median. None if no worker has any.
-fn spread(
+fn describe_skew(
     workers: &[WorkerReport],
     verb: &str,
     figure: impl Fn(&WorkerReport) -> ByteCount,
 ) -> Option<String> {
     let mut sorted: Vec<_> = workers.iter().map(|worker| (figure(worker), &worker.id)).collect();
     sorted.sort();
-    let (most, worker) = sorted.last().filter(|(most, _)| most.0 > 0)?;
+    let (max, worker) = sorted.last().filter(|(max, _)| max.0 > 0)?;
     Some(match sorted[(sorted.len() - 1) / 2].0 {
-        ByteCount(0) => format!("{worker} {verb} {most}, and most workers nothing"),
-        median => format!("{worker} {verb} {most}, {:.2} times the median", most.0 as f64 / median.0 as f64),
+        ByteCount(0) => format!("{worker} {verb} {max}, and most workers nothing"),
+        median => format!("{worker} {verb} {max}, {:.2} times the median", max.0 as f64 / median.0 as f64),
     })
 }
 

@@ -8,7 +8,7 @@ use arrow::util::display::FormatOptions;
 use clap::ValueEnum;
 use tidewater_aggregate::ValueFormatter;
 
-use super::grid::Grid;
+use super::text_table::TextTable;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Format {
@@ -26,7 +26,7 @@ const PAGE_BYTES: usize = 1 << 20;
 /// A value as text, or NULL.
 type Cell = Option<String>;
 
-pub struct Printer<W> {
+pub struct RowPrinter<W> {
     out: W,
     format: Format,
     schema: SchemaRef,
@@ -36,7 +36,7 @@ pub struct Printer<W> {
     page_bytes: usize,
 }
 
-impl<W: Write> Printer<W> {
+impl<W: Write> RowPrinter<W> {
     pub fn start(mut out: W, format: Format, schema: SchemaRef, width: usize) -> io::Result<Self> {
         match format {
             Format::Table => {}
@@ -104,7 +104,7 @@ impl<W: Write> Printer<W> {
 
     fn print_page(&mut self) -> io::Result<()> {
         let column = |field: &FieldRef| (printable(field.name().clone()), field.data_type().is_numeric());
-        let mut grid = Grid {
+        let mut grid = TextTable {
             columns: self.schema.fields().iter().map(column).collect(),
             rows: std::mem::take(&mut self.page),
         };
@@ -160,7 +160,7 @@ mod tests {
         let columns: [(_, ArrayRef); 2] = [("name", Arc::new(names)), ("size", Arc::new(sizes))];
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         let mut out = Vec::new();
-        let mut printer = Printer::start(&mut out, format, batch.schema(), usize::MAX).unwrap();
+        let mut printer = RowPrinter::start(&mut out, format, batch.schema(), usize::MAX).unwrap();
         printer.print(&batch.slice(0, rows)).unwrap();
         printer.finish().unwrap();
         String::from_utf8(out).unwrap()

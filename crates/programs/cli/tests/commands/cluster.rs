@@ -102,7 +102,7 @@ fn the_network_rate_reaches_every_worker_and_outlasts_a_restart() {
     cluster.run(&["cluster", "down"]).succeeded();
     cluster.up();
     eventually("every worker to report its rate", || {
-        let status = cluster.ask(&["cluster", "status"]);
+        let status = cluster.run_json(&["cluster", "status"]);
         let mut workers = status["workers"].as_array().unwrap().iter();
         workers.all(|worker| worker["speeds"]["link_bytes_per_s"] == 20_000_000).then_some(())
     });

@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use serde_json::Value;
-use tidewater_audit::rig::Cgroup;
+use tidewater_audit::testbed::Cgroup;
 use tidewater_client::Client;
 
 use crate::common::{

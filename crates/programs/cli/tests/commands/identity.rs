@@ -12,7 +12,7 @@ use crate::common::{Cluster, Outcome, Running, Signal, Worker, command, eventual
 const MIXED: &str = "belong to different clusters";
 
 fn id_of(cluster: &Cluster) -> String {
-    cluster.ask(&["cluster", "status"])["cluster_id"].as_str().unwrap().into()
+    cluster.run_json(&["cluster", "status"])["cluster_id"].as_str().unwrap().into()
 }
 
 fn list_tables(addresses: &[&str]) -> Command {
@@ -28,7 +28,7 @@ fn count_tables(command: &mut Command) -> usize {
 }
 
 /// Stops a worker, and starts the only worker of another cluster at its address.
-fn usurp(worker: &Worker, data: &str) -> Running {
+fn replace_with_other_cluster(worker: &Worker, data: &str) -> Running {
     worker.kill();
     let node = ["node", "--data", data, "--listen", &worker.address, "--memory", "64MiB"];
     let node = Running::start(&mut command(&node));
@@ -41,24 +41,24 @@ fn addresses_of_two_clusters_are_refused_in_any_order() {
     let ours = Cluster::start(3);
     let theirs = Cluster::start(1);
     let workers = ours.workers();
-    let stranger = theirs.leader();
+    let foreign = theirs.leader();
     for position in 0..=workers.len() {
         let mut addresses: Vec<_> = workers.iter().map(|worker| &*worker.address).collect();
-        addresses.insert(position, &stranger.address);
+        addresses.insert(position, &foreign.address);
         finish(&mut list_tables(&addresses)).ended_with(2, MIXED).ended_with(2, &id_of(&theirs));
     }
 
-    let mixed = format!("{},{}", workers[0].address, stranger.address);
+    let mixed = format!("{},{}", workers[0].address, foreign.address);
     let token = ours.path("token");
     fs::write(&token, "a-token-for-the-tests").unwrap();
     let serve = ["serve", "--flight", "127.0.0.1:0", "--http", "127.0.0.1:0", "--token-file", &token];
     tidewater(&[&serve[..], &["--cluster", &mixed]].concat()).ended_with(2, MIXED);
 
     // The stranger answers only after our cluster has.
-    stranger.signal(Signal::STOP);
+    foreign.signal(Signal::STOP);
     let listing = Running::start(&mut list_tables(&[&mixed]));
     std::thread::sleep(Duration::from_millis(300));
-    stranger.signal(Signal::CONT);
+    foreign.signal(Signal::CONT);
     listing.wait().ended_with(2, MIXED);
 
     // Our cluster has no leader, and the stranger's has.
@@ -72,11 +72,11 @@ fn dead_and_frozen_addresses_do_not_stop_a_command() {
     let theirs = Cluster::start(1);
     save_trips(&ours);
     let workers = ours.workers();
-    let stranger = theirs.leader();
+    let foreign = theirs.leader();
     workers[0].kill();
     workers[1].signal(Signal::STOP);
-    stranger.signal(Signal::STOP);
-    let addresses: Vec<_> = [&stranger].into_iter().chain(&workers).map(|worker| &*worker.address).collect();
+    foreign.signal(Signal::STOP);
+    let addresses: Vec<_> = [&foreign].into_iter().chain(&workers).map(|worker| &*worker.address).collect();
     assert_eq!(count_tables(&mut list_tables(&addresses)), 1);
 }
 
@@ -100,16 +100,16 @@ fn the_id_can_be_pinned_by_flag_variable_or_file() {
     theirs.run(&["run", "SELECT count(*) FROM t", "--cluster-id", &id]).ended_with(2, &not_found);
     ours.run(&["cluster", "down"]).succeeded();
     assert_eq!(id_of(&ours), id);
-    finish(list_tables(&[&both]).args(["--cluster-id", &id, "--patience", "3s"])).ended_with(2, &not_found);
+    finish(list_tables(&[&both]).args(["--cluster-id", &id, "--leader-timeout", "3s"])).ended_with(2, &not_found);
 }
 
 #[test]
 fn a_local_clusters_folder_pins_its_id() {
     let cluster = Cluster::start(3);
     save_trips(&cluster);
-    let _stranger = usurp(&cluster.workers()[0], &cluster.path("stranger"));
+    let _foreign = replace_with_other_cluster(&cluster.workers()[0], &cluster.path("stranger"));
     for _ in 0..5 {
-        assert_eq!(cluster.ask(&["table", "list"]).as_array().unwrap().len(), 1);
+        assert_eq!(cluster.run_json(&["table", "list"]).as_array().unwrap().len(), 1);
     }
 }
 
@@ -124,7 +124,7 @@ fn a_client_stays_with_its_cluster_when_another_takes_the_address() {
     let table = || runtime.block_on(client.open(Readable::Table("t".into()))).ok();
     let snapshot = eventually("the table", table);
 
-    let _stranger = usurp(&worker, &cluster.path("stranger"));
+    let _foreign = replace_with_other_cluster(&worker, &cluster.path("stranger"));
     let error = runtime.block_on(client.tables()).unwrap_err();
     assert!(
         matches!(error, Error::NoMajority { .. }) && error.to_string().contains("another cluster"),

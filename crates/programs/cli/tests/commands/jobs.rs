@@ -8,7 +8,7 @@ use crate::common::{Cluster, Running, Signal, command, eventually, signal, tidew
 use crate::{ENDLESS, TOTALS, TOTALS_CSV, endless, trips};
 
 fn jobs(cluster: &Cluster) -> Vec<Value> {
-    serde_json::from_value(cluster.ask(&["job", "list"])).unwrap()
+    serde_json::from_value(cluster.run_json(&["job", "list"])).unwrap()
 }
 
 fn running_job(cluster: &Cluster) -> String {
@@ -38,7 +38,7 @@ fn a_repeated_request_does_not_publish_again() {
     cluster.run(&arguments).succeeded();
     cluster.run(&["table", "drop", "totals"]).succeeded();
     cluster.run(&arguments).succeeded();
-    assert_eq!(cluster.ask(&["table", "list"]), Value::Array(vec![]));
+    assert_eq!(cluster.run_json(&["table", "list"]), Value::Array(vec![]));
 }
 
 #[test]
@@ -50,16 +50,16 @@ fn ctrl_c_cancels_a_job_but_a_killed_client_does_not() {
     let id = running_job(&cluster);
     signal(client.pid(), Signal::INT);
     client.wait().ended_with(1, "cancelled");
-    assert_eq!(cluster.ask(&["job", "show", &id])["error"]["kind"], "cancelled");
+    assert_eq!(cluster.run_json(&["job", "show", &id])["error"]["kind"], "cancelled");
 
     let client = cluster.spawn(&arguments);
     let id = running_job(&cluster);
     drop(client);
     let waiter = cluster.spawn(&["job", "wait", &id]);
-    assert_eq!(cluster.ask(&["job", "show", &id])["state"], "running");
-    assert_eq!(cluster.ask(&["job", "cancel", &id])["state"], "failed");
+    assert_eq!(cluster.run_json(&["job", "show", &id])["state"], "running");
+    assert_eq!(cluster.run_json(&["job", "cancel", &id])["state"], "failed");
     waiter.wait().ended_with(1, "cancelled");
-    assert_eq!(cluster.ask(&["table", "list"]), Value::Array(vec![]));
+    assert_eq!(cluster.run_json(&["table", "list"]), Value::Array(vec![]));
 }
 
 #[test]
@@ -99,12 +99,12 @@ fn frozen_workers_at_the_head_of_the_list_hold_nothing_up() {
 fn without_a_majority_the_client_names_the_job_to_ask_about() {
     let cluster = Cluster::start(3);
     let followers: Vec<_> = cluster.workers().into_iter().filter(|worker| !worker.leader).collect();
-    let client = cluster.spawn(&["run", ENDLESS, "--table", &endless(cluster.path("")), "--patience", "10s"]);
+    let client = cluster.spawn(&["run", ENDLESS, "--table", &endless(cluster.path("")), "--leader-timeout", "10s"]);
     let id = running_job(&cluster);
     followers.iter().for_each(|worker| worker.signal(Signal::STOP));
     client.wait().ended_with(4, &format!("job show {id}"));
-    cluster.run(&["job", "list", "--patience", "1s"]).ended_with(4, "no majority");
+    cluster.run(&["job", "list", "--leader-timeout", "1s"]).ended_with(4, "no majority");
 
     followers.iter().for_each(|worker| worker.signal(Signal::CONT));
-    assert_eq!(cluster.ask(&["job", "show", &id])["id"], id);
+    assert_eq!(cluster.run_json(&["job", "show", &id])["id"], id);
 }

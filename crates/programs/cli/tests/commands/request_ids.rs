@@ -6,7 +6,7 @@ use crate::common::Cluster;
 use crate::{TOTALS, TOTALS_CSV, trips};
 
 fn job_count(cluster: &Cluster) -> usize {
-    cluster.ask(&["job", "list"]).as_array().unwrap().len()
+    cluster.run_json(&["job", "list"]).as_array().unwrap().len()
 }
 
 /// Makes a folder with one file of trips in it, and gives the value for `--table`.
@@ -32,7 +32,7 @@ fn other_sql_input_options_or_destination_are_refused_even_after_a_restart() {
         run(TOTALS, &table, &["--save", "b"]).ended_with(2, "different --save");
         run(TOTALS, &table, &["--save", "b", "--detach"]).ended_with(2, "different --save");
         run(TOTALS, &table, &[]).ended_with(2, "different --save");
-        run(TOTALS, &table, &["--save", "a", "--copies", "2"]).ended_with(2, "--copies");
+        run(TOTALS, &table, &["--save", "a", "--replicas", "2"]).ended_with(2, "--replicas");
         run(TOTALS, &table, &["--save", "a", "--levels", "2"]).ended_with(2, "different planner options");
         run(TOTALS, &other_table, &["--save", "a"]).ended_with(2, "different --table");
         run(TOTALS, "t=/nowhere", &["--save", "a"]).ended_with(2, "different --table");
@@ -42,7 +42,7 @@ fn other_sql_input_options_or_destination_are_refused_even_after_a_restart() {
         cluster.up();
     }
     assert_eq!(job_count(&cluster), 1);
-    assert_eq!(cluster.ask(&["table", "list"]).as_array().unwrap().len(), 1);
+    assert_eq!(cluster.run_json(&["table", "list"]).as_array().unwrap().len(), 1);
 }
 
 #[test]

@@ -36,7 +36,7 @@ fn while_mostly_paused(worker: &Worker, test: impl FnOnce()) {
 }
 
 fn status_of(cluster: &Cluster, worker: &Worker) -> Value {
-    let status = cluster.ask(&["cluster", "status"]);
+    let status = cluster.run_json(&["cluster", "status"]);
     status["workers"].as_array().unwrap().iter().find(|it| it["id"] == worker.id).unwrap().clone()
 }
 

@@ -28,33 +28,33 @@ fn tables_come_back_as_they_went_in() {
         [("one", "one.parquet", ""), ("many", "many", many), ("text", "text.csv", "")]
     {
         duckdb(&format!("COPY ({ROWS}) TO '{}' {options}", cluster.path(file)));
-        assert_eq!(cluster.ask(&["table", "put", name, &cluster.path(file)])["rows"], 50_000);
+        assert_eq!(cluster.run_json(&["table", "put", name, &cluster.path(file)])["rows"], 50_000);
         check_round_trip(&cluster, name);
     }
     assert_eq!(
-        cluster.ask(&["table", "show", "text", "--rows", "1"]),
+        cluster.run_json(&["table", "show", "text", "--rows", "1"]),
         json!([{"n": 0, "name": "name 0", "day": "2027-01-01", "part": 0}])
     );
     cluster.run(&["table", "get", "one", &cluster.path("many")]).ended_with(2, "is not empty");
     cluster.run(&["table", "drop", "many"]).succeeded();
     cluster.run(&["table", "drop", "many"]).ended_with(2, "no table \"many\"");
     cluster.run(&["run", "SELECT count(*) FROM many"]).ended_with(2, "no table \"many\"");
-    let tables = cluster.ask(&["table", "list"]);
+    let tables = cluster.run_json(&["table", "list"]);
     let listed =
         tables.as_array().unwrap().iter().map(|table| json!([table["name"], table["rows"], table["copies"]]));
     assert_eq!(listed.collect::<Vec<_>>(), [json!(["one", 50_000, 3]), json!(["text", 50_000, 3])]);
 }
 
 #[test]
-fn unsound_input_replaces_nothing() {
+fn corrupt_input_replaces_nothing() {
     let cluster = Cluster::start(3);
-    let (sound, torn, ragged) =
+    let (valid, torn, ragged) =
         (cluster.path("a.parquet"), cluster.path("torn.parquet"), cluster.path("ragged.csv"));
-    duckdb(&format!("COPY ({ROWS}) TO '{sound}'"));
-    cluster.run(&["table", "put", "t", &sound]).succeeded();
+    duckdb(&format!("COPY ({ROWS}) TO '{valid}'"));
+    cluster.run(&["table", "put", "t", &valid]).succeeded();
 
     // The footer is whole, so only reading the pages finds this.
-    let mut bytes = fs::read(&sound).unwrap();
+    let mut bytes = fs::read(&valid).unwrap();
     bytes[4..200].fill(0xff);
     fs::write(&torn, bytes).unwrap();
     cluster.run(&["table", "put", "t", &torn]).ended_with(1, "torn.parquet");
@@ -89,7 +89,7 @@ fn the_files_of_replaced_tables_are_collected() {
     for _ in 0..12 {
         cluster.run(&["run", TOTALS, "--table", &table, "--save", "totals"]).succeeded();
     }
-    let saved = cluster.ask(&["table", "list"])[0]["files"].as_u64().unwrap() as usize;
+    let saved = cluster.run_json(&["table", "list"])[0]["files"].as_u64().unwrap() as usize;
     let folders: Vec<_> = cluster.workers().iter().map(|worker| worker.data_dir.join("files")).collect();
     let on_disk = || folders.iter().map(|folder| names_in(folder).len()).sum::<usize>();
     eventually("only the last version's copies to be left", || (on_disk() == 3 * saved).then_some(()));

@@ -17,7 +17,7 @@ fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec
     let workers = cluster.workers();
     let peers = Vec::from_iter(workers.iter().map(|worker| &*worker.address)).join(",");
     let restart = |worker: &Worker| {
-        let label = status_of(cluster, worker)["label"].as_str().unwrap().to_owned();
+        let label = status_of(cluster, worker)["failure_domain"].as_str().unwrap().to_owned();
         worker.kill();
         eventually("its death", || (status_of(cluster, worker)["down_for_s"].is_u64()).then_some(()));
         let data = worker.data_dir.to_str().unwrap();
@@ -30,7 +30,7 @@ fn restart_minority(cluster: &Cluster, prefix: &[&str], options: &[&str]) -> Vec
             &worker.address,
             "--peers",
             &peers,
-            "--label",
+            "--failure-domain",
             &label,
         ];
         let line = [prefix, &node, &["--cores", "1"], options].concat();
@@ -118,7 +118,7 @@ fn workers_that_come_back_with_less_memory_end_no_job() {
         cluster.run(&["run", &wide.replace("fare", "n"), "--table", &endless(cluster.path("")), "--detach"]);
     let job = running.succeeded().stdout;
     let unfit = restart_minority(&cluster, &[], &["--memory", "48MiB"]);
-    let report = || cluster.ask(&["job", "show", job.trim()]);
+    let report = || cluster.run_json(&["job", "show", job.trim()]);
     eventually("their exclusion", || {
         let report = report();
         assert_eq!(report["state"], "running", "{report}");

@@ -39,7 +39,7 @@ fn a_worker_that_a_job_needs_stays_for_its_grace_or_until_a_second_signal() {
         let cluster = Cluster::with_environment(3, "64MiB", vec![("TIDEWATER_GRACE", grace.into())]);
         let job = cluster.run(&["run", ENDLESS, "--table", &endless(cluster.path("")), "--detach"]);
         let job = job.succeeded().stdout;
-        let report = || cluster.ask(&["job", "show", job.trim()]);
+        let report = || cluster.run_json(&["job", "show", job.trim()]);
         eventually("a task on each", || (report()["stages"][0]["running"].as_u64() > Some(4)).then_some(()));
         let worker = cluster.workers().into_iter().find(|worker| !worker.leader).unwrap();
         worker.signal(Signal::TERM);
@@ -77,8 +77,8 @@ fn workers_that_share_a_label_refuse_to_save() {
         let (data, peers) = (cluster.path(name), &first.address);
         let node =
             ["node", "--data", &data, "--listen", "127.0.0.1:0", "--memory", "64MiB", "--peers", peers];
-        let node = Running::start(command(&node).args(["--label", label]));
-        let workers = || cluster.ask(&["cluster", "status"])["workers"].as_array().unwrap().clone();
+        let node = Running::start(command(&node).args(["--failure-domain", label]));
+        let workers = || cluster.run_json(&["cluster", "status"])["workers"].as_array().unwrap().clone();
         eventually("a worker to join", || {
             (workers().iter().filter(|worker| worker["state"] == "up").count() == count).then_some(())
         });
@@ -90,17 +90,17 @@ fn workers_that_share_a_label_refuse_to_save() {
 
     let _twin = join("twin", "local-1", 2);
     for outcome in [save(), put()] {
-        outcome.ended_with(3, "--label");
+        outcome.ended_with(3, "--failure-domain");
     }
     assert_eq!(cluster.run(&["run", TOTALS, "--format", "csv"]).succeeded().stdout, TOTALS_CSV);
 
     let (_other, id) = join("other", "elsewhere", 3);
     save().ended_with(0, "in 2 copies");
-    cluster.run(&["cluster", "drain", &id]).ended_with(3, "--label");
+    cluster.run(&["cluster", "drain", &id]).ended_with(3, "--failure-domain");
 }
 
 /// A connection that has said a proper hello, as a client of the same version would.
-fn greeted(address: &str, service: u8) -> TcpStream {
+fn connect_with_handshake(address: &str, service: u8) -> TcpStream {
     let mut answer = Vec::new();
     let mut probe = TcpStream::connect(address).unwrap();
     probe.write_all(b"TIDEWR\xff\xff").unwrap();
@@ -120,11 +120,11 @@ fn garbage_and_stalled_frames_neither_stop_a_worker_nor_breach_its_cap() {
     for service in 0..4 {
         for length in (0..200).chain([u32::MAX]) {
             let frame: Vec<u8> = length.to_le_bytes().into_iter().chain(noise.by_ref().take(200)).collect();
-            let _ = greeted(&worker.address, service).write_all(&frame);
+            let _ = connect_with_handshake(&worker.address, service).write_all(&frame);
         }
         // Together these would be far over the cap, if each were given room on its word.
         for _ in 0..150 {
-            let mut stream = greeted(&worker.address, service);
+            let mut stream = connect_with_handshake(&worker.address, service);
             stream.set_nonblocking(true).unwrap();
             let _ = stream.write_all(&[&(1u32 << 20).to_le_bytes()[..], &[0; 900 << 10]].concat());
             stalled.push(stream);
@@ -172,12 +172,12 @@ fn a_reboot_while_another_of_three_is_down_says_what_to_do() {
     let empty_memory = tempfile::tempdir_in(tidewater_worker::DEFAULT_RUNTIME_DIR).unwrap();
     let restart = |more: &[&str]| {
         let (data, address) = (workers[1].data_dir.to_str().unwrap(), &workers[1].address);
-        let node = ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--label", "second"];
+        let node = ["node", "--data", data, "--listen", address, "--memory", "64MiB", "--failure-domain", "second"];
         Running::start(command(&node).arg("--runtime-dir").arg(empty_memory.path()).args(more))
     };
     let unproven = restart(&[]);
     eventually("the advice", || {
-        let outcome = cluster.run(&["table", "list", "--patience", "3s"]).ended_with(4, "no majority");
+        let outcome = cluster.run(&["table", "list", "--leader-timeout", "3s"]).ended_with(4, "no majority");
         outcome.stderr.contains(&format!("{} has restarted", workers[1].address)).then_some(())
     });
     drop(unproven);
@@ -210,6 +210,6 @@ fn a_worker_that_was_removed_while_frozen_joins_again_as_a_new_one() {
     let workers = eventually("its return", || Some(others()).filter(is_whole));
     let back = workers.iter().find(|worker| worker.address == frozen.address).unwrap();
     assert_eq!((workers.len(), back.pid), (4, frozen.pid));
-    eventually("three copies", || (cluster.ask(&["table", "list"])[0]["copies"] == 3).then_some(()));
+    eventually("three copies", || (cluster.run_json(&["table", "list"])[0]["copies"] == 3).then_some(()));
     check_trips(&cluster);
 }

@@ -126,13 +126,13 @@ impl Cluster {
 
     /// Runs a command with `--json`, and gives its answer.
     #[track_caller]
-    pub fn ask(&self, arguments: &[&str]) -> Value {
+    pub fn run_json(&self, arguments: &[&str]) -> Value {
         self.run(&[arguments, &["--json"]].concat()).json()
     }
 
     #[track_caller]
     pub fn workers(&self) -> Vec<Worker> {
-        serde_json::from_value(self.ask(&["cluster", "status"])["workers"].take()).unwrap()
+        serde_json::from_value(self.run_json(&["cluster", "status"])["workers"].take()).unwrap()
     }
 
     #[track_caller]

@@ -7,12 +7,12 @@ import time
 
 BINARY = os.environ["BINARY"]
 # Far longer than anything takes, even on a loaded machine.
-HANG_S = 120
+HANG_TIMEOUT_S = 120
 
 
 def tidewater(*arguments, code=0):
     """Runs a command on the test's cluster, checks its exit code, and gives what it printed."""
-    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=HANG_S)
+    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=HANG_TIMEOUT_S)
     assert done.returncode == code, done
     return done.stdout.strip()
 
@@ -22,7 +22,7 @@ def ask(*arguments):
 
 
 def eventually(what, found):
-    deadline = time.monotonic() + HANG_S
+    deadline = time.monotonic() + HANG_TIMEOUT_S
     while not (value := found()):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.02)

@@ -21,12 +21,12 @@ use rustix::process::Pid;
 pub use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewater_audit::family::MemoryWatch;
-pub use tidewater_audit::family::{descendants, is_alive};
+use tidewater_audit::process_tree::MemoryWatch;
+pub use tidewater_audit::process_tree::{descendants, is_alive};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 /// Far longer than anything takes, even on a loaded machine. Past it, something has hung.
-pub const HANG: Duration = Duration::from_secs(180);
+pub const HANG_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A folder on the same disk as the build, because /tmp may be memory.
 pub fn scratch() -> TempDir {
@@ -54,7 +54,7 @@ pub fn eventually<T>(what: &str, mut found: impl FnMut() -> Option<T>) -> T {
         if let Some(value) = found() {
             return value;
         }
-        assert!(started.elapsed() < HANG, "gave up waiting for {what}");
+        assert!(started.elapsed() < HANG_TIMEOUT, "gave up waiting for {what}");
         thread::sleep(Duration::from_millis(5));
     }
 }

@@ -15,12 +15,12 @@ use crate::{BINARY, ROWS, expected_digest, in_repository, read, rollup, validate
 const DAY: &str = "2027-01-01";
 
 /// A cluster, with one day's scans beside it.
-struct Night {
+struct NightlySetup {
     cluster: Cluster,
     day: String,
 }
 
-impl Night {
+impl NightlySetup {
     fn new(day: &str) -> Self {
         let night = Self { cluster: Cluster::start(3), day: day.into() };
         let scans = night.cluster.path(&format!("day={day}"));
@@ -59,7 +59,7 @@ impl Night {
 
     fn states(&self) -> Vec<Value> {
         self.cluster
-            .ask(&["job", "list"])
+            .run_json(&["job", "list"])
             .as_array()
             .unwrap()
             .iter()
@@ -97,7 +97,7 @@ impl Night {
 #[test]
 fn the_script_is_killed_at_every_stage_and_the_job_runs_once() {
     validate("shellcheck", &[], "examples/nightly.sh");
-    let night = Night::new(DAY);
+    let night = NightlySetup::new(DAY);
     let kill = |script: Running| {
         let _ = kill_process_group(Pid::from_raw(script.pid() as i32).unwrap(), Signal::KILL);
         script.wait()
@@ -120,7 +120,7 @@ fn the_script_is_killed_at_every_stage_and_the_job_runs_once() {
 
 #[test]
 fn each_exit_code_is_passed_on_and_only_a_failed_job_is_run_again() {
-    let night = Night::new(DAY);
+    let night = NightlySetup::new(DAY);
     night.set_sql("SELECT count(no_such_column) FROM scans");
     night.script().wait().ended_with(2, "no_such_column");
     night.set_sql("SELECT sum(1 / (length(depot) - length(depot))) FROM scans");
@@ -137,7 +137,7 @@ fn each_exit_code_is_passed_on_and_only_a_failed_job_is_run_again() {
 
 #[test]
 fn a_rerun_after_late_files_gives_new_totals_and_a_wrong_query_leaves_them() {
-    let night = Night::new(DAY);
+    let night = NightlySetup::new(DAY);
     night.script().wait().succeeded();
     night.check_rerun_after_a_late_file(|| {
         night.script().wait().succeeded();
@@ -152,7 +152,7 @@ fn a_rerun_after_late_files_gives_new_totals_and_a_wrong_query_leaves_them() {
 #[test]
 fn the_command_in_the_crontab_rolls_up_yesterday() {
     let yesterday = Running::start(Command::new("date").args(["--date", "yesterday", "+%F"]).env_clear());
-    let night = Night::new(yesterday.wait().stdout.trim());
+    let night = NightlySetup::new(yesterday.wait().stdout.trim());
     let crontab = read("examples/nightly.cron");
     // After five fields for the time, and the user.
     let line = crontab.lines().last().unwrap().splitn(7, ' ').last().unwrap();
@@ -164,7 +164,7 @@ fn the_command_in_the_crontab_rolls_up_yesterday() {
 
 #[test]
 fn airflow_runs_the_dag_and_does_not_retry_a_wrong_query() {
-    let night = Night::new(DAY);
+    let night = NightlySetup::new(DAY);
     let python = in_repository("target/airflow-venv/bin/python");
     assert!(python.exists(), "this test needs Airflow: run `cargo xtask setup`");
     let airflow = |words: &[&str]| night.start(&python, &[&["-B", "-m", "airflow"], words].concat()).wait();

@@ -81,7 +81,7 @@ def run(expression):
     """Gives the values, or else the exit code and the message."""
     with tempfile.TemporaryDirectory(dir=".") as folder:
         command = [harness.BINARY, "run", select(expression), "--table", "t=t.parquet", "--output", folder]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=harness.HANG_S)
+        done = subprocess.run(command, capture_output=True, text=True, timeout=harness.HANG_TIMEOUT_S)
         return values(pq.read_table(folder)) if done.returncode == 0 else (done.returncode, done.stderr)
 
 

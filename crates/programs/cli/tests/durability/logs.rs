@@ -11,7 +11,7 @@ use crate::{contents, flip};
 /// Within the first record, which follows a watermark and a header of 16 bytes each.
 pub const IN_FIRST_RECORD: usize = 34;
 /// Far longer than an idle cluster takes to admit a worker, and that worker to delete unlisted files.
-const TIME_TO_DO_HARM: Duration = Duration::from_secs(4);
+const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 
 type Damage = (&'static str, fn(&Path));
 
@@ -60,9 +60,9 @@ fn a_worker_with_peers_recovers_by_itself_and_keeps_the_damaged_log_and_its_file
         let watermark = u64::from_le_bytes(bytes[..8].try_into().unwrap());
         fs::write(&log, &bytes[..watermark as usize]).unwrap();
         damage(&log);
-        let mut precious: Vec<_> = contents(machines.data(worker).join("files")).into_iter().collect();
-        precious.retain(|(path, _)| path.extension().is_none());
-        precious.extend(fs::read(&log).map(|bytes| (log, bytes)));
+        let mut expected_files: Vec<_> = contents(machines.data(worker).join("files")).into_iter().collect();
+        expected_files.retain(|(path, _)| path.extension().is_none());
+        expected_files.extend(fs::read(&log).map(|bytes| (log, bytes)));
 
         machines.restart(worker);
         let quarantine = machines.data(worker).join("quarantine");
@@ -70,7 +70,7 @@ fn a_worker_with_peers_recovers_by_itself_and_keeps_the_damaged_log_and_its_file
         machines.await_all_up();
         machines.check_rows(&table, rows);
         let kept = contents(&quarantine);
-        for (path, bytes) in precious {
+        for (path, bytes) in expected_files {
             assert!(kept.values().any(|kept| *kept == bytes), "{name}: {path:?} was not kept");
         }
         fs::remove_dir_all(quarantine).unwrap();
@@ -88,7 +88,7 @@ fn workers_that_have_all_lost_their_logs_do_not_found_a_new_cluster() {
     flip(&machines.data(2).join("log/log"), |_| IN_FIRST_RECORD);
     let before = [1, 2].map(|worker| contents(machines.data(worker).join("files")));
     (0..3).for_each(|worker| machines.restart(worker));
-    machines.run(&["table", "list", "--patience", "4s"]).ended_with(4, "no majority");
+    machines.run(&["table", "list", "--leader-timeout", "4s"]).ended_with(4, "no majority");
     assert!([1, 2].map(|worker| contents(machines.data(worker).join("files"))) == before);
 }
 
@@ -103,7 +103,7 @@ fn a_folder_that_is_pointed_at_another_cluster_is_not_admitted_and_loses_nothing
     // The second time, only the names of the table files tell whose they are.
     for _ in 0..2 {
         let stray = ours.spawn(0, &theirs.addresses);
-        sleep(TIME_TO_DO_HARM);
+        sleep(OBSERVATION_TIME);
         let status = theirs.run(&["cluster", "status", "--json"]).json();
         assert_eq!(status["workers"].as_array().unwrap().len(), 1);
         drop(stray);

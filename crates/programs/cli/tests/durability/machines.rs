@@ -71,7 +71,7 @@ impl Machines {
 
     fn node(&self, worker: usize, peers: &[String]) -> Command {
         let mut node = command(&["node", "--memory", "64MiB", "--cores", "1"]);
-        node.args(["--listen", &self.addresses[worker], "--label", &self.labels[worker]]);
+        node.args(["--listen", &self.addresses[worker], "--failure-domain", &self.labels[worker]]);
         node.args(["--health", &self.health_address(worker)]);
         node.arg("--data").arg(self.data(worker)).arg("--runtime-dir").arg(self.runtime_dir(worker));
         node.args(peers.iter().flat_map(|peer| ["--peers", peer]));
@@ -123,7 +123,7 @@ impl Machines {
 
     pub fn await_all_up(&self) {
         eventually("every worker to be up", || {
-            let outcome = self.run(&["cluster", "status", "--json", "--patience", "2s"]);
+            let outcome = self.run(&["cluster", "status", "--json", "--leader-timeout", "2s"]);
             let status = (outcome.code == Some(0)).then(|| outcome.json())?;
             let workers = status["workers"].as_array().unwrap();
             let are_up = workers.iter().all(|worker| worker["state"] == "up");

@@ -43,8 +43,8 @@ fn a_new_local_cluster_takes_over_nothing_that_is_in_its_folder() {
 }
 
 #[test]
-fn the_sweeper_removes_only_a_temporary_clusters_folder() {
+fn the_cleaner_removes_only_a_temporary_clusters_folder() {
     let root = scratch();
     let folder = root.path().join("tidewater-temporary-notes");
-    check_refused(&folder, "notes.txt", &["sweep"], 2, "not a temporary cluster's folder");
+    check_refused(&folder, "notes.txt", &["clean-up"], 2, "not a temporary cluster's folder");
 }

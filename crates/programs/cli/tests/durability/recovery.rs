@@ -49,7 +49,7 @@ fn save(machines: &Machines, table: &str, rows: u64) -> Outcome {
         &input,
         "--save",
         table,
-        "--patience",
+        "--leader-timeout",
         "8s",
     ])
 }
@@ -188,7 +188,7 @@ fn a_save_that_cannot_reach_a_second_machine_has_an_unknown_outcome_until_it_can
     machines.signal(2, Signal::STOP);
     // Other changes are still committed, by the two `a` workers.
     machines.run(&["table", "drop", "other"]).ended_with(2, "no table");
-    machines.run(&["job", "wait", job.trim(), "--patience", "5s"]).ended_with(4, "not confirmed as saved");
+    machines.run(&["job", "wait", job.trim(), "--leader-timeout", "5s"]).ended_with(4, "not confirmed as saved");
     machines.signal(2, Signal::CONT);
     machines.run(&["job", "wait", job.trim()]).ended_with(0, WARNING);
 }
@@ -370,9 +370,9 @@ fn a_cluster_that_one_machine_could_stop_says_so() {
 
     let local = Cluster::start(2);
     local.run(&["cluster", "up"]).ended_with(0, WARNING);
-    assert!(local.ask(&["cluster", "status"])["warnings"][0].as_str().unwrap().contains(WARNING));
+    assert!(local.run_json(&["cluster", "status"])["warnings"][0].as_str().unwrap().contains(WARNING));
     let grown = local.run(&["cluster", "up", "--workers", "3"]).succeeded();
     let stored = local.run(&["table", "put", "t", &machines.numbers(10)]).succeeded();
     assert!(!grown.stderr.contains(WARNING) && !stored.stderr.contains(WARNING));
-    assert_eq!(local.ask(&["cluster", "status"])["warnings"], json!([]));
+    assert_eq!(local.run_json(&["cluster", "status"])["warnings"], json!([]));
 }

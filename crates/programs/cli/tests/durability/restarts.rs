@@ -63,7 +63,7 @@ fn check_old_disk_does_not_vote(is_run_elsewhere: bool) {
         copy_folder(&original_memory, machines.runtime_dir(1));
     }
     (1..3).for_each(|worker| machines.restart(worker));
-    machines.run(&["table", "list", "--patience", "12s"]).ended_with(4, "no majority");
+    machines.run(&["table", "list", "--leader-timeout", "12s"]).ended_with(4, "no majority");
     machines.restart(0);
     machines.check_rows("late", 20);
 }

@@ -76,5 +76,5 @@ fn the_answer_is_exact_when_workers_die_during_the_job_and_the_download() {
 
 #[test]
 fn a_job_that_is_abandoned_without_a_majority_is_cancelled_once_there_is_one() {
-    check(3, &["--patience", "10s"], "lifetimes", "outage");
+    check(3, &["--leader-timeout", "10s"], "lifetimes", "outage");
 }

@@ -89,7 +89,7 @@ def check(case, cluster, folder):
     started = time.monotonic()
     with MemoryMonitor(cluster.pids) as watch:
         try:
-            done = cluster.run("run", "-f", query, "--table", f"t={table}", "--output", output, "--patience", "10s")
+            done = cluster.run("run", "-f", query, "--table", f"t={table}", "--output", output, "--leader-timeout", "10s")
             code, message = done.returncode, done.stderr.strip()
         except subprocess.TimeoutExpired:
             code, message = None, "the job did not end"

@@ -47,7 +47,7 @@ impl Fixture {
         let beside: Vec<_> =
             fs::read_dir(cluster.path("")).unwrap().map(|entry| entry.unwrap().file_name()).collect();
         assert_eq!(beside.len(), ["cluster", "in"].len(), "{beside:?}");
-        assert_eq!(cluster.ask(&["table", "list"]), json!([]));
+        assert_eq!(cluster.run_json(&["table", "list"]), json!([]));
         for worker in cluster.workers() {
             for folder in ["runs", "files"].map(|name| worker.data_dir.join(name)) {
                 assert!(folder.is_dir());

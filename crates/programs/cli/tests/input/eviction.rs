@@ -26,7 +26,7 @@ fn start_rollup(cluster: &Cluster) -> Running {
     let report = cluster.path("report.json");
     let options =
         ["--task-memory", "8MiB", "--split-size", "2MiB", "--levels", "1", "--merge-on-reducers", "false"];
-    let output = ["--save", "totals", "--copies", "2", "--report", &report];
+    let output = ["--save", "totals", "--replicas", "2", "--report", &report];
     cluster.spawn(&[&["run", &sql, "--table", &table], &options[..], &output[..]].concat())
 }
 
@@ -106,10 +106,10 @@ fn a_worker_that_dies_with_runs_in_memory_and_on_disk_costs_a_recomputation() {
     let cluster = start();
     let rollup = start_rollup(&cluster);
     let victim = await_eviction(&cluster);
-    let job = cluster.ask(&["job", "list"])[0]["id"].as_str().unwrap().to_owned();
+    let job = cluster.run_json(&["job", "list"])[0]["id"].as_str().unwrap().to_owned();
     // By then the survivors have served some buckets, and must serve them again.
     eventually("some ranges to be reduced", || {
-        (cluster.ask(&["job", "show", &job])["stages"][1]["done"].as_u64()? >= 6).then_some(())
+        (cluster.run_json(&["job", "show", &job])["stages"][1]["done"].as_u64()? >= 6).then_some(())
     });
     victim.kill();
     check(&cluster, rollup);

@@ -46,8 +46,8 @@ open('wide.csv', 'w', encoding='utf-16').write('k,n\na,1\n')
         cluster.run(&["run", COUNT, "--table", &format!("t={path}")]).ended_with(INVALID, words);
         cluster.run(&["table", "put", "t", &path]).ended_with(INVALID, words);
     }
-    assert_eq!(cluster.ask(&["table", "list"]), json!([]));
-    assert_eq!(cluster.ask(&["job", "list"]), json!([]));
+    assert_eq!(cluster.run_json(&["table", "list"]), json!([]));
+    assert_eq!(cluster.run_json(&["job", "list"]), json!([]));
 }
 
 /// DuckDB is told each column's type, because its own inference rounds some of these values.

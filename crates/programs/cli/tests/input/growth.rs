@@ -100,7 +100,7 @@ fn many_sums_succeed_beside_jobs_with_long_file_lists() {
     let arguments = ["run", slow, "--table", &format!("t={folder}"), "--split-size", "1MiB"];
     let mut others = [(); 2].map(|()| cluster.spawn(&arguments));
     eventually("two running jobs", || {
-        let jobs = cluster.ask(&["job", "list"]);
+        let jobs = cluster.run_json(&["job", "list"]);
         (jobs.as_array()?.iter().filter(|job| job["state"] == "running").count() == 2).then_some(())
     });
 

@@ -48,9 +48,9 @@ fn worker_pids(cluster: &Cluster) -> BTreeSet<u32> {
 /// Waits until the only worker has started the job's last stage, and returns its executor and the job's id.
 fn await_last_stage(cluster: &Cluster) -> (u32, String) {
     let job = eventually("the last stage to start", || {
-        let jobs = cluster.ask(&["job", "list"]);
+        let jobs = cluster.run_json(&["job", "list"]);
         let id = jobs.as_array()?.iter().find(|job| job["state"] == "running")?["id"].as_str()?.to_owned();
-        (cluster.ask(&["job", "show", &id])["stages"].as_array()?.last()?["running"] != 0).then_some(id)
+        (cluster.run_json(&["job", "show", &id])["stages"].as_array()?.last()?["running"] != 0).then_some(id)
     });
     let worker = cluster.leader().pid.unwrap();
     (eventually("an executor", || descendants(worker).pop()), job)
@@ -70,11 +70,11 @@ fn a_task_that_crashes_fails_its_job_and_no_other() {
         ("allocate gradually", "of memory that a task may use"),
         ("allocate then touch", "of memory that a task may use"),
     ];
-    let innocent = table_with_one_bad_row(&cluster, "nothing");
+    let healthy = table_with_one_bad_row(&cluster, "nothing");
     for (how, cause) in causes {
         let sql = "SELECT count(DISTINCT k) AS n, count(*) AS rows FROM t";
         let bad = start_bad_query(&cluster, how);
-        let good = cluster.spawn(&["run", sql, "--table", &innocent, "--format", "csv"]);
+        let good = cluster.spawn(&["run", sql, "--table", &healthy, "--format", "csv"]);
         bad.wait().ended_with(1, cause);
         assert_eq!(good.wait().succeeded().stdout, "n,rows\n10,2000000\n");
         assert_eq!(worker_pids(&cluster), pids, "after {how}");
@@ -88,11 +88,11 @@ fn a_task_that_needs_more_than_its_share_gets_the_whole_workers_memory() {
     for cores in ["4", "1"] {
         let cluster =
             Cluster::with_options(&["--workers", "1", "--cores", cores, "--memory", "256MiB"], Vec::new());
-        let innocent = table_with_one_bad_row(&cluster, "nothing");
+        let healthy = table_with_one_bad_row(&cluster, "nothing");
         let sql = "SELECT count(DISTINCT k) AS n, count(*) AS rows FROM t";
         for (how, exit_code) in [("allocate 150 MiB", 0), ("allocate gradually", 1)] {
             let greedy = start_bad_query(&cluster, how);
-            let good = cluster.spawn(&["run", sql, "--table", &innocent, "--format", "csv"]);
+            let good = cluster.spawn(&["run", sql, "--table", &healthy, "--format", "csv"]);
             greedy.wait().ended_with(exit_code, "");
             assert_eq!(good.wait().succeeded().stdout, "n,rows\n10,2000000\n");
         }

@@ -7,7 +7,7 @@ import time
 
 from selenium import webdriver
 
-from harness import HANG_S
+from harness import HANG_TIMEOUT_S
 
 FLAGS = [
     "--headless",
@@ -51,7 +51,7 @@ class Browser(webdriver.Chrome):
 
     def wait_for(self, selector, words=""):
         """Waits for an element with these words in it."""
-        deadline = time.monotonic() + HANG_S
+        deadline = time.monotonic() + HANG_TIMEOUT_S
         while not any(words in (text or "") for text in self.texts(selector)):
             assert time.monotonic() < deadline, f"no {selector} with {words!r} in:\n{self.texts('body')[0]}\n{self.console_messages()}"
             time.sleep(0.05)

@@ -7,7 +7,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from harness import HANG_S, ask, eventually, tidewater
+from harness import HANG_TIMEOUT_S, ask, eventually, tidewater
 
 URL, TOKEN, GATEWAY_PID = os.environ["HTTP_URL"], os.environ["TOKEN"], os.environ["GATEWAY_PID"]
 KEYS = os.environ.get("TIDEWATER_CREDENTIALS")
@@ -20,7 +20,7 @@ def fetch(url, headers=BEARER, body=None):
     trust = ssl.create_default_context(cafile=f"{KEYS}/ca.pem") if KEYS else None
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
     try:
-        response = opener.open(urllib.request.Request(url, body, headers), timeout=HANG_S)
+        response = opener.open(urllib.request.Request(url, body, headers), timeout=HANG_TIMEOUT_S)
     except urllib.error.HTTPError as refusal:
         response = refusal
     return response.status, response.headers, response.read().decode()

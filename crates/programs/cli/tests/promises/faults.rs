@@ -4,10 +4,10 @@ use std::path::Path;
 
 use tidewater_audit::history::Fault::*;
 use tidewater_audit::nemesis::Episode;
-use tidewater_audit::rig::Layout;
-use tidewater_audit::workload::{Load, Services};
+use tidewater_audit::testbed::TestbedOptions;
+use tidewater_audit::workload::{WorkloadOptions, ServiceOptions};
 
-use crate::{LOAD, assert_kept, common, layout, start};
+use crate::{LOAD, assert_no_violations, common, layout, start};
 
 #[track_caller]
 fn check(workers: usize, episodes: &[Episode]) {
@@ -15,9 +15,9 @@ fn check(workers: usize, episodes: &[Episode]) {
 }
 
 #[track_caller]
-fn check_with(layout: &Layout, load: Load, episodes: &[Episode]) {
+fn check_with(layout: &TestbedOptions, load: WorkloadOptions, episodes: &[Episode]) {
     let (trial, folder) = start(layout, load);
-    assert_kept(&trial.play(episodes.to_vec()).unwrap(), folder);
+    assert_no_violations(&trial.run_episodes(episodes.to_vec()).unwrap(), folder);
 }
 
 fn briefly(episode: Episode) -> Episode {
@@ -59,14 +59,14 @@ fn every_machine_loses_power_just_after_a_save() {
 #[test]
 fn the_network_is_partitioned() {
     let leader_apart = Episode::of_leader(&[Partition; 2]);
-    check(5, &[leader_apart, Episode::of_leader(&[Blackout]), Episode::of_followers(&[BrokenLink])]);
+    check(5, &[leader_apart, Episode::of_leader(&[Isolate]), Episode::of_followers(&[BrokenLink])]);
 }
 
 #[test]
 fn the_network_is_partitioned_one_way() {
     check(
         5,
-        &[Episode::of_leader(&[Mute]), Episode::of_leader(&[Deaf]), Episode::of_followers(&[Mute, Deaf])],
+        &[Episode::of_leader(&[DropOutbound]), Episode::of_leader(&[DropInbound]), Episode::of_followers(&[DropOutbound, DropInbound])],
     );
 }
 
@@ -121,7 +121,7 @@ fn bits_flip_in_runs_and_tables() {
     let flip = Episode::of_followers(&[FlipBits]);
     check_with(
         &layout(5),
-        Load { rows: 2_000_000, ..LOAD },
+        WorkloadOptions { rows: 2_000_000, ..LOAD },
         &[flip.clone(), flip, briefly(Episode::of_leader(&[CorruptLog]))],
     );
 }
@@ -133,20 +133,20 @@ fn an_encrypted_cluster_with_a_gateway_and_s3_is_stopped_and_killed() {
     common::tidewater(&["credentials", "new", credentials.to_str().unwrap()]).succeeded();
     let s3_server = Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../target/tools/bin/s3s-fs"));
     let services =
-        Services { credentials: Some(credentials), python: Some(common::python_path()), s3_server };
+        ServiceOptions { credentials: Some(credentials), python: Some(common::python_path()), s3_server };
     let episodes = [Episode::of_leader(&[Stop, Kill]), briefly(Episode::of_leader(&[Stop; 5]))];
-    check_with(&Layout { services, ..layout(5) }, LOAD, &episodes);
+    check_with(&TestbedOptions { services, ..layout(5) }, LOAD, &episodes);
 }
 
 #[test]
 fn several_jobs_and_a_recovery_fit_in_a_cgroup_of_the_cap() {
-    let load = Load { writers: 4, rows: 4_000_000, ..LOAD };
-    check_with(&Layout { cgroups: true, ..layout(5) }, load, &[Episode::of_leader(&[Kill])]);
+    let load = WorkloadOptions { writers: 4, rows: 4_000_000, ..LOAD };
+    check_with(&TestbedOptions { cgroups: true, ..layout(5) }, load, &[Episode::of_leader(&[Kill])]);
 }
 
 #[test]
 fn reduce_side_merges_run_beside_hostile_queries_while_executors_and_workers_die() {
-    let load = Load { seed: 2, rows: 1_000_000, merge_on_reducers: true, hostile: true, ..LOAD };
+    let load = WorkloadOptions { seed: 2, rows: 1_000_000, merge_on_reducers: true, hostile: true, ..LOAD };
     let episodes = [
         Episode::of_leader(&[KillExecutors; 2]),
         Episode::of_leader(&[Kill, KillExecutors]),
@@ -155,9 +155,9 @@ fn reduce_side_merges_run_beside_hostile_queries_while_executors_and_workers_die
         briefly(Episode::of_leader(&[PowerLoss; 5])),
     ];
     let (trial, folder) = start(&layout(5), load);
-    let verdict = trial.play(episodes).unwrap();
-    assert_kept(&verdict, folder);
-    assert!(verdict.counts["fault: KillExecutors"] > 0);
-    assert!(verdict.counts["tasks of hostile queries that crashed"] > 0);
-    assert!(verdict.counts["run, of a query that crashes: Code(1)"] > 0);
+    let report = trial.run_episodes(episodes).unwrap();
+    assert_no_violations(&report, folder);
+    assert!(report.counts["fault: KillExecutors"] > 0);
+    assert!(report.counts["tasks of hostile queries that crashed"] > 0);
+    assert!(report.counts["run, of a query that crashes: Code(1)"] > 0);
 }

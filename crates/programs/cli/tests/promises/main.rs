@@ -3,16 +3,16 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
-mod planted;
+mod injected_bugs;
 mod regressions;
 
 use tempfile::TempDir;
-use tidewater_audit::check::Verdict;
-use tidewater_audit::rig::Layout;
+use tidewater_audit::check::CheckReport;
+use tidewater_audit::testbed::TestbedOptions;
 use tidewater_audit::trial::Trial;
-use tidewater_audit::workload::Load;
+use tidewater_audit::workload::WorkloadOptions;
 
-const LOAD: Load = Load {
+const LOAD: WorkloadOptions = WorkloadOptions {
     seed: 1,
     writers: 2,
     readers: 1,
@@ -22,8 +22,8 @@ const LOAD: Load = Load {
     hostile: false,
 };
 
-fn layout(workers: usize) -> Layout {
-    Layout {
+fn layout(workers: usize) -> TestbedOptions {
+    TestbedOptions {
         program: env!("CARGO_BIN_EXE_tidewater").into(),
         workers,
         memory_mib: 64,
@@ -32,15 +32,15 @@ fn layout(workers: usize) -> Layout {
     }
 }
 
-fn start(layout: &Layout, load: Load) -> (Trial, TempDir) {
+fn start(layout: &TestbedOptions, load: WorkloadOptions) -> (Trial, TempDir) {
     let folder = common::scratch();
     (Trial::start(layout, load, folder.path()).unwrap(), folder)
 }
 
 /// If a promise was broken, the history and the workers' logs stay.
 #[track_caller]
-fn assert_kept(verdict: &Verdict, folder: TempDir) {
-    assert!(verdict.violations.is_empty(), "{verdict}\nSee {}", folder.keep().display());
-    assert!(verdict.counts["answers compared with the reference"] > 0);
-    println!("{verdict}");
+fn assert_no_violations(report: &CheckReport, folder: TempDir) {
+    assert!(report.violations.is_empty(), "{report}\nSee {}", folder.keep().display());
+    assert!(report.counts["answers compared with the reference"] > 0);
+    println!("{report}");
 }

@@ -49,7 +49,7 @@ def status(path, token=None, padding=""):
         return error.code
 
 
-def crowd(url):
+def flood_port(url):
     """Twice as many as the port has room for. One in five gets through the handshake, and stops there."""
     host, port = url.split("//")[1].split(":")
     half_a_hello = b"\x16\x03\x01\x3f\x00\x01\x00\xff\x00" + bytes(16_000)
@@ -75,9 +75,9 @@ with contextlib.suppress(OSError):
 with connect() as earlier:
     expected = rows(earlier)
     assert [(city, int(fares)) for city, fares in expected] == [("Bergen", 7), ("Oslo", 15)]
-    strangers = [*crowd(flight), *crowd(http)]
+    unauthenticated = [*flood_port(flight), *flood_port(http)]
     # The first of them has made way. Had it merely run out of time, so would the last, which is as silent.
-    for oldest, newest in [(strangers[1], strangers[511]), (strangers[513], strangers[1023])]:
+    for oldest, newest in [(unauthenticated[1], unauthenticated[511]), (unauthenticated[513], unauthenticated[1023])]:
         assert oldest.recv(1) == b""
         newest.setblocking(False)
         with contextlib.suppress(BlockingIOError):

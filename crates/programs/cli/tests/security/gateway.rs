@@ -3,12 +3,12 @@
 use std::fs;
 
 use crate::common::{Cluster, Gateway, Running, TOKEN, peak_mib};
-use crate::{Keys, allow_many_files, trips};
+use crate::{TestCredentials, allow_many_files, trips};
 
 #[test]
 fn the_gateway_serves_over_tls_and_a_crowd_keeps_nobody_out() {
     allow_many_files();
-    let (keys, others) = (Keys::new(), Keys::new());
+    let (keys, others) = (TestCredentials::new(), TestCredentials::new());
     let cluster = Cluster::with_options(&["--workers", "2", "--credentials", &keys.folder()], Vec::new());
     trips(&cluster.path("data/trips.csv"));
     fs::write(cluster.path("secret.csv"), "user,password\nann,password1\n").unwrap();
@@ -20,8 +20,8 @@ fn the_gateway_serves_over_tls_and_a_crowd_keeps_nobody_out() {
     python.args([keys.folder(), others.folder()]);
     Running::start(&mut python).wait().succeeded();
 
-    let told = gateway.log() + &fs::read_to_string(format!("/proc/{}/cmdline", gateway.pid())).unwrap();
-    keys.check_untold("the gateway's log or command", &told);
-    assert!(!told.contains(TOKEN));
+    let exposed = gateway.log() + &fs::read_to_string(format!("/proc/{}/cmdline", gateway.pid())).unwrap();
+    keys.assert_no_secret("the gateway's log or command", &exposed);
+    assert!(!exposed.contains(TOKEN));
     assert!(peak_mib(gateway.pid()) < 256.0);
 }

@@ -3,11 +3,11 @@
 #[path = "../common/mod.rs"]
 mod common;
 
-mod door;
+mod credentials;
 mod gateway;
 mod paths;
 mod plans;
-mod siege;
+mod flood;
 
 use std::fs;
 use std::path::Path;
@@ -20,7 +20,7 @@ use tidewater_plan::PlanOverrides;
 use tidewater_rpc::{Connection, Dialer, Identity, NetError, Service};
 use tidewater_types::{Destination, Failure, JobId, JobPlan};
 
-use crate::common::{Cluster, HANG, scratch, tidewater};
+use crate::common::{Cluster, HANG_TIMEOUT, scratch, tidewater};
 
 const TOTALS: &str = "SELECT city, sum(fare) AS fares FROM t GROUP BY city ORDER BY city";
 const TOTALS_CSV: &str = "city,fares\nBergen,7\nOslo,15\n";
@@ -33,9 +33,9 @@ fn trips(path: &str) -> String {
 }
 
 /// A new set of credentials.
-struct Keys(TempDir);
+struct TestCredentials(TempDir);
 
-impl Keys {
+impl TestCredentials {
     fn new() -> Self {
         let keys = Self(scratch());
         tidewater(&["credentials", "new", &keys.folder()]).succeeded();
@@ -69,23 +69,23 @@ impl Keys {
     }
 
     #[track_caller]
-    fn check_untold(&self, what: &str, text: &str) {
+    fn assert_no_secret(&self, what: &str, text: &str) {
         assert!(!self.secrets().iter().any(|secret| text.contains(secret)), "{what} has a secret:\n{text}");
     }
 }
 
 /// A client that checks nothing before it sends.
-struct Forger {
+struct RawClient {
     runtime: tokio::runtime::Runtime,
     connection: Connection,
 }
 
-impl Forger {
+impl RawClient {
     fn new(cluster: &Cluster) -> Self {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let (dialer, leader) = (Dialer::new(Identity::UNKNOWN, None), cluster.leader().address);
         let mut connection = runtime.block_on(dialer.connect_to(&leader, Service::Client)).unwrap();
-        connection.set_patience(HANG);
+        connection.set_patience(HANG_TIMEOUT);
         Self { runtime, connection }
     }
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::symlink;
 use tidewater_types::{InputFile, Location};
 
 use crate::common::Cluster;
-use crate::{Forger, TOTALS, TOTALS_CSV, trips};
+use crate::{RawClient, TOTALS, TOTALS_CSV, trips};
 
 #[test]
 fn no_link_or_dots_lead_out_of_the_allowed_paths() {
@@ -33,12 +33,12 @@ fn no_link_or_dots_lead_out_of_the_allowed_paths() {
 
     // No client of ours would name these. Outside, what exists and what does not must look alike.
     rustix::fs::mkfifoat(rustix::fs::CWD, path("data/pipe"), rustix::fs::Mode::RUSR).unwrap();
-    let mut forger = Forger::new(&cluster);
-    let sound = forger.plan(TOTALS, &path("data/trips.csv"), Default::default());
+    let mut raw_client = RawClient::new(&cluster);
+    let valid = raw_client.plan(TOTALS, &path("data/trips.csv"), Default::default());
     let mut read = |path: String| {
-        let (mut plan, location) = (sound.clone(), Location::Path { path, modified_ns: 0 });
-        plan.input.files = [InputFile { location, ..sound.input.files.get(0) }].into_iter().collect();
-        forger.run(plan, 1000).unwrap().unwrap().message
+        let (mut plan, location) = (valid.clone(), Location::Path { path, modified_ns: 0 });
+        plan.input.files = [InputFile { location, ..valid.input.files.get(0) }].into_iter().collect();
+        raw_client.run(plan, 1000).unwrap().unwrap().message
     };
     let outside = ["/proc/self/environ", "/dev/zero", "etc/passwd", "/no/such/file"].map(String::from);
     for name in outside.into_iter().chain(["data/../nothing", "data/out/nothing"].map(path)) {

@@ -11,7 +11,7 @@ use tidewater_plan::PlanOverrides;
 use tidewater_types::{ByteCount, JobPlan};
 
 use crate::common::{Cluster, duckdb, peak_mib, scratch};
-use crate::{Forger, TOTALS, trips};
+use crate::{RawClient, TOTALS, trips};
 
 const QUERIES: [&str; 6] = [
     "SELECT s, b, count(DISTINCT n), sum(d), avg(f), min(s), grouping(s) FROM t GROUP BY ROLLUP (s, b)",
@@ -97,16 +97,16 @@ fn rename(program: &[u8], random: &mut StdRng) -> Vec<u8> {
 }
 
 /// None if the change leaves nothing that a worker would take for a plan.
-fn corrupt(sound: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
-    let mut plan = sound.clone();
+fn corrupt(valid: &JobPlan, random: &mut StdRng) -> Option<JobPlan> {
+    let mut plan = valid.clone();
     match random.random_range(0..5) {
         0 => {
             (plan.sql, plan.program, plan.result_schema) = Default::default();
             plan = postcard::from_bytes(&mutate(&postcard::to_stdvec(&plan).unwrap(), random)).ok()?;
-            (plan.program, plan.disk) = (sound.program.clone(), sound.disk);
+            (plan.program, plan.disk) = (valid.program.clone(), valid.disk);
         }
-        1 | 2 => plan.program = rename(&sound.program, random).into(),
-        _ => plan.program = mutate(&sound.program, random).into(),
+        1 | 2 => plan.program = rename(&valid.program, random).into(),
+        _ => plan.program = mutate(&valid.program, random).into(),
     }
     let is_query = matches!(postcard::from_bytes(&plan.program), Ok(tidewater_plan::JobKind::Query(_)));
     is_query.then_some(plan)
@@ -121,25 +121,25 @@ fn a_corrupt_plan_fails_only_its_job() {
          i / 7 AS f, make_timestamp(i * 10_000_000_000) AS \"at\" FROM range(300) AS r(i)) TO '{path}'"
     ));
     let mut cluster = Cluster::start(1);
-    let mut forger = Forger::new(&cluster);
+    let mut raw_client = RawClient::new(&cluster);
     let levels = |number: usize| PlanOverrides { levels: Some(1 + number as u32 % 2), ..PlanOverrides::default() };
-    let sound: Vec<_> =
-        QUERIES.iter().enumerate().map(|(at, sql)| forger.plan(sql, &path, levels(at))).collect();
-    sound.iter().for_each(|plan| assert_eq!(forger.run(plan.clone(), 1000).unwrap(), None));
+    let valid: Vec<_> =
+        QUERIES.iter().enumerate().map(|(at, sql)| raw_client.plan(sql, &path, levels(at))).collect();
+    valid.iter().for_each(|plan| assert_eq!(raw_client.run(plan.clone(), 1000).unwrap(), None));
 
     let count = std::env::var("PLANS").map_or(1500, |count| count.parse().unwrap());
     let (mut random, mut deaths) = (StdRng::seed_from_u64(count as u64), BTreeMap::new());
     let mut pid = cluster.leader().pid.unwrap();
-    for plan in sound.iter().cycle().filter_map(|plan| corrupt(plan, &mut random)).take(count) {
+    for plan in valid.iter().cycle().filter_map(|plan| corrupt(plan, &mut random)).take(count) {
         let program = plan.program.clone();
-        if forger.run(plan, 5).is_err() || peak_mib(pid) > 64.0 {
+        if raw_client.run(plan, 5).is_err() || peak_mib(pid) > 64.0 {
             let log = fs::read_to_string(cluster.path("cluster/logs/1.log")).unwrap();
             let words = log.split_once("panicked at").map_or("no panic", |(_, words)| words);
             deaths
                 .entry(words.lines().next().unwrap().to_owned())
                 .or_insert((words[..words.len().min(300)].to_owned(), program));
             cluster = Cluster::start(1);
-            (forger, pid) = (Forger::new(&cluster), cluster.leader().pid.unwrap());
+            (raw_client, pid) = (RawClient::new(&cluster), cluster.leader().pid.unwrap());
         }
     }
     assert!(deaths.is_empty(), "{deaths:#?}");
@@ -148,24 +148,24 @@ fn a_corrupt_plan_fails_only_its_job() {
 #[test]
 fn a_plan_that_is_too_deep_or_too_large_fails_its_job() {
     let cluster = Cluster::start(1);
-    let (mut forger, path) = (Forger::new(&cluster), cluster.path("trips.csv"));
+    let (mut raw_client, path) = (RawClient::new(&cluster), cluster.path("trips.csv"));
     trips(&path);
-    let sound = forger.plan("SELECT count(*) FROM t WHERE fare IS NULL", &path, PlanOverrides::default());
+    let valid = raw_client.plan("SELECT count(*) FROM t WHERE fare IS NULL", &path, PlanOverrides::default());
     // IS NULL, of one operand.
     let step = [2, 2, 1];
-    let at = sound.program.windows(5).position(|bytes| bytes == [2, 2, 1, 0, 0]).unwrap();
+    let at = valid.program.windows(5).position(|bytes| bytes == [2, 2, 1, 0, 0]).unwrap();
     let mut outcomes = Vec::new();
     for depth in (6..19).map(|power| 1 << power) {
-        let program = [&sound.program[..at], &step.repeat(depth), &sound.program[at..]].concat();
-        outcomes.push(forger.run(JobPlan { program: program.into(), ..sound.clone() }, 1000).unwrap());
+        let program = [&valid.program[..at], &step.repeat(depth), &valid.program[at..]].concat();
+        outcomes.push(raw_client.run(JobPlan { program: program.into(), ..valid.clone() }, 1000).unwrap());
     }
     assert_eq!(outcomes[..4], [None, None, None, None]);
     assert!(outcomes.last().unwrap().as_ref().unwrap().message.contains("malformed"));
 
-    let mut plan = forger.plan(TOTALS, &path, PlanOverrides::default());
+    let mut plan = raw_client.plan(TOTALS, &path, PlanOverrides::default());
     let vast = tidewater_types::InputFile { size: ByteCount(1 << 40), ..plan.input.files.get(0) };
     (plan.input.format, plan.input.split_size) = (tidewater_types::Format::Parquet, ByteCount(1));
     plan.input.files = [vast].into_iter().collect();
-    assert!(forger.run(plan, 1000).unwrap().unwrap().message.contains("use a larger --split-size"));
+    assert!(raw_client.run(plan, 1000).unwrap().unwrap().message.contains("use a larger --split-size"));
     assert!(peak_mib(cluster.leader().pid.unwrap()) <= 64.0);
 }

@@ -94,7 +94,7 @@ fn a_client_that_was_killed_is_finished_by_its_retry_and_by_nobody_else() {
     }
     cluster.run(&run("tonight")).succeeded();
     check_whole(&server, "out");
-    assert_eq!(cluster.ask(&["job", "list"]).as_array().unwrap().len(), 1);
+    assert_eq!(cluster.run_json(&["job", "list"]).as_array().unwrap().len(), 1);
 }
 
 /// With no cluster to remember it, the job runs again, and its files are others.

@@ -146,8 +146,8 @@ fn a_job_outlasts_an_outage_that_a_client_reports() {
     let job = spawn_as_client(&cluster, &run);
     cluster.run(&run).ended_with(1, "s3://lake/in is not available (503 Service Unavailable: SlowDown)");
     eventually("an attempt to run out of retries", || {
-        let id = cluster.ask(&["job", "list"])[0]["id"].as_str()?.to_owned();
-        (cluster.ask(&["job", "show", &id])["redone"]["tasks"].as_u64()? > 0).then_some(())
+        let id = cluster.run_json(&["job", "list"])[0]["id"].as_str()?.to_owned();
+        (cluster.run_json(&["job", "show", &id])["redone"]["tasks"].as_u64()? > 0).then_some(())
     });
     is_down.store(false, SeqCst);
     job.wait().succeeded();

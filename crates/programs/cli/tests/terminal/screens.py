@@ -12,7 +12,7 @@ import time
 
 import duckdb
 import pyte
-from harness import BINARY, HANG_S, tidewater
+from harness import BINARY, HANG_TIMEOUT_S, tidewater
 
 
 class Terminal(pyte.Screen):
@@ -37,14 +37,14 @@ class Terminal(pyte.Screen):
 
     def read(self):
         """False once the command has ended."""
-        assert select.select([self.keyboard], [], [], HANG_S)[0], self.text()
+        assert select.select([self.keyboard], [], [], HANG_TIMEOUT_S)[0], self.text()
         with contextlib.suppress(OSError):
             self.stream.feed(os.read(self.keyboard, 1 << 16))
             return True
         return False
 
     def wait_for(self, pattern):
-        deadline = time.monotonic() + HANG_S
+        deadline = time.monotonic() + HANG_TIMEOUT_S
         while not re.search(pattern, self.text()):
             assert self.read() and time.monotonic() < deadline, f"no {pattern} in\n{self.text()}"
 

@@ -13,22 +13,22 @@ use crate::{Error, Result};
 
 const PREFIX: &str = ".tidewater-staged-";
 /// A staged folder is locked a moment after it is made, so one this young may still have an owner.
-const LOCKED_WITHIN: Duration = Duration::from_secs(60);
+const MIN_ABANDONED_AGE: Duration = Duration::from_secs(60);
 
 /// A place for output that was missing or empty when it was checked. Checking makes nothing, so a
 /// job that fails or is killed leaves no trace here.
 #[derive(Clone, Debug)]
-pub(super) struct OutputFolder(PathBuf);
+pub(super) struct LocalFolder(PathBuf);
 
 /// A hidden folder beside the target. It is removed if dropped before it is published.
-pub(super) struct Staged {
+pub(super) struct StagingFolder {
     folder: TempDir,
     /// The folder, locked, which tells it from one that a killed client left.
-    held: File,
+    lock: File,
     target: PathBuf,
 }
 
-impl OutputFolder {
+impl LocalFolder {
     pub fn check(given: &Path) -> Result<Self, Failure> {
         let refuse = |why: String| Failure::invalid(format!("the output folder {} {why}", given.display()));
         let unusable = |error: io::Error| refuse(format!("cannot be used: {error}"));
@@ -51,7 +51,7 @@ impl OutputFolder {
         Ok(Self(target))
     }
 
-    pub fn stage(&self) -> Result<Staged> {
+    pub fn stage(&self) -> Result<StagingFolder> {
         let parent = self.0.parent().unwrap_or(&self.0);
         remove_abandoned(parent);
         let stage = || {
@@ -60,16 +60,16 @@ impl OutputFolder {
             let permissions = fs::Permissions::from_mode(0o777);
             let folder =
                 tempfile::Builder::new().prefix(PREFIX).permissions(permissions).tempdir_in(parent)?;
-            let held = File::open(folder.path())?;
+            let lock = File::open(folder.path())?;
             // On a file system with no locks, nobody can lock the folder to remove it either.
-            let _ = held.try_lock();
-            Ok(Staged { folder, held, target: self.0.clone() })
+            let _ = lock.try_lock();
+            Ok(StagingFolder { folder, lock, target: self.0.clone() })
         };
         stage().map_err(|error| Error::local(parent, error))
     }
 }
 
-impl Staged {
+impl StagingFolder {
     /// The names sort in the order of `index`, which is the order of the rows.
     pub fn file(&self, index: usize) -> PathBuf {
         self.folder.path().join(format!("part-{index:06}.parquet"))
@@ -78,7 +78,7 @@ impl Staged {
     /// The files must have been fsynced. It fails, changing nothing, if the target is no longer empty.
     pub fn publish(mut self) -> Result<()> {
         let mut publish = || {
-            self.held.sync_all()?;
+            self.lock.sync_all()?;
             fs::rename(self.folder.path(), &self.target)?;
             self.folder.disable_cleanup(true);
             self.target.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
@@ -96,7 +96,7 @@ fn remove_abandoned(parent: &Path) {
         let is_part = |name: &str| name.starts_with("part-") && name.ends_with(".parquet");
         let holds_only_parts = fs::read_dir(&path)?
             .all(|entry| entry.is_ok_and(|entry| is_part(&entry.file_name().to_string_lossy())));
-        if age > LOCKED_WITHIN && holds_only_parts && folder.try_lock().is_ok() {
+        if age > MIN_ABANDONED_AGE && holds_only_parts && folder.try_lock().is_ok() {
             fs::remove_dir_all(path)
         } else {
             Ok(())
@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn output_appears_only_when_published() {
         let root = tempfile::tempdir().unwrap();
-        let output = OutputFolder::check(&root.path().join("out")).unwrap();
+        let output = LocalFolder::check(&root.path().join("out")).unwrap();
         fs::write(output.stage().unwrap().file(0), "dropped").unwrap();
         assert!(names(root.path()).is_empty());
 
@@ -129,13 +129,13 @@ mod tests {
         staged.publish().unwrap();
         assert_eq!(names(root.path()), ["out"]);
         assert_eq!(names(&output.0), ["part-000007.parquet"]);
-        assert!(OutputFolder::check(&output.0).unwrap_err().message.contains("is not empty"));
+        assert!(LocalFolder::check(&output.0).unwrap_err().message.contains("is not empty"));
     }
 
     #[test]
     fn what_a_killed_client_staged_is_removed_but_not_what_a_slow_one_did() {
         let root = tempfile::tempdir().unwrap();
-        let output = OutputFolder::check(&root.path().join("out")).unwrap();
+        let output = LocalFolder::check(&root.path().join("out")).unwrap();
         let slow = output.stage().unwrap();
         let abandoned = output.stage().unwrap().folder.keep();
         for folder in [slow.folder.path(), &abandoned] {
@@ -152,14 +152,14 @@ mod tests {
         fs::create_dir(&theirs).unwrap();
         fs::write(theirs.join("notes"), "precious").unwrap();
         File::open(&theirs).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        OutputFolder::check(&root.path().join("out")).unwrap().stage().unwrap();
+        LocalFolder::check(&root.path().join("out")).unwrap().stage().unwrap();
         assert_eq!(names(&theirs), ["notes"]);
     }
 
     #[test]
     fn a_folder_that_fills_in_the_meantime_is_left_alone() {
         let root = tempfile::tempdir().unwrap();
-        let output = OutputFolder::check(&root.path().join("out")).unwrap();
+        let output = LocalFolder::check(&root.path().join("out")).unwrap();
         let staged = output.stage().unwrap();
         fs::write(staged.file(0), "ours").unwrap();
         fs::create_dir(&output.0).unwrap();

@@ -14,30 +14,30 @@ use tidewater_s3::S3Url;
 use tidewater_sys::{DirectFile, Pages};
 use tidewater_types::{ByteCount, InputFile, StoredFile};
 
-use self::folder::OutputFolder;
-use self::s3::{Export, Part};
-use crate::{Error, Result, Snapshot, blocking};
+use self::folder::LocalFolder;
+use self::s3::{S3Folder, PartFile};
+use crate::{Error, Result, TableSnapshot, run_blocking};
 
-const FILES_AT_ONCE: usize = 8;
+const MAX_CONCURRENT_FILES: usize = 8;
 const WRITER_MEMORY: usize = 1 << 20;
 
 /// A place for output that was free when it was checked: a folder on this machine, or in S3.
 #[derive(Clone, Debug)]
-pub struct Output(Place);
+pub struct OutputLocation(Storage);
 
 #[derive(Clone, Debug)]
-enum Place {
-    Folder(OutputFolder),
-    S3(Export),
+enum Storage {
+    Folder(LocalFolder),
+    S3(S3Folder),
 }
 
-impl Output {
+impl OutputLocation {
     /// `owner` says what will be written, such as "job 7". In S3, the same owner may come back to a
     /// folder that it has begun or ended.
     pub async fn check(given: &Path, owner: String) -> Result<Self> {
         Ok(Self(match S3Url::parse(&given.to_string_lossy())? {
-            Some(url) => Place::S3(blocking(move || Ok(Export::check(url, owner)?)).await?),
-            None => Place::Folder(OutputFolder::check(given)?),
+            Some(url) => Storage::S3(run_blocking(move || Ok(S3Folder::check(url, owner)?)).await?),
+            None => Storage::Folder(LocalFolder::check(given)?),
         }))
     }
 
@@ -45,30 +45,30 @@ impl Output {
     /// request began under the same request id, on another cluster or before this one forgot the id.
     pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
         match &mut self.0 {
-            Place::S3(export) => Ok(export.bind_to_request(fingerprint, is_new)?),
-            Place::Folder(_) => Ok(()),
+            Storage::S3(export) => Ok(export.bind_to_request(fingerprint, is_new)?),
+            Storage::Folder(_) => Ok(()),
         }
     }
 
     /// Whether its owner has written all of it already.
-    pub fn is_whole(&self) -> bool {
-        matches!(&self.0, Place::S3(export) if export.is_whole)
+    pub fn is_complete(&self) -> bool {
+        matches!(&self.0, Storage::S3(export) if export.is_complete)
     }
 }
 
-impl Snapshot {
+impl TableSnapshot {
     /// Writes the files into `output`, and calls `fetched` with the size of each.
-    pub async fn export(&self, output: &Output, fetched: impl Fn(ByteCount)) -> Result<()> {
+    pub async fn export(&self, output: &OutputLocation, fetched: impl Fn(ByteCount)) -> Result<()> {
         match &output.0 {
-            Place::Folder(folder) => self.export_to_folder(folder, &fetched).await,
-            Place::S3(export) => self.export_to_s3(export, &fetched).await,
+            Storage::Folder(folder) => self.export_to_folder(folder, &fetched).await,
+            Storage::S3(export) => self.export_to_s3(export, &fetched).await,
         }
     }
 
-    async fn export_to_folder(&self, folder: &OutputFolder, fetched: &impl Fn(ByteCount)) -> Result<()> {
+    async fn export_to_folder(&self, folder: &LocalFolder, fetched: &impl Fn(ByteCount)) -> Result<()> {
         let staged = folder.stage()?;
         if self.manifest().files.is_empty() {
-            let (path, bytes) = (staged.file(0), self.no_rows()?);
+            let (path, bytes) = (staged.file(0), self.empty_file()?);
             let written =
                 File::create(&path).and_then(|mut file| file.write_all(&bytes).and(file.sync_all()));
             written.map_err(|error| Error::local(&path, error))?;
@@ -77,21 +77,21 @@ impl Snapshot {
             let path = staged.file(index);
             let file = File::create(&path).map_err(|error| Error::local(&path, error))?;
             self.client.remote.download(stored, &file).await?;
-            blocking(move || file.sync_all().map_err(|error| Error::local(&path, error))).await
+            run_blocking(move || file.sync_all().map_err(|error| Error::local(&path, error))).await
         };
-        self.each_file(download, fetched).await?;
+        self.copy_files(download, fetched).await?;
         staged.publish()
     }
 
-    async fn export_to_s3(&self, export: &Export, fetched: &impl Fn(ByteCount)) -> Result<()> {
-        let empty = self.manifest().files.is_empty().then(|| self.no_rows()).transpose()?;
-        let stored = self.manifest().files.iter().enumerate().map(|(index, file)| Part::of(index, file));
-        let parts: Vec<Part> = stored.chain(empty.as_ref().map(|bytes| Part::empty(bytes.len()))).collect();
-        let (taker, wanted) = (export.clone(), parts.clone());
-        let sent = blocking(move || {
-            let sent = taker.begin(&wanted)?;
+    async fn export_to_s3(&self, export: &S3Folder, fetched: &impl Fn(ByteCount)) -> Result<()> {
+        let empty = self.manifest().files.is_empty().then(|| self.empty_file()).transpose()?;
+        let stored = self.manifest().files.iter().enumerate().map(|(index, file)| PartFile::of(index, file));
+        let parts: Vec<PartFile> = stored.chain(empty.as_ref().map(|bytes| PartFile::empty(bytes.len()))).collect();
+        let (folder, wanted) = (export.clone(), parts.clone());
+        let sent = run_blocking(move || {
+            let sent = folder.begin(&wanted)?;
             if let Some(bytes) = empty.filter(|_| sent.is_empty()) {
-                taker.send(&wanted[0], |_, _| Ok(bytes.clone()))?;
+                folder.send(&wanted[0], |_, _| Ok(bytes.clone()))?;
             }
             Ok(sent)
         });
@@ -102,27 +102,27 @@ impl Snapshot {
             }
             let (export, part, file) = (export.clone(), parts[index].clone(), files[index].clone());
             let remote = self.client.remote.clone();
-            blocking(move || export.send(&part, |offset, count| read(&*remote, &file, offset, count))).await
+            run_blocking(move || export.send(&part, |offset, count| read(&*remote, &file, offset, count))).await
         };
-        self.each_file(upload, fetched).await?;
+        self.copy_files(upload, fetched).await?;
         let export = export.clone();
-        blocking(move || export.end(&parts)).await
+        run_blocking(move || export.commit(&parts)).await
     }
 
-    async fn each_file(
+    async fn copy_files(
         &self,
         copy: impl AsyncFn(usize, &StoredFile) -> Result<()>,
         fetched: &impl Fn(ByteCount),
     ) -> Result<()> {
         let (files, copy) = (stream::iter(self.manifest().files.iter().enumerate()).map(Ok), &copy);
-        let copies = files.try_for_each_concurrent(FILES_AT_ONCE, |(index, file)| async move {
+        let copies = files.try_for_each_concurrent(MAX_CONCURRENT_FILES, |(index, file)| async move {
             copy(index, file).await.map(|()| fetched(file.size))
         });
         self.lease.guard(copies).await
     }
 
     /// Readers take a folder with no files for a mistake, and could not learn the columns from it.
-    fn no_rows(&self) -> Result<Vec<u8>> {
+    fn empty_file(&self) -> Result<Vec<u8>> {
         Ok(ResultWriter::new(Vec::new(), self.schema(), WRITER_MEMORY)?.finish()?)
     }
 }

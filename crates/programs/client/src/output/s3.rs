@@ -15,18 +15,18 @@ use tidewater_datasource::{STARTED_MARKER, SUCCESS_MARKER};
 use tidewater_s3::{S3ErrorKind, ListedObject, S3Url};
 use tidewater_types::{Failure, FailureKind, FileId, StoredFile};
 
-use crate::retry::request_marks;
+use crate::fingerprint::request_digests;
 use crate::{Error, Result};
 
-const PART: &str = "part-";
+const PART_PREFIX: &str = "part-";
 
 /// A folder that was empty or its owner's when it was checked. Every call blocks.
 #[derive(Clone, Debug)]
-pub(super) struct Export {
+pub(super) struct S3Folder {
     folder: S3Url,
     owner: String,
     /// Whether the owner had ended an export here already.
-    pub is_whole: bool,
+    pub is_complete: bool,
     /// What `_STARTED` held when the folder was checked.
     started: Option<String>,
     /// Identifies the request, if the owner is a job with a request id.
@@ -37,25 +37,25 @@ pub(super) struct Export {
 
 /// One file of an export.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Part {
+pub(super) struct PartFile {
     name: String,
     size: u64,
 }
 
-impl Part {
+impl PartFile {
     /// The names sort in the order of `index`, which is the order of the rows.
     pub fn of(index: usize, file: &StoredFile) -> Self {
-        Self { name: format!("{PART}{index:06}-{}.parquet", file.id), size: file.size.0 }
+        Self { name: format!("{PART_PREFIX}{index:06}-{}.parquet", file.id), size: file.size.0 }
     }
 
     /// The one file of a result that has no rows.
     pub fn empty(size: usize) -> Self {
-        Self { name: format!("{PART}000000.parquet"), size: size as u64 }
+        Self { name: format!("{PART_PREFIX}000000.parquet"), size: size as u64 }
     }
 
     /// Spark's files start with `part-` too, so the whole name is compared with those that an export writes.
-    fn is_named_as_ours(&self) -> bool {
-        let stem = self.name.strip_prefix(PART).and_then(|name| name.strip_suffix(".parquet"));
+    fn has_export_name(&self) -> bool {
+        let stem = self.name.strip_prefix(PART_PREFIX).and_then(|name| name.strip_suffix(".parquet"));
         let is_index = |text: &str| text.len() >= 6 && text.bytes().all(|byte| byte.is_ascii_digit());
         let is_id = |text: &str| text.parse::<FileId>().is_ok_and(|id| id.to_string() == text);
         let has_index_and_id = stem
@@ -65,62 +65,62 @@ impl Part {
     }
 }
 
-impl Export {
+impl S3Folder {
     /// It writes nothing, so a job that fails leaves no trace.
     pub fn check(folder: S3Url, owner: String) -> Result<Self, Failure> {
         let mut export =
-            Self { folder, owner, is_whole: false, started: None, request: None, is_new_job: false };
-        let there = export.list().map_err(tidewater_s3::S3Error::into_client_failure)?;
-        let has = |name| there.iter().any(|part| part.name == name);
-        export.is_whole = has(SUCCESS_MARKER);
+            Self { folder, owner, is_complete: false, started: None, request: None, is_new_job: false };
+        let existing = export.list().map_err(tidewater_s3::S3Error::into_client_failure)?;
+        let has = |name| existing.iter().any(|part| part.name == name);
+        export.is_complete = has(SUCCESS_MARKER);
         if has(STARTED_MARKER) {
             let owner = export.folder.join(STARTED_MARKER).read_text().map_err(tidewater_s3::S3Error::into_client_failure)?;
             export.check_owner(&owner)?;
             export.started = Some(owner);
-        } else if !there.is_empty() {
+        } else if !existing.is_empty() {
             return Err(export.refuse("is not empty"));
         }
         Ok(export)
     }
 
-    /// See [`super::Output::bind_to_request`].
+    /// See [`super::OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<(), Failure> {
-        self.request = Some(request_marks(fingerprint));
+        self.request = Some(request_digests(fingerprint));
         self.is_new_job = is_new;
         self.started.as_ref().map_or(Ok(()), |started| self.check_owner(started))
     }
 
     /// Takes the folder, and gives those of `parts` that it holds already.
-    pub fn begin(&self, parts: &[Part]) -> Result<Vec<Part>> {
+    pub fn begin(&self, parts: &[PartFile]) -> Result<Vec<PartFile>> {
         // The first check was before the job ran, and another program may have written here since.
         Self::check(self.folder.clone(), self.owner.clone())?;
         let request = self.request.as_ref().map(|marks| format!("request {}\n", marks.join(" ")));
         let started = format!("{}\n{}", self.owner, request.unwrap_or_default());
         self.check_owner(&self.folder.join(STARTED_MARKER).create(&started)?)?;
-        let there = self.list()?;
-        if there.iter().any(|part| part.name == SUCCESS_MARKER) {
+        let existing = self.list()?;
+        if existing.iter().any(|part| part.name == SUCCESS_MARKER) {
             return Ok(parts.to_vec());
         }
         let (sent, others): (Vec<_>, Vec<_>) =
-            there.into_iter().partition(|part| parts.binary_search(part).is_ok());
-        for stale in others.iter().filter(|part| part.is_named_as_ours()) {
+            existing.into_iter().partition(|part| parts.binary_search(part).is_ok());
+        for stale in others.iter().filter(|part| part.has_export_name()) {
             self.folder.join(&stale.name).delete()?;
         }
         Ok(sent)
     }
 
     /// `source` gives the bytes from an offset on, as many as it is asked for.
-    pub fn send(&self, part: &Part, source: impl Fn(u64, usize) -> Result<Vec<u8>>) -> Result<()> {
+    pub fn send(&self, part: &PartFile, source: impl Fn(u64, usize) -> Result<Vec<u8>>) -> Result<()> {
         self.folder.join(&part.name).upload(part.size, source)
     }
 
-    pub fn end(&self, parts: &[Part]) -> Result<()> {
-        let mut there = self.list()?;
-        if there.iter().any(|part| part.name == SUCCESS_MARKER) {
+    pub fn commit(&self, parts: &[PartFile]) -> Result<()> {
+        let mut existing = self.list()?;
+        if existing.iter().any(|part| part.name == SUCCESS_MARKER) {
             return Ok(());
         }
-        there.retain(|part| part.name != STARTED_MARKER);
-        if there != parts {
+        existing.retain(|part| part.name != STARTED_MARKER);
+        if existing != parts {
             return Err(self.refuse("was changed by someone else while it was being written").into());
         }
         let names: String = parts.iter().map(|part| format!("{}\n", part.name)).collect();
@@ -128,12 +128,12 @@ impl Export {
     }
 
     /// In order, and without the empty object that some tools stand in for the folder itself.
-    fn list(&self) -> tidewater_s3::Result<Vec<Part>> {
+    fn list(&self) -> tidewater_s3::Result<Vec<PartFile>> {
         let part = |listed: ListedObject| {
             let name = listed.url.key().strip_prefix(self.folder.key())?.trim_start_matches('/');
-            (!name.is_empty()).then(|| Part { name: name.into(), size: listed.size })
+            (!name.is_empty()).then(|| PartFile { name: name.into(), size: listed.size })
         };
-        let mut parts: Vec<Part> = self.folder.list()?.into_iter().filter_map(part).collect();
+        let mut parts: Vec<PartFile> = self.folder.list()?.into_iter().filter_map(part).collect();
         parts.sort();
         Ok(parts)
     }
@@ -148,7 +148,7 @@ impl Export {
                 Err(self.refuse("holds the output of a different request that had the same request id"))
             }
             found => {
-                let state = if self.is_whole { "" } else { "unfinished " };
+                let state = if self.is_complete { "" } else { "unfinished " };
                 Err(self.refuse(&format!("is not empty, as it holds the {state}output of {found:.100}")))
             }
         }

@@ -19,9 +19,9 @@ use tidewater_sql::{PLANNING_STACK_BYTES, StatementPlan, PruningPredicate};
 use tidewater_sys::{DirectFile, child, process};
 use tidewater_types::{ByteCount, Failure, Folders, Format, InputFile, TaskError};
 
-use super::protocol::{Binding, JobRequest, StatementKind, Step, ToChild, ToParent, encode_batch};
+use super::protocol::{BoundStatement, JobRequest, StatementKind, PlannerStep, ToChild, ToParent, encode_batch};
 use crate::InputState;
-use crate::retry::digest_files;
+use crate::fingerprint::digest_files;
 
 /// The batches of a selection that may wait to be asked for, so that reading goes on while the parent sends.
 const BATCHES_AHEAD: usize = 1;
@@ -78,21 +78,21 @@ struct Session {
 }
 
 impl Session {
-    fn run(&mut self, step: Step) -> Bytes {
+    fn run(&mut self, step: PlannerStep) -> Bytes {
         fn reply(outcome: Result<impl Serialize, Failure>) -> Bytes {
             postcard::to_stdvec(&outcome).expect("plain data").into()
         }
         match step {
-            Step::TableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::table_name(&sql))),
-            Step::AnyTableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::any_table_name(&sql))),
-            Step::OpenPath { path, allowed } => reply(self.open_path(&path, allowed)),
-            Step::OpenTable { files, schema } => reply(self.open_table(files, &schema)),
-            Step::Describe { sql, schema } => reply(self.describe(&sql, &schema)),
-            Step::StartSelection => reply(self.start_selection()),
-            Step::NextRows => reply(self.next_rows()),
-            Step::Bind { sql } => reply(self.bind(&sql)),
-            Step::BindPath { sql, path, allowed } => reply(self.bind_path(&sql, &path, allowed)),
-            Step::PlanJob(request) => reply(self.plan_job(*request)),
+            PlannerStep::TableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::table_name(&sql))),
+            PlannerStep::AnyTableName { sql } => reply(self.with_sql_stack(|| tidewater_sql::any_table_name(&sql))),
+            PlannerStep::OpenPath { path, allowed } => reply(self.open_path(&path, allowed)),
+            PlannerStep::OpenTable { files, schema } => reply(self.open_table(files, &schema)),
+            PlannerStep::Describe { sql, schema } => reply(self.describe(&sql, &schema)),
+            PlannerStep::StartSelection => reply(self.start_selection()),
+            PlannerStep::NextRows => reply(self.next_rows()),
+            PlannerStep::Bind { sql } => reply(self.bind(&sql)),
+            PlannerStep::BindPath { sql, path, allowed } => reply(self.bind_path(&sql, &path, allowed)),
+            PlannerStep::PlanJob(request) => reply(self.plan_job(*request)),
         }
     }
 
@@ -185,7 +185,7 @@ impl Session {
         Ok(explain)
     }
 
-    fn bind_path(&mut self, sql: &str, path: &str, allowed: AllowedPaths) -> Result<Binding, Failure> {
+    fn bind_path(&mut self, sql: &str, path: &str, allowed: AllowedPaths) -> Result<BoundStatement, Failure> {
         self.input = None;
         let open = allowed.wrap(Arc::new(PathOpener));
         let (source, (statement, listed)) = resolve_table_with(path, &*open, |source| {
@@ -202,7 +202,7 @@ impl Session {
             _ => InputState::Files { listed, read: digest_files(&source.files) },
         };
         let csv_size = if source.format == Format::Csv { size_of_files(&source.files) } else { ByteCount(0) };
-        let binding = Binding { explain: statement.explain, state, csv_size };
+        let binding = BoundStatement { explain: statement.explain, state, csv_size };
         self.input = Some((source, open));
         self.reading = Some(StatementPlan::Job(statement));
         Ok(binding)

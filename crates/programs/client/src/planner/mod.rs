@@ -29,8 +29,8 @@ use tokio::time::timeout;
 pub use self::child::main as planner_main;
 use self::process::PlannerProcess;
 pub use self::protocol::StatementKind;
-pub(crate) use self::protocol::{Binding, JobRequest};
-use self::protocol::{Step, decode_batch};
+pub(crate) use self::protocol::{BoundStatement, JobRequest};
+use self::protocol::{PlannerStep, decode_batch};
 use crate::Result;
 
 /// When this is the program's only argument, the program must call [`planner_main`].
@@ -70,16 +70,16 @@ impl Planner {
 
     /// As [`tidewater_sql::any_table_name`].
     pub async fn any_table_name(&self, sql: &str) -> Result<Option<String>> {
-        self.run(Step::AnyTableName { sql: sql.into() }).await
+        self.run(PlannerStep::AnyTableName { sql: sql.into() }).await
     }
 
     pub(crate) async fn table_name(&self, sql: &str) -> Result<String> {
-        self.run(Step::TableName { sql: sql.into() }).await
+        self.run(PlannerStep::TableName { sql: sql.into() }).await
     }
 
     /// Lists a path's files, which become the input. Gives their columns and their size.
     pub(crate) async fn open_path(&self, path: &str, allowed: &AllowedPaths) -> Result<(SchemaRef, ByteCount)> {
-        let step = Step::OpenPath { path: path.into(), allowed: allowed.clone() };
+        let step = PlannerStep::OpenPath { path: path.into(), allowed: allowed.clone() };
         let (schema, size): (Bytes, _) = self.run(step).await?;
         Ok((decode_schema(&schema)?, size))
     }
@@ -87,54 +87,54 @@ impl Planner {
     /// Makes a cluster table the input.
     pub(crate) async fn open_table(&self, source: InputTable, files: Arc<dyn FileOpener>) -> Result<()> {
         self.state.lock().await.table_files = Some(files);
-        self.run(Step::OpenTable { files: source.files, schema: encode_schema(&source.schema) }).await
+        self.run(PlannerStep::OpenTable { files: source.files, schema: encode_schema(&source.schema) }).await
     }
 
     /// Checks a statement of any kind against a table's columns, and gives those of its result.
     pub async fn describe(&self, sql: &str, table: &Schema) -> Result<(StatementKind, SchemaRef)> {
-        let step = Step::Describe { sql: sql.into(), schema: encode_schema(table) };
+        let step = PlannerStep::Describe { sql: sql.into(), schema: encode_schema(table) };
         let (kind, schema): (_, Bytes) = self.run(step).await?;
         Ok((kind, decode_schema(&schema)?))
     }
 
     /// Starts the [`StatementKind::Selection`] that was described, over the input of this size.
     pub(crate) async fn start_selection(&self, input: ByteCount) -> Result<()> {
-        self.allow_for(input, SELECTED_BYTES_PER_SECOND).await;
-        self.run(Step::StartSelection).await
+        self.extend_timeout_for(input, SELECTED_BYTES_PER_SECOND).await;
+        self.run(PlannerStep::StartSelection).await
     }
 
     /// The selection's next rows, or None after the last.
     pub async fn next_rows(&self) -> Result<Option<RecordBatch>> {
-        let rows: Option<Bytes> = self.run(Step::NextRows).await?;
+        let rows: Option<Bytes> = self.run(PlannerStep::NextRows).await?;
         Ok(rows.map(|rows| decode_batch(&rows)).transpose()?)
     }
 
     /// Checks a job's statement against the input that was opened.
     pub(crate) async fn bind(&self, sql: &str) -> Result<tidewater_sql::ExplainMode> {
-        self.run(Step::Bind { sql: sql.into() }).await
+        self.run(PlannerStep::Bind { sql: sql.into() }).await
     }
 
     /// As [`Planner::open_path`] and [`Planner::bind`], but it leaves out the files that the statement rules out.
-    pub(crate) async fn bind_path(&self, sql: &str, path: &str, allowed: &AllowedPaths) -> Result<Binding> {
-        let binding: Binding =
-            self.run(Step::BindPath { sql: sql.into(), path: path.into(), allowed: allowed.clone() }).await?;
-        self.allow_for(binding.csv_size, CSV_BYTES_PER_SECOND).await;
+    pub(crate) async fn bind_path(&self, sql: &str, path: &str, allowed: &AllowedPaths) -> Result<BoundStatement> {
+        let binding: BoundStatement =
+            self.run(PlannerStep::BindPath { sql: sql.into(), path: path.into(), allowed: allowed.clone() }).await?;
+        self.extend_timeout_for(binding.csv_size, CSV_BYTES_PER_SECOND).await;
         Ok(binding)
     }
 
     /// Samples the input, and plans the job for the statement that was bound.
     pub(crate) async fn plan_job(&self, request: JobRequest) -> Result<PlannedJob> {
-        self.run(Step::PlanJob(Box::new(request))).await
+        self.run(PlannerStep::PlanJob(Box::new(request))).await
     }
 
-    async fn allow_for(&self, input: ByteCount, bytes_per_second: u64) {
+    async fn extend_timeout_for(&self, input: ByteCount, bytes_per_second: u64) {
         let mut state = self.state.lock().await;
         state.time_left = state.time_left.saturating_add(Duration::from_secs(input.0 / bytes_per_second));
     }
 
-    async fn run<T: DeserializeOwned>(&self, step: Step) -> Result<T> {
+    async fn run<T: DeserializeOwned>(&self, step: PlannerStep) -> Result<T> {
         let mut state = self.state.lock().await;
-        let work = if matches!(step, Step::NextRows) { "the query" } else { "planning" };
+        let work = if matches!(step, PlannerStep::NextRows) { "the query" } else { "planning" };
         // This future owns the process while it works, so that dropping the future kills it.
         let mut process = state.idle.take().map_or_else(|| PlannerProcess::start(self.limits.memory), Ok)?;
         let started = Instant::now();

@@ -17,7 +17,7 @@ use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 
 use super::PLANNER_ARGUMENT;
-use super::protocol::{Step, ToChild, ToParent};
+use super::protocol::{PlannerStep, ToChild, ToParent};
 
 /// Dropping it kills the process.
 pub struct PlannerProcess {
@@ -42,14 +42,14 @@ impl PlannerProcess {
     }
 
     /// Gives the step's encoded outcome. After an error, the process is dead.
-    pub async fn run(&mut self, step: Step, table_files: Option<Arc<dyn FileOpener>>) -> Result<Bytes, Failure> {
+    pub async fn run(&mut self, step: PlannerStep, table_files: Option<Arc<dyn FileOpener>>) -> Result<Bytes, Failure> {
         match self.exchange(step, table_files).await {
             Ok(reply) => Ok(reply),
             Err(error) => Err(self.explain_death(error).await),
         }
     }
 
-    async fn exchange(&mut self, step: Step, table_files: Option<Arc<dyn FileOpener>>) -> io::Result<Bytes> {
+    async fn exchange(&mut self, step: PlannerStep, table_files: Option<Arc<dyn FileOpener>>) -> io::Result<Bytes> {
         let (mut reader, mut writer) = self.socket.split();
         writer.write_all(&child::encode(&ToChild::Run { step, memory: self.memory })?).await?;
         loop {

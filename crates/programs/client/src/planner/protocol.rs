@@ -18,7 +18,7 @@ use crate::InputState;
 #[derive(Serialize, Deserialize)]
 pub enum ToChild {
     Run {
-        step: Step,
+        step: PlannerStep,
         memory: ByteCount,
     },
     /// The answer to [`ToParent::Read`].
@@ -38,7 +38,7 @@ pub enum ToParent {
 
 /// Each is sent by the method of [`super::Planner`] that has its name.
 #[derive(Serialize, Deserialize)]
-pub enum Step {
+pub enum PlannerStep {
     TableName { sql: String },
     AnyTableName { sql: String },
     OpenPath { path: String, allowed: AllowedPaths },
@@ -60,7 +60,7 @@ pub enum StatementKind {
 
 /// What the parent learns of a statement over a path.
 #[derive(Serialize, Deserialize)]
-pub struct Binding {
+pub struct BoundStatement {
     pub explain: ExplainMode,
     pub state: InputState,
     pub csv_size: ByteCount,
@@ -78,16 +78,16 @@ pub struct JobRequest {
 }
 
 pub fn encode_batch(batch: &RecordBatch) -> Result<Bytes, Failure> {
-    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref()).map_err(unsendable)?;
-    writer.write(batch).map_err(unsendable)?;
-    Ok(writer.into_inner().map_err(unsendable)?.into())
+    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref()).map_err(ipc_error)?;
+    writer.write(batch).map_err(ipc_error)?;
+    Ok(writer.into_inner().map_err(ipc_error)?.into())
 }
 
 pub fn decode_batch(bytes: &[u8]) -> Result<RecordBatch, Failure> {
-    let batch = StreamReader::try_new(bytes, None).map_err(unsendable)?.next();
-    batch.ok_or_else(|| Failure::internal("the planner sent no rows"))?.map_err(unsendable)
+    let batch = StreamReader::try_new(bytes, None).map_err(ipc_error)?.next();
+    batch.ok_or_else(|| Failure::internal("the planner sent no rows"))?.map_err(ipc_error)
 }
 
-fn unsendable(error: ArrowError) -> Failure {
+fn ipc_error(error: ArrowError) -> Failure {
     Failure::internal(format!("the planner's rows cannot be passed on: {error}"))
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use tidewater_client::{
-    Client, Error, ExplainMode, JobName, Options, Planner, Prepared, Query, Readable, Result, Snapshot,
-    StatementKind, Table,
+    Client, Error, ExplainMode, JobIdentity, JobOptions, Planner, PreparedJob, CheckedQuery, Readable, Result, TableSnapshot,
+    StatementKind, TableHandle,
 };
 use tidewater_types::{Destination, Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::runtime::Handle;
@@ -24,16 +24,16 @@ pub struct CheckedStatement {
     sql: String,
     kind: StatementKind,
     result: SchemaRef,
-    table: Option<Table>,
+    table: Option<TableHandle>,
     planner: Planner,
 }
 
 pub enum QueryResult {
-    Result(Box<Snapshot>),
+    Result(Box<TableSnapshot>),
     Selected {
         planner: Planner,
         schema: SchemaRef,
-        table: Option<Table>,
+        table: Option<TableHandle>,
     },
     /// What EXPLAIN says.
     Text(String),
@@ -41,7 +41,7 @@ pub enum QueryResult {
 
 /// The job of one query, which must not outlive it.
 pub struct JobGuard {
-    name: JobName,
+    name: JobIdentity,
     /// The last that was heard. None until it may have been accepted.
     state: Option<JobState>,
 }
@@ -56,7 +56,7 @@ impl CheckedStatement {
             }
             None => None,
         };
-        let schema = table.as_ref().map_or_else(|| Schema::empty().into(), Table::schema);
+        let schema = table.as_ref().map_or_else(|| Schema::empty().into(), TableHandle::schema);
         let (kind, result) = planner.describe(&sql, &schema).await?;
         Ok(Self { sql, kind, result, table, planner })
     }
@@ -98,10 +98,10 @@ impl CheckedStatement {
     }
 }
 
-async fn prepare(gateway: &Gateway, sql: String, planner: Planner) -> Result<Prepared> {
+async fn prepare(gateway: &Gateway, sql: String, planner: Planner) -> Result<PreparedJob> {
     let destination = Destination { table: None, copies: RESULT_COPIES };
-    let query = Query::check_within(sql, gateway.tables.clone(), gateway.allowed.clone(), planner).await?;
-    gateway.client.prepare(query, Options { destination, overrides: Default::default() }).await
+    let query = CheckedQuery::check_within(sql, gateway.tables.clone(), gateway.allowed.clone(), planner).await?;
+    gateway.client.prepare(query, JobOptions { destination, overrides: Default::default() }).await
 }
 
 pub async fn cancellable<T>(
@@ -119,7 +119,7 @@ pub fn client_gone() -> Error {
     Failure::new(FailureKind::Cancelled, "the client has cancelled, or gone away").into()
 }
 
-async fn close(table: Option<Table>) {
+async fn close(table: Option<TableHandle>) {
     if let Some(table) = table {
         table.close().await;
     }
@@ -127,7 +127,7 @@ async fn close(table: Option<Table>) {
 
 impl JobGuard {
     pub fn new() -> Self {
-        Self { name: JobName::new(None), state: None }
+        Self { name: JobIdentity::new(None), state: None }
     }
 
     /// None for a query that has made no job.
@@ -135,7 +135,7 @@ impl JobGuard {
         self.state.map(|_| self.name.id)
     }
 
-    async fn submit(&mut self, client: &Client, prepared: Prepared) -> Result<()> {
+    async fn submit(&mut self, client: &Client, prepared: PreparedJob) -> Result<()> {
         self.state = Some(JobState::Queued);
         client.submit(self.name, prepared).await?;
         tracing::info!(job = %self.name.id, "job submitted for a Flight SQL client");
@@ -168,7 +168,7 @@ impl JobGuard {
                 self.state = Some(client.cancel(self.name.id).await?.state);
             }
             if self.state == Some(JobState::Succeeded) {
-                client.release_patiently(self.name.id).await?;
+                client.release_and_wait(self.name.id).await?;
             }
             Ok(())
         };

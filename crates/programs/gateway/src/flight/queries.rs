@@ -15,7 +15,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use prost::bytes::Bytes;
-use tidewater_client::{Result, blocking};
+use tidewater_client::{Result, run_blocking};
 use tidewater_types::{Failure, FailureKind};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::error::SendTimeoutError;
@@ -173,7 +173,7 @@ impl QueryRegistry {
             return Err(client_gone());
         };
         let (sent, answer) =
-            blocking(move || Ok((answer.read(rows.closed(), |batch| send(&rows, batch)), answer))).await?;
+            run_blocking(move || Ok((answer.read(rows.closed(), |batch| send(&rows, batch)), answer))).await?;
         let _ = outcome.send(sent.clone());
         answer.close().await;
         sent

@@ -67,7 +67,7 @@ impl ClusterPoller {
     }
 
     async fn poll_once(&self, tables_due: &mut Instant) -> Result<()> {
-        let (before, summaries) = (self.view(), self.client.glance_at_jobs().await?);
+        let (before, summaries) = (self.view(), self.client.cached_jobs().await?);
         let listed: HashSet<_> = summaries.iter().map(|job| job.id).collect();
         let known: HashSet<_> = before.ended.iter().map(|job| job.summary.id).collect();
         let vanished =

@@ -6,11 +6,11 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 
 use crate::common::{Cluster, Running, command, eventually, scratch, tidewater};
-use crate::{Keys, TOTALS, TOTALS_CSV, trips};
+use crate::{TestCredentials, TOTALS, TOTALS_CSV, trips};
 
 #[test]
 fn keys_are_made_private_and_refused_once_they_are_not() {
-    let keys = Keys::new();
+    let keys = TestCredentials::new();
     let mode = |name| fs::metadata(keys.file(name)).unwrap().permissions().mode() & 0o777;
     assert_eq!(
         [".", "node.pem", "client.pem", "gateway.pem", "token"].map(mode),
@@ -19,20 +19,20 @@ fn keys_are_made_private_and_refused_once_they_are_not() {
     tidewater(&["credentials", "new", &keys.folder()]).ended_with(2, "never overwritten");
 
     let list = || tidewater(&["table", "list", "--cluster", "127.0.0.1:1", "--credentials", &keys.folder()]);
-    let sound = fs::read_to_string(keys.file("client.pem")).unwrap();
+    let valid = fs::read_to_string(keys.file("client.pem")).unwrap();
     // A parser would quote the line that it stumbles on.
-    fs::write(keys.file("client.pem"), sound.replace("BEGIN PRIVATE KEY-----\n", "BEGIN PRIVATE KEY"))
+    fs::write(keys.file("client.pem"), valid.replace("BEGIN PRIVATE KEY-----\n", "BEGIN PRIVATE KEY"))
         .unwrap();
     let complaint = list().ended_with(2, "must hold a certificate and its private key").stderr;
-    fs::write(keys.file("client.pem"), sound).unwrap();
-    keys.check_untold("the error", &complaint);
+    fs::write(keys.file("client.pem"), valid).unwrap();
+    keys.assert_no_secret("the error", &complaint);
     fs::set_permissions(keys.file("client.pem"), Permissions::from_mode(0o644)).unwrap();
     list().ended_with(2, "chmod 600");
 }
 
 #[test]
-fn beyond_loopback_a_listener_needs_credentials_or_the_word_open() {
-    let (folder, keys) = (scratch(), Keys::new());
+fn beyond_loopback_a_listener_needs_credentials_or_the_open_flag() {
+    let (folder, keys) = (scratch(), TestCredentials::new());
     let data = folder.path().to_str().unwrap();
     let node = ["node", "--data", data, "--memory", "64MiB", "--listen", "0.0.0.0:0", "--advertise", "a:1"];
     tidewater(&node).ended_with(2, "--open does without");
@@ -48,16 +48,16 @@ fn beyond_loopback_a_listener_needs_credentials_or_the_word_open() {
 
 #[test]
 fn beyond_loopback_a_worker_reads_no_path_until_it_is_allowed() {
-    let (folder, keys) = (scratch(), Keys::new());
+    let (folder, keys) = (scratch(), TestCredentials::new());
     let (root, worker_keys) = (folder.path().to_str().unwrap(), keys.only("node.pem"));
     let table = trips(&format!("{root}/trips.csv"));
-    let run = |door: &[&str], client: &[&str]| {
+    let run = |credentials: &[&str], client: &[&str]| {
         let port = TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
         let (listen, address) = (format!("0.0.0.0:{port}"), format!("127.0.0.1:{port}"));
         let data = format!("{root}/{port}");
         let node =
             ["node", "--data", &data, "--memory", "64MiB", "--listen", &listen, "--advertise", &address];
-        let _node = Running::start(command(&node).args(door));
+        let _node = Running::start(command(&node).args(credentials));
         tidewater(
             &[&["run", TOTALS, "--table", &table, "--format", "csv", "--cluster", &address], client].concat(),
         )
@@ -74,7 +74,7 @@ fn beyond_loopback_a_worker_reads_no_path_until_it_is_allowed() {
 
 #[test]
 fn a_cluster_with_credentials_serves_only_their_holders_and_tells_no_secret() {
-    let (keys, others) = (Keys::new(), Keys::new());
+    let (keys, others) = (TestCredentials::new(), TestCredentials::new());
     let options = ["--workers", "3", "--credentials", &keys.folder()];
     let cluster = Cluster::with_options(&options, vec![("TIDEWATER_LOG", "trace".into())]);
     let addresses = cluster.workers().into_iter().map(|worker| worker.address).collect::<Vec<_>>().join(",");
@@ -98,20 +98,20 @@ fn a_cluster_with_credentials_serves_only_their_holders_and_tells_no_secret() {
     with(&client, &["run", TOTALS, "--table", &format!("t={}", keys.file("trips.csv"))])
         .ended_with(1, "may not be read");
 
-    let mut told = vec![report, cluster.path("cluster/cluster.json")];
+    let mut exposed = vec![report, cluster.path("cluster/cluster.json")];
     for (number, worker) in (1..).zip(cluster.workers()) {
-        told.extend(["cmdline", "environ"].map(|file| format!("/proc/{}/{file}", worker.pid.unwrap())));
-        told.push(cluster.path(&format!("cluster/logs/{number}.log")));
+        exposed.extend(["cmdline", "environ"].map(|file| format!("/proc/{}/{file}", worker.pid.unwrap())));
+        exposed.push(cluster.path(&format!("cluster/logs/{number}.log")));
     }
-    for path in told {
-        keys.check_untold(&path, &String::from_utf8_lossy(&fs::read(&path).unwrap()));
+    for path in exposed {
+        keys.assert_no_secret(&path, &String::from_utf8_lossy(&fs::read(&path).unwrap()));
     }
-    keys.check_untold("the status", &(cluster.ask(&["cluster", "status"]).to_string() + &ran.stderr));
+    keys.assert_no_secret("the status", &(cluster.run_json(&["cluster", "status"]).to_string() + &ran.stderr));
 }
 
 #[test]
 fn a_worker_with_other_credentials_stays_out_and_says_why() {
-    let (keys, others) = (Keys::new(), Keys::new());
+    let (keys, others) = (TestCredentials::new(), TestCredentials::new());
     let cluster = Cluster::with_options(&["--workers", "1", "--credentials", &keys.folder()], Vec::new());
     let (data, log, peers) = (cluster.path("other"), cluster.path("other.log"), cluster.leader().address);
     let node = ["node", "--data", &data, "--memory", "64MiB", "--listen", "127.0.0.1:0", "--peers", &peers];

@@ -9,19 +9,19 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 /// Runs a script, which has to succeed.
-pub fn shell(through: &[String], script: &str) -> io::Result<()> {
-    let words: Vec<&str> = through.iter().map(String::as_str).chain(["sh", "-ec", script]).collect();
+pub fn shell(command_prefix: &[String], script: &str) -> io::Result<()> {
+    let words: Vec<&str> = command_prefix.iter().map(String::as_str).chain(["sh", "-ec", script]).collect();
     let output = Command::new(words[0]).args(&words[1..]).stdin(Stdio::null()).output()?;
     let complaint = || io::Error::other(format!("`{script}`: {}", String::from_utf8_lossy(&output.stderr)));
     output.status.success().then_some(()).ok_or_else(complaint)
 }
 
-struct Holder(Child);
+struct NamespaceProcess(Child);
 
-impl Holder {
-    fn start(words: &[&str], last_words: &str) -> io::Result<Self> {
+impl NamespaceProcess {
+    fn start(words: &[&str], on_exit: &str) -> io::Result<Self> {
         // Ctrl-C must not keep it from its last words.
-        let script = format!("trap '' INT TERM; echo ready; cat; {last_words}");
+        let script = format!("trap '' INT TERM; echo ready; cat; {on_exit}");
         let mut command = Command::new(words[0]);
         command.args(&words[1..]).args(["sh", "-c", &script]);
         let mut holder =
@@ -41,7 +41,7 @@ impl Holder {
     }
 }
 
-impl Drop for Holder {
+impl Drop for NamespaceProcess {
     fn drop(&mut self) {
         // Waiting closes its pipe.
         let _ = self.0.wait();
@@ -49,8 +49,8 @@ impl Drop for Holder {
 }
 
 pub struct Sandbox {
-    hub: Holder,
-    hosts: Vec<Holder>,
+    router: NamespaceProcess,
+    hosts: Vec<NamespaceProcess>,
 }
 
 impl Sandbox {
@@ -58,13 +58,13 @@ impl Sandbox {
     pub fn new(hosts: usize, mounts: &Path) -> io::Result<Self> {
         // A process that waits for a frozen disk cannot even be killed.
         let thaw = format!("for disk in '{}'/*/; do fsfreeze -u \"$disk\"; done", mounts.display());
-        let mut sandbox = Self { hub: Holder::start(&["unshare", "-n", "-m"], &thaw)?, hosts: Vec::new() };
-        sandbox.in_hub("echo 1 > /proc/sys/net/ipv4/ip_forward")?;
+        let mut sandbox = Self { router: NamespaceProcess::start(&["unshare", "-n", "-m"], &thaw)?, hosts: Vec::new() };
+        sandbox.run_in_router("echo 1 > /proc/sys/net/ipv4/ip_forward")?;
         for host in 0..hosts {
-            let hub = sandbox.hub.0.id().to_string();
-            let holder = Holder::start(&["nsenter", "-t", &hub, "-m", "unshare", "-n"], "")?;
+            let router = sandbox.router.0.id().to_string();
+            let holder = NamespaceProcess::start(&["nsenter", "-t", &router, "-m", "unshare", "-n"], "")?;
             let (pid, ip, gateway) = (holder.0.id(), Self::ip(host), format!("10.0.{host}.1"));
-            sandbox.in_hub(&format!(
+            sandbox.run_in_router(&format!(
                 "ip link add name to{host} type veth peer name eth0 netns {pid}
                  ip address add {gateway}/24 dev to{host}; ip link set to{host} up"
             ))?;
@@ -92,13 +92,13 @@ impl Sandbox {
         self.hosts[host].enter(&["-n", "-m"])
     }
 
-    pub fn in_hub(&self, script: &str) -> io::Result<()> {
-        shell(&self.hub.enter(&["-n", "-m"]), script)
+    pub fn run_in_router(&self, script: &str) -> io::Result<()> {
+        shell(&self.router.enter(&["-n", "-m"]), script)
     }
 
     /// How this process reaches what the hub has at an absolute path.
     pub fn outside(&self, path: &Path) -> PathBuf {
-        format!("/proc/{}/root{}", self.hub.0.id(), path.display()).into()
+        format!("/proc/{}/root{}", self.router.0.id(), path.display()).into()
     }
 
     /// Silently drops the packets that go each of these ways.
@@ -108,22 +108,22 @@ impl Sandbox {
         };
         let rules: std::collections::BTreeSet<String> = ways.into_iter().map(rule).collect();
         // A rule that is there already is refused, and that is as good.
-        self.in_hub(&format!("echo '{}' | ip -force -batch - || true", String::from_iter(rules)))
+        self.run_in_router(&format!("echo '{}' | ip -force -batch - || true", String::from_iter(rules)))
     }
 
     /// Limits a host's link in both directions. Packets that would wait for over 100 ms are dropped.
     pub fn limit_link(&self, host: usize, mbit_per_second: u32) -> io::Result<()> {
         let shaper = format!("root tbf rate {mbit_per_second}mbit burst 128kb latency 100ms");
-        self.in_hub(&format!("tc qdisc add dev to{host} {shaper}"))?;
+        self.run_in_router(&format!("tc qdisc add dev to{host} {shaper}"))?;
         shell(&self.on_network_of(host), &format!("tc qdisc add dev eth0 {shaper}"))
     }
 
     pub fn restore_link(&self, host: usize) -> io::Result<()> {
-        self.in_hub(&format!("tc qdisc delete dev to{host} root"))?;
+        self.run_in_router(&format!("tc qdisc delete dev to{host} root"))?;
         shell(&self.on_network_of(host), "tc qdisc delete dev eth0 root")
     }
 
-    pub fn mend(&self) -> io::Result<()> {
-        self.in_hub("while ip rule delete priority 1; do :; done")
+    pub fn remove_partitions(&self) -> io::Result<()> {
+        self.run_in_router("while ip rule delete priority 1; do :; done")
     }
 }

@@ -13,17 +13,17 @@ use tidewater_types::{InputFile, JobId};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::table_names::{find, find_path};
-use crate::{Client, Options, Planner, Query, Result, blocking, wrong_reply};
+use crate::{Client, JobOptions, Planner, CheckedQuery, Result, run_blocking, unexpected_reply};
 
 const WILDCARDS: [char; 3] = ['*', '?', '['];
 
 impl Client {
     /// Whether the cluster has accepted this request before. It fails if another request has the id.
     pub async fn recognize(&self, id: JobId, fingerprint: Fingerprint) -> Result<bool> {
-        match self.leader.ask(&Request::Recognize { id, fingerprint }).await? {
+        match self.leader.call(&Request::Recognize { id, fingerprint }).await? {
             Reply::Done => Ok(true),
             Reply::NotFound => Ok(false),
-            _ => Err(wrong_reply()),
+            _ => Err(unexpected_reply()),
         }
     }
 
@@ -33,7 +33,7 @@ impl Client {
         &self,
         sql: &str,
         paths: &[(String, String)],
-        options: &Options,
+        options: &JobOptions,
         planner: Planner,
     ) -> Result<Fingerprint> {
         let Ok(table) = planner.table_name(sql).await else {
@@ -43,9 +43,9 @@ impl Client {
         let input = match path.clone() {
             None => find(&self.tables().await?, &table, |summary| &summary.name)?
                 .map_or(InputState::Absent, |summary| InputState::Table(summary.version)),
-            Some(path) => match Query::check(sql.into(), paths.to_vec(), planner).await {
+            Some(path) => match CheckedQuery::check(sql.into(), paths.to_vec(), planner).await {
                 Ok(query) => query.files().expect("its table is given by a path"),
-                Err(_) if blocking(move || Ok(holds_nothing(&path))).await? => InputState::Absent,
+                Err(_) if run_blocking(move || Ok(is_known_empty(&path))).await? => InputState::Absent,
                 Err(_) => InputState::Unreadable,
             },
         };
@@ -57,7 +57,7 @@ pub(crate) fn fingerprint(
     sql: &str,
     path: Option<&str>,
     input: InputState,
-    options: &Options,
+    options: &JobOptions,
 ) -> Fingerprint {
     let digest = |bytes: &[u8]| xxh3_64(bytes) as u32;
     let PlanOverrides { fan_in, levels, merge_on_reducers, task_memory, split_size, compress, .. } =
@@ -74,7 +74,7 @@ pub(crate) fn fingerprint(
 
 /// Two words for the marker of an export. Tries of one request agree on at least one of them, by the
 /// same rule that the cluster applies to files.
-pub(crate) fn request_marks(fingerprint: Fingerprint) -> [String; 2] {
+pub(crate) fn request_digests(fingerprint: Fingerprint) -> [String; 2] {
     let inputs = match fingerprint.input {
         InputState::Files { listed, read } => {
             [InputState::Files { listed, read: 0 }, InputState::Files { listed: 0, read }]
@@ -104,7 +104,7 @@ fn normalized(path: &str) -> PathBuf {
 
 /// Whether it is certain that nothing is at a path. For a glob, nothing may be in the folder before its
 /// first wildcard. It blocks.
-fn holds_nothing(path: &str) -> bool {
+fn is_known_empty(path: &str) -> bool {
     let folder = match path.find(WILDCARDS) {
         Some(wildcard) => path[..wildcard].rsplit_once('/').map_or(".", |(folder, _)| folder),
         None => path,

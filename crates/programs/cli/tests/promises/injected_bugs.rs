@@ -6,13 +6,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tidewater_audit::check::{Promise, Verdict};
-use tidewater_audit::history::{Event, Fault, now};
-use tidewater_audit::nemesis::await_whole;
-use tidewater_audit::rig::Layout;
+use tidewater_audit::check::{Promise, CheckReport};
+use tidewater_audit::history::{HistoryEvent, Fault, now};
+use tidewater_audit::nemesis::await_recovery;
+use tidewater_audit::testbed::TestbedOptions;
 use tidewater_audit::trial::Trial;
 
-use crate::{LOAD, assert_kept, common, layout, start};
+use crate::{LOAD, assert_no_violations, common, layout, start};
 
 const NO_FSYNC: &str = "int fsync(int file) { return 0; } int fdatasync(int file) { return 0; }";
 
@@ -28,24 +28,24 @@ fn wrapper(folder: &Path, line: &str) -> PathBuf {
 }
 
 fn kill(trial: &mut Trial, fault: Fault, machines: &[usize]) {
-    trial.rig.kill(machines).unwrap();
-    let workers = machines.iter().map(|&machine| trial.rig.address(machine).into()).collect();
-    trial.workload.caller.history.record(&Event::Fault { at: now(), fault, workers }).unwrap();
+    trial.testbed.kill(machines).unwrap();
+    let workers = machines.iter().map(|&machine| trial.testbed.address(machine).into()).collect();
+    trial.workload.caller.history.record(&HistoryEvent::Fault { at: now(), fault, workers }).unwrap();
 }
 
 fn restart(trial: &mut Trial, machines: &[usize]) {
-    trial.workload.caller.history.record(&Event::Healing { at: now() }).unwrap();
-    machines.iter().for_each(|&machine| trial.rig.start(machine).unwrap());
+    trial.workload.caller.history.record(&HistoryEvent::Healing { at: now() }).unwrap();
+    machines.iter().for_each(|&machine| trial.testbed.start(machine).unwrap());
 }
 
 /// None where disks cannot lose power.
-fn power_cut(mut trial: Trial) -> Option<Verdict> {
-    trial.rig.sandbox.as_ref()?;
+fn power_cut(mut trial: Trial) -> Option<CheckReport> {
+    trial.testbed.sandbox.as_ref()?;
     trial.workload.save_two(0).unwrap();
     kill(&mut trial, Fault::PowerLoss, &[0, 1, 2]);
-    (0..3).for_each(|machine| trial.rig.lose_power(machine).unwrap());
+    (0..3).for_each(|machine| trial.testbed.lose_power(machine).unwrap());
     restart(&mut trial, &[0, 1, 2]);
-    await_whole(&mut trial.rig, &trial.workload.caller).unwrap();
+    await_recovery(&mut trial.testbed, &trial.workload.caller).unwrap();
     trial.workload.read_all().unwrap();
     Some(trial.conclude().unwrap())
 }
@@ -53,8 +53,8 @@ fn power_cut(mut trial: Trial) -> Option<Verdict> {
 #[test]
 fn a_skipped_fsync_is_caught() {
     let (trial, folder) = start(&layout(3), LOAD);
-    let Some(verdict) = power_cut(trial) else { return };
-    assert_kept(&verdict, folder);
+    let Some(report) = power_cut(trial) else { return };
+    assert_no_violations(&report, folder);
 
     let plant = common::scratch();
     fs::write(plant.path().join("plant.c"), NO_FSYNC).unwrap();
@@ -62,18 +62,18 @@ fn a_skipped_fsync_is_caught() {
         Command::new("cc").args(["-shared", "-o", "plant.so", "plant.c"]).current_dir(&plant).status();
     assert!(built.unwrap().success());
     let line = format!("LD_PRELOAD='{}/plant.so' exec TIDEWATER \"$@\"", plant.path().display());
-    let (trial, _folder) = start(&Layout { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
-    let verdict = power_cut(trial).unwrap();
-    assert!(verdict.breaks(Promise::Saved), "{verdict}");
+    let (trial, _folder) = start(&TestbedOptions { program: wrapper(plant.path(), &line), ..layout(3) }, LOAD);
+    let report = power_cut(trial).unwrap();
+    assert!(report.breaks(Promise::Saved), "{report}");
 }
 
 /// Machines 0 and 1 save a table that 2 never hears of. Then 2 meets 1, which has forgotten it.
 fn old_disk_in_a_bare_majority(trial: &mut Trial) {
-    trial.rig.back_up(1).unwrap();
+    trial.testbed.back_up(1).unwrap();
     kill(trial, Fault::Kill, &[2]);
     assert!(trial.workload.caller.put("late", None).unwrap().succeeded());
     kill(trial, Fault::OldDisk, &[0, 1]);
-    trial.rig.restore(1).unwrap();
+    trial.testbed.restore(1).unwrap();
     restart(trial, &[1, 2]);
     trial.workload.caller.get("late").unwrap();
 }
@@ -83,18 +83,18 @@ fn an_old_disk_does_not_vote() {
     let (mut trial, folder) = start(&layout(3), LOAD);
     old_disk_in_a_bare_majority(&mut trial);
     restart(&mut trial, &[0]);
-    await_whole(&mut trial.rig, &trial.workload.caller).unwrap();
+    await_recovery(&mut trial.testbed, &trial.workload.caller).unwrap();
     assert!(trial.workload.caller.get("late").unwrap().succeeded());
-    assert_kept(&trial.conclude().unwrap(), folder);
+    assert_no_violations(&trial.conclude().unwrap(), folder);
 }
 
 #[test]
 fn a_vote_from_an_old_disk_is_caught() {
     let (mut trial, folder) = start(&layout(3), LOAD);
-    trial.rig.program = wrapper(folder.path(), "exec TIDEWATER \"$@\" --trust-disk");
+    trial.testbed.program = wrapper(folder.path(), "exec TIDEWATER \"$@\" --trust-disk");
     old_disk_in_a_bare_majority(&mut trial);
-    let verdict = trial.conclude().unwrap();
-    assert!(verdict.breaks(Promise::Saved), "{verdict}");
+    let report = trial.conclude().unwrap();
+    assert!(report.breaks(Promise::Saved), "{report}");
 }
 
 /// The first split's rows are counted twice, because the file that holds them is stored twice.
@@ -103,9 +103,9 @@ fn rows_counted_twice_are_caught() {
     let plant = common::scratch();
     let line =
         "case \"$3\" in audit_scans) cp \"$4/0.parquet\" \"$4/again.parquet\"; esac; exec TIDEWATER \"$@\"";
-    let (trial, _folder) = start(&Layout { program: wrapper(plant.path(), line), ..layout(3) }, LOAD);
+    let (trial, _folder) = start(&TestbedOptions { program: wrapper(plant.path(), line), ..layout(3) }, LOAD);
     (0..8).for_each(|seed| trial.workload.save_two(2 * seed).unwrap());
     trial.workload.read_all().unwrap();
-    let verdict = trial.conclude().unwrap();
-    assert!(verdict.breaks(Promise::Exact), "{verdict}");
+    let report = trial.conclude().unwrap();
+    assert!(report.breaks(Promise::Exact), "{report}");
 }

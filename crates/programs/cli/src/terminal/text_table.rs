@@ -13,13 +13,13 @@ const FOLDED_ROWS: usize = 20;
 /// A space on either side, and a rule.
 const CELL_MARGIN: usize = 3;
 
-pub struct Grid {
+pub struct TextTable {
     /// Each is a name, and whether it is aligned to the right.
     pub columns: Vec<(String, bool)>,
     pub rows: Vec<Vec<String>>,
 }
 
-impl Grid {
+impl TextTable {
     /// Headings that start with `>` are aligned to the right.
     pub fn new(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Self {
         let column = |heading: &&str| (heading.trim_start_matches('>').into(), heading.starts_with('>'));
@@ -97,7 +97,7 @@ mod tests {
     #[test]
     fn a_wide_table_is_folded_and_loses_nothing() {
         let row = ["w1", "東京", "1234567890", "a text that is much too long"].map(String::from);
-        let grid = Grid::new(&["id", "city", ">scans", "note"], [row.into()]);
+        let grid = TextTable::new(&["id", "city", ">scans", "note"], [row.into()]);
         assert_eq!(grid.draw(grid.width()).lines().count(), 5);
         let folded = "\
 ╭────┬──────┬────────────╮

@@ -63,21 +63,21 @@ impl MemoryWatch {
 fn sample(pid: u32, peak_bytes: &AtomicU64) {
     // Until a new child has executed its program, it shows its parent's command line and all its parent's pages.
     let command_line = read(pid, "cmdline");
-    let mut family = descendants(pid);
-    family.retain(|&child| {
+    let mut process_tree = descendants(pid);
+    process_tree.retain(|&child| {
         let its_line = read(child, "cmdline");
         !its_line.is_empty() && its_line != command_line
     });
-    family.push(pid);
+    process_tree.push(pid);
 
-    let statuses: Vec<String> = family.iter().map(|&member| read(member, "status")).collect();
+    let statuses: Vec<String> = process_tree.iter().map(|&member| read(member, "status")).collect();
     let each = |name| statuses.iter().map(move |status| bytes_in(status, name));
     peak_bytes.fetch_max(each("VmHWM:").max().unwrap_or(0), Ordering::Relaxed);
     let text = each("RssFile:").max().unwrap_or(0);
     let upper_bound = text + each("RssAnon:").chain(each("RssShmem:")).sum::<u64>();
     // Proportional sizes take a walk of the page tables, so they are read only if they could set a record.
     if upper_bound > peak_bytes.load(Ordering::Relaxed) {
-        let maps = family.iter().map(|&member| read(member, "smaps_rollup"));
+        let maps = process_tree.iter().map(|&member| read(member, "smaps_rollup"));
         let data: u64 = maps.map(|map| bytes_in(&map, "Pss_Anon:") + bytes_in(&map, "Pss_Shmem:")).sum();
         peak_bytes.fetch_max(text + data, Ordering::Relaxed);
     }
@@ -105,7 +105,7 @@ mod tests {
         let script = "dd if=/dev/zero bs=40M count=1 & dd if=/dev/zero bs=40M count=1; wait";
         let mut shell = Command::new("sh").args(["-c", script]).stdout(Stdio::piped()).spawn().unwrap();
         let watch = MemoryWatch::start(shell.id());
-        let is_seen = crate::within(Duration::from_secs(60), || watch.peak_bytes() >= 80 << 20);
+        let is_seen = crate::wait_until(Duration::from_secs(60), || watch.peak_bytes() >= 80 << 20);
         drop(shell.stdout.take());
         shell.wait().unwrap();
         assert!(is_seen && watch.peak_bytes() < 100 << 20, "{} bytes", watch.peak_bytes());

@@ -56,7 +56,7 @@ impl Disk<'_> {
         Ok(())
     }
 
-    pub fn make_room(&self) -> io::Result<()> {
+    pub fn free_space(&self) -> io::Result<()> {
         fs::remove_file(self.filler())
     }
 
@@ -74,6 +74,6 @@ impl Disk<'_> {
     }
 
     fn run(&self, script: &str) -> io::Result<()> {
-        self.sandbox.in_hub(&format!("disk='{}'; {script}", self.mount.display()))
+        self.sandbox.run_in_router(&format!("disk='{}'; {script}", self.mount.display()))
     }
 }

@@ -12,29 +12,29 @@ use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::common::{Cluster, HANG, peak_mib, tidewater};
-use crate::{Keys, allow_many_files};
+use crate::common::{Cluster, HANG_TIMEOUT, peak_mib, tidewater};
+use crate::{TestCredentials, allow_many_files};
 
-const NIGHT: [&str; 4] = ["--rows", "12000000", "--rows-per-file", "4000000"];
-const MOMENT: Duration = Duration::from_millis(20);
+const DATASET: [&str; 4] = ["--rows", "12000000", "--rows-per-file", "4000000"];
+const TICK: Duration = Duration::from_millis(20);
 
 /// Connections that are being kept open.
 #[derive(Default)]
-struct Siege {
-    strangers: Vec<TcpStream>,
-    insiders: Vec<Connection>,
-    tricklers: JoinSet<()>,
+struct Flood {
+    unauthenticated: Vec<TcpStream>,
+    authenticated: Vec<Connection>,
+    slow_senders: JoinSet<()>,
 }
 
-impl Siege {
-    async fn stranger(&mut self, address: &str, words: &[u8]) {
+impl Flood {
+    async fn foreign(&mut self, address: &str, words: &[u8]) {
         let mut stream = TcpStream::connect(address).await.unwrap();
         let _ = stream.write_all(words).await;
-        self.strangers.push(stream);
+        self.unauthenticated.push(stream);
     }
 
     /// Those with no key: garbage, another version, silence, and handshakes that stop half way.
-    async fn lay_outside(&mut self, address: &str) {
+    async fn open_unauthenticated(&mut self, address: &str) {
         let (mut preface, mut newer) = (Vec::new(), TcpStream::connect(address).await.unwrap());
         newer.write_all(b"TIDEWR\xff\x7f").await.unwrap();
         newer.read_to_end(&mut preface).await.unwrap();
@@ -44,13 +44,13 @@ impl Siege {
             let garbage: Vec<u8> = (0..random.random_range(1..9000)).map(|_| random.random()).collect();
             let half_a_record = [&preface[..], b"\x16\x03\x01\x17\x00\x01\x00\xff\x00", &[0; 5000]].concat();
             for words in [&garbage[..], &[&preface[..], &garbage].concat(), &half_a_record, b"", b"TIDE"] {
-                self.stranger(address, words).await;
+                self.foreign(address, words).await;
             }
         }
     }
 
     /// Those with a key: more of them than there are seats, and frames that are too large, senseless or slow.
-    async fn lay_inside(&mut self, address: &str, dialer: &Dialer, service: Service, idle: usize) {
+    async fn open_authenticated(&mut self, address: &str, dialer: &Dialer, service: Service, idle: usize) {
         let connect = async || loop {
             // A loaded machine can be slow enough to lose its turn among the stalled handshakes.
             if let Ok(connection) = dialer.connect_to(address, service).await {
@@ -58,12 +58,12 @@ impl Siege {
             }
         };
         for _ in 0..idle {
-            self.insiders.push(connect().await);
+            self.authenticated.push(connect().await);
         }
         for start in [&u32::MAX.to_le_bytes()[..], b"\x03\0\0\0\xff\xff\xff"] {
             let mut connection = connect().await;
-            connection.set_patience(HANG);
-            connection.send_some(start, HANG).await.unwrap();
+            connection.set_patience(HANG_TIMEOUT);
+            connection.send_some(start, HANG_TIMEOUT).await.unwrap();
             match connection.receive_message(1 << 20).await.map_err(|error| error.trouble) {
                 Ok(Reply::Refused(why)) if service == Service::Client && start.len() > 4 => {
                     assert!(why.message.contains("malformed"))
@@ -73,11 +73,11 @@ impl Siege {
         }
         for size in [3_000u32, 400_000, 1_000_000, 4_000_000].into_iter().cycle().take(40) {
             let mut connection = connect().await;
-            self.tricklers.spawn(async move {
+            self.slow_senders.spawn(async move {
                 let most = [&size.to_le_bytes()[..], &vec![0; size as usize - 1000]].concat();
-                let _ = connection.send_some(&most, HANG).await;
-                while connection.send_some(&[0], HANG).await.is_ok() {
-                    tokio::time::sleep(50 * MOMENT).await;
+                let _ = connection.send_some(&most, HANG_TIMEOUT).await;
+                while connection.send_some(&[0], HANG_TIMEOUT).await.is_ok() {
+                    tokio::time::sleep(50 * TICK).await;
                 }
             });
         }
@@ -85,7 +85,7 @@ impl Siege {
 }
 
 /// Requests that take some sixteen times their size once they are decoded, or would. All are refused.
-async fn ask_too_much(address: &str, client: &Dialer) {
+async fn send_oversized_requests(address: &str, client: &Dialer) {
     let mut asking = JoinSet::new();
     for files in [20_000, 130_000, 130_000, 130_000, 790_000] {
         let file = StoredFile { id: FileId(1), size: ByteCount(1), rows: 1, holders: vec![WorkerId(1)] };
@@ -97,7 +97,7 @@ async fn ask_too_much(address: &str, client: &Dialer) {
             connection.send_message(&request).await?;
             connection.receive_message(1 << 20).await
         };
-        asking.spawn(timeout(HANG, async move {
+        asking.spawn(timeout(HANG_TIMEOUT, async move {
             while !matches!(ask().await, Ok(Reply::Refused(_) | Reply::NotLeader { .. })) {}
         }));
     }
@@ -105,12 +105,12 @@ async fn ask_too_much(address: &str, client: &Dialer) {
 }
 
 #[test]
-fn a_leader_under_siege_finishes_its_jobs_within_its_cap() {
+fn a_flooded_leader_finishes_its_jobs_within_its_cap() {
     allow_many_files();
-    let keys = Keys::new();
+    let keys = TestCredentials::new();
     let cluster = Cluster::with_options(&["--workers", "3", "--credentials", &keys.folder()], Vec::new());
-    cluster.run(&[&["scans", "save", "scans"], &NIGHT[..]].concat()).succeeded();
-    let expected = tidewater(&[&["scans", "expect"], &NIGHT[..]].concat()).succeeded().stdout;
+    cluster.run(&[&["scans", "save", "scans"], &DATASET[..]].concat()).succeeded();
+    let expected = tidewater(&[&["scans", "expect"], &DATASET[..]].concat()).succeeded().stdout;
     let (sql, before) = (tidewater(&["scans", "sql"]).succeeded().stdout, cluster.workers());
     let roll_up = || {
         cluster.run(&["run", &sql, "--save", "totals", "--split-size", "128MiB"]).succeeded();
@@ -121,20 +121,20 @@ fn a_leader_under_siege_finishes_its_jobs_within_its_cap() {
     let dialer = |credentials| Dialer::secured(Identity::UNKNOWN, None, Some(credentials));
     let worker = dialer(Credentials::of_worker(Path::new(&keys.folder())).unwrap());
     let client = dialer(Credentials::of_client(Path::new(&keys.folder())).unwrap());
-    let laying = runtime.spawn(async move {
-        let mut siege = Siege::default();
-        ask_too_much(&leader, &client).await;
-        siege.lay_inside(&leader, &worker, Service::Control, 1700).await;
-        siege.lay_inside(&leader, &client, Service::Client, 600).await;
-        siege.lay_inside(&leader, &client, Service::Store, 600).await;
-        siege.lay_inside(&leader, &worker, Service::Shuffle, 200).await;
-        siege.lay_outside(&leader).await;
-        siege
+    let flooding = runtime.spawn(async move {
+        let mut flood = Flood::default();
+        send_oversized_requests(&leader, &client).await;
+        flood.open_authenticated(&leader, &worker, Service::Control, 1700).await;
+        flood.open_authenticated(&leader, &client, Service::Client, 600).await;
+        flood.open_authenticated(&leader, &client, Service::Store, 600).await;
+        flood.open_authenticated(&leader, &worker, Service::Shuffle, 200).await;
+        flood.open_unauthenticated(&leader).await;
+        flood
     });
-    while !laying.is_finished() {
+    while !flooding.is_finished() {
         roll_up();
     }
-    let _siege = runtime.block_on(laying).unwrap();
+    let _flood = runtime.block_on(flooding).unwrap();
     roll_up();
     for worker in before {
         let peak = peak_mib(worker.pid.unwrap());

@@ -16,10 +16,10 @@ import peers
 from cluster import Cluster, Loss
 from results import ENDED_BEFORE_LOSS, Run, RunFailed, median_seconds
 
-MOST_EARLY_ENDS = 4
+MAX_EARLY_ENDS = 4
 
 
-class Sitting:
+class Runner:
     def __init__(self, options, results, folder):
         self.options, self.results, self.folder = options, results, folder
         self.data, self.expected = folder / "data", folder / "expected"
@@ -47,7 +47,7 @@ class Sitting:
         """Only a run that ended before its worker was lost is made again: it was no bad night."""
         runs = self.made(case, engine)
         early = sum(run.outcome == ENDED_BEFORE_LOSS for run in runs)
-        return len(runs) - early <= repeat and early < MOST_EARLY_ENDS
+        return len(runs) - early <= repeat and early < MAX_EARLY_ENDS
 
     def rows(self, case):
         if case in cases.WIDE:
@@ -63,7 +63,7 @@ class Sitting:
         self.make_data(case)
         with self.scratch() as scratch:
             output = scratch / "output"
-            machine.make_cold(self.data)
+            machine.drop_page_cache(self.data)
             try:
                 with machine.pinned(case.cores):
                     run = Run(*key, **self.measure(case, engine, repeat, scratch, output))
@@ -71,7 +71,7 @@ class Sitting:
                 if failure.outcome != "out-of-memory":
                     print(str(failure)[-1000:], file=sys.stderr)
                 return Run(*key, failure.outcome)
-            if engine != cases.FLOOR and not self.is_exact(case, engine, output, scratch):
+            if engine != cases.SCAN_ONLY and not self.is_exact(case, engine, output, scratch):
                 run.outcome = "wrong"
             return run
 
@@ -79,8 +79,8 @@ class Sitting:
         place = {"data": self.data, "scratch": scratch, "cores": case.cores}
         job = {"parts": case.query.parts, "table": case.query.table, "output": output, **place}
         match engine:
-            case cases.FLOOR:
-                return peers.run("floor", **place) | {"outcome": "read"}
+            case cases.SCAN_ONLY:
+                return peers.run("scan-only", **place) | {"outcome": "read"}
             case cases.DUCKDB | cases.CLICKHOUSE:
                 return peers.run(engine, **job)
             case cases.DATAFUSION:

@@ -7,19 +7,19 @@ use std::path::{Path, PathBuf};
 
 use rand::Rng;
 
-use super::Rig;
+use super::Testbed;
 
 /// A stored file starts with a page of checksums, most of which is unused if the file is small.
 const HEAD_BYTES: u64 = 4096;
 
 /// A bit that was flipped.
-pub struct Flip {
+pub struct BitFlip {
     pub path: PathBuf,
     offset: u64,
     damaged: u8,
 }
 
-impl Flip {
+impl BitFlip {
     /// None if the file has just gone, or has no data yet.
     pub fn make(path: PathBuf, random: &mut impl Rng) -> Option<Self> {
         let file = File::options().read(true).write(true).open(&path).ok()?;
@@ -47,7 +47,7 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-impl Rig {
+impl Testbed {
     pub fn runs(&self, machine: usize) -> Vec<PathBuf> {
         files_under(&self.data(machine).join("runs"))
     }
@@ -61,7 +61,7 @@ impl Rig {
     }
 
     /// The names of the stored files that some running workers have, but fewer than `copies`.
-    pub fn short_of(&self, copies: usize) -> BTreeSet<String> {
+    pub fn under_replicated(&self, copies: usize) -> BTreeSet<String> {
         let mut counts = BTreeMap::<String, usize>::new();
         for path in self.running().into_iter().flat_map(|machine| self.copies(machine)) {
             *counts.entry(path.file_name().unwrap_or_default().to_string_lossy().into()).or_default() += 1;

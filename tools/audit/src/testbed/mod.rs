@@ -1,7 +1,7 @@
 //! Machines made on this one, each with a `tidewater node`.
 //!
 //! With root, each has a network namespace and a file system of its own. Without, they are plain
-//! processes and folders, and [`Rig::sandbox`] is None: they cannot be partitioned, and their disks
+//! processes and folders, and [`Testbed::sandbox`] is None: they cannot be partitioned, and their disks
 //! cannot fill, hang or lose power.
 
 mod cgroup;
@@ -22,20 +22,20 @@ use tempfile::TempDir;
 
 pub use self::cgroup::Cgroup;
 pub use self::disk::Disk;
-pub use self::files::Flip;
+pub use self::files::BitFlip;
 pub use self::sandbox::Sandbox;
 use self::sandbox::shell;
-use crate::family::{self, MemoryWatch};
-use crate::history::{Recorder, Sight};
-use crate::within;
-use crate::workload::{BUCKET, Services, Target};
+use crate::process_tree::{self, MemoryWatch};
+use crate::history::{Recorder, Observation};
+use crate::wait_until;
+use crate::workload::{BUCKET, ServiceOptions, ClusterTarget};
 
 const PORT: u16 = 7440;
 /// For the children of a worker to end after SIGKILL.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct Layout {
+pub struct TestbedOptions {
     /// The `tidewater` program
     #[arg(long, default_value = "target/release/tidewater")]
     pub program: PathBuf,
@@ -48,7 +48,7 @@ pub struct Layout {
     #[arg(long)]
     pub cgroups: bool,
     #[command(flatten)]
-    pub services: Services,
+    pub services: ServiceOptions,
 }
 
 struct Machine {
@@ -63,7 +63,7 @@ struct Machine {
     searched_log_bytes: usize,
 }
 
-pub struct Rig {
+pub struct Testbed {
     /// What the workers are run with. Tests wrap it to plant bugs.
     pub program: PathBuf,
     /// The founders, and then one spare.
@@ -74,13 +74,13 @@ pub struct Rig {
     tmpfs: TempDir,
     /// Where workers find the clients' machine.
     client_ip: String,
-    services: Services,
+    services: ServiceOptions,
     history: Recorder,
 }
 
-impl Rig {
+impl Testbed {
     /// Starts no worker yet. Says on standard error what this host does not allow.
-    pub fn new(layout: &Layout, folder: &Path, history: &Path) -> io::Result<Self> {
+    pub fn new(layout: &TestbedOptions, folder: &Path, history: &Path) -> io::Result<Self> {
         let folder = folder.canonicalize()?;
         let mounts: Vec<_> = (0..=layout.workers).map(|machine| folder.join(machine.to_string())).collect();
         mounts.iter().try_for_each(fs::create_dir)?;
@@ -88,7 +88,7 @@ impl Rig {
         let sandbox = Sandbox::new(mounts.len() + 1, &folder).and_then(|sandbox| {
             mounts.iter().try_for_each(|mount| Disk { sandbox: &sandbox, mount }.make()).map(|()| sandbox)
         });
-        let sandbox = or_say("partitions, and disks that fill, hang or lose power", sandbox);
+        let sandbox = or_warn("partitions, and disks that fill, hang or lose power", sandbox);
         let (high, low) = (rand::random_range(1..255), rand::random::<u8>());
         let ip =
             |host| sandbox.as_ref().map_or(format!("127.{high}.{low}.{}", host + 1), |_| Sandbox::ip(host));
@@ -97,7 +97,7 @@ impl Rig {
         let machine = |(number, mount)| {
             let address = format!("{}:{PORT}", ip(number));
             let name = format!("tidewater-audit-{high}-{low}-{number}");
-            let cgroup = layout.cgroups.then(|| or_say("a cgroup", Cgroup::new(&name, cap_bytes))).flatten();
+            let cgroup = layout.cgroups.then(|| or_warn("a cgroup", Cgroup::new(&name, cap_bytes))).flatten();
             Machine { address, mount, process: None, memory: None, cgroup, searched_log_bytes: 0 }
         };
         let machines = mounts.into_iter().enumerate().map(machine).collect();
@@ -133,9 +133,9 @@ impl Rig {
         (0..self.machines.len()).filter(|&machine| self.machines[machine].process.is_some()).collect()
     }
 
-    pub fn target(&self) -> Target {
-        Target {
-            through: self.sandbox.as_ref().map_or(Vec::new(), |net| net.on_network_of(self.client_host())),
+    pub fn target(&self) -> ClusterTarget {
+        ClusterTarget {
+            command_prefix: self.sandbox.as_ref().map_or(Vec::new(), |net| net.on_network_of(self.client_host())),
             host: self.client_ip.clone(),
             program: self.program.clone(),
             services: self.services.clone(),
@@ -144,10 +144,10 @@ impl Rig {
     }
 
     pub fn disk(&self, machine: usize) -> io::Result<Disk<'_>> {
-        Ok(Disk { sandbox: self.need_sandbox()?, mount: &self.machines[machine].mount })
+        Ok(Disk { sandbox: self.require_sandbox()?, mount: &self.machines[machine].mount })
     }
 
-    pub fn need_sandbox(&self) -> io::Result<&Sandbox> {
+    pub fn require_sandbox(&self) -> io::Result<&Sandbox> {
         self.sandbox.as_ref().ok_or_else(|| io::Error::other("this fault needs namespaces and loop devices"))
     }
 
@@ -179,7 +179,7 @@ impl Rig {
         let process = Command::new(&words[0])
             .args(&words[1..])
             .args(["node", "--listen", address, "--peers", &self.target().addresses.join(",")])
-            .args(["--label", &format!("machine-{machine}"), "--cores", "1"])
+            .args(["--failure-domain", &format!("machine-{machine}"), "--cores", "1"])
             .args(["--memory", &self.cap_bytes.to_string(), "--die-with", &std::process::id().to_string()])
             .arg("--data")
             .arg(mount.join("data"))
@@ -207,7 +207,7 @@ impl Rig {
 
     /// Kills the worker's executors and not the worker. Returns how many there were.
     pub fn kill_executors(&self, machine: usize) -> usize {
-        let executors = self.machines[machine].process.iter().flat_map(|it| family::descendants(it.id()));
+        let executors = self.machines[machine].process.iter().flat_map(|it| process_tree::descendants(it.id()));
         let pids = executors.filter_map(|pid| Pid::from_raw(pid as i32));
         pids.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).count()
     }
@@ -217,7 +217,7 @@ impl Rig {
         let Some(process) = &self.machines[machine].process else { return Ok(()) };
         self.signal(machine, Signal::STOP)?;
         // A stopped worker reaps no child, so none of these ids can pass to another process meanwhile.
-        let executors: Vec<Pid> = family::descendants(process.id())
+        let executors: Vec<Pid> = process_tree::descendants(process.id())
             .into_iter()
             .filter_map(|pid| Pid::from_raw(pid as i32))
             .collect();
@@ -236,10 +236,10 @@ impl Rig {
             self.has_ended(machine)?;
             self.record_memory(machine)?;
             let Some(mut process) = self.machines[machine].process.take() else { continue };
-            let executors = family::descendants(process.id());
+            let executors = process_tree::descendants(process.id());
             kill_process_group(Pid::from_child(&process), Signal::KILL)?;
             process.wait()?;
-            if !within(EXIT_TIMEOUT, || !executors.iter().any(|&pid| family::is_alive(pid))) {
+            if !wait_until(EXIT_TIMEOUT, || !executors.iter().any(|&pid| process_tree::is_alive(pid))) {
                 return Err(io::Error::other(format!("the executors {executors:?} outlived their machine")));
             }
         }
@@ -259,9 +259,9 @@ impl Rig {
         let Machine { address, cgroup, .. } = &self.machines[machine];
         // The kernel prefers to kill an executor, which costs only a retry and so shows nowhere else.
         if let Some(count @ 1..) = cgroup.as_ref().map(Cgroup::oom_kills).transpose()? {
-            self.history.saw(Sight::OomKills { worker: address.clone(), count })?;
+            self.history.record_observation(Observation::OomKills { worker: address.clone(), count })?;
         }
-        self.history.saw(Sight::PeakMemory { worker: address.clone(), bytes, cap: self.cap_bytes })
+        self.history.record_observation(Observation::PeakMemory { worker: address.clone(), bytes, cap: self.cap_bytes })
     }
 
     /// Whether its process is gone. One that ended by itself, with an error, is recorded as a crash.
@@ -275,7 +275,7 @@ impl Rig {
         if !status.success() {
             let log = fs::read_to_string(mount.with_extension("log"))?;
             let how = format!("{status}, after {:?}", log.lines().rev().take(3).collect::<Vec<_>>());
-            self.history.saw(Sight::Crashed { worker: address.clone(), how })?;
+            self.history.record_observation(Observation::Crashed { worker: address.clone(), how })?;
         }
         Ok(true)
     }
@@ -289,10 +289,10 @@ impl Rig {
         for line in String::from_utf8_lossy(&log[start..end]).lines() {
             let worker = address.clone();
             if line.contains("previous process of this worker crashed") {
-                self.history.saw(Sight::Crashed { worker, how: line.into() })?;
+                self.history.record_observation(Observation::Crashed { worker, how: line.into() })?;
             } else if line.contains("an attempt failed") && line.contains("it crashed") {
                 let job = line.split_whitespace().find_map(|field| field.strip_prefix("job=")).unwrap_or("?");
-                self.history.saw(Sight::TaskCrashed { worker, job: job.into(), how: line.into() })?;
+                self.history.record_observation(Observation::TaskCrashed { worker, job: job.into(), how: line.into() })?;
             }
         }
         Ok(())
@@ -319,7 +319,7 @@ impl Rig {
     }
 }
 
-impl Drop for Rig {
+impl Drop for Testbed {
     fn drop(&mut self) {
         let mut processes: Vec<_> =
             self.machines.iter_mut().filter_map(|machine| machine.process.take()).collect();
@@ -337,7 +337,7 @@ impl Drop for Rig {
     }
 }
 
-fn or_say<T>(what: &str, made: io::Result<T>) -> Option<T> {
+fn or_warn<T>(what: &str, made: io::Result<T>) -> Option<T> {
     use std::io::Write;
     // Not `eprintln!`, which a test that passes would hide.
     made.inspect_err(|error| drop(writeln!(io::stderr(), "NOT TESTED on this host: {what} ({error})"))).ok()

@@ -6,45 +6,45 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use tidewater_client::{Client, Fingerprint, Output, Readable};
+use tidewater_client::{Client, Fingerprint, OutputLocation, Readable};
 use tidewater_types::{Failure, FailureKind, JobId, JobReport, JobState};
 use tokio::time::timeout;
 
 use super::{export, print_rows, warn_of_quorum_risk};
-use crate::args::Delivery;
+use crate::args::DeliveryArgs;
 use crate::args::deadline::Deadline;
-use crate::error::{Error, Result, unusable};
+use crate::error::{Error, Result, invalid_path};
 use crate::terminal::note;
 use crate::terminal::progress::{Progress, margin};
 use crate::terminal::rows::Format;
 
 /// Reports come five times a second, so this much silence deserves a word.
-const QUIET: Duration = Duration::from_secs(2);
+const SILENCE_WARNING_DELAY: Duration = Duration::from_secs(2);
 
-pub struct Follower {
+pub struct JobMonitor {
     id: JobId,
-    delivery: Delivery,
-    output: Option<Output>,
+    delivery: DeliveryArgs,
+    output: Option<OutputLocation>,
     /// The latest that was heard.
     report: JobReport,
     /// The job saves a table, and the cluster has yet to confirm that this would outlast a machine.
     has_unconfirmed_save: bool,
 }
 
-impl Follower {
+impl JobMonitor {
     /// Refuses, before anything runs, a place that the result or the report could not be put in.
-    pub async fn new(id: JobId, delivery: Delivery) -> Result<Self> {
+    pub async fn new(id: JobId, delivery: DeliveryArgs) -> Result<Self> {
         let report = JobReport { id: id.to_string(), ..JobReport::default() };
-        let mut follower = Self { id, delivery, output: None, report, has_unconfirmed_save: false };
+        let mut monitor = Self { id, delivery, output: None, report, has_unconfirmed_save: false };
         // This also replaces an earlier job's report, which must not pass for this one's.
-        follower.write_report()?;
-        if let Some(given) = &follower.delivery.output {
-            match Output::check(given, format!("job {id}")).await {
-                Ok(output) => follower.output = Some(output),
-                Err(error) => return Err(follower.note_failure(error.into())),
+        monitor.write_report()?;
+        if let Some(given) = &monitor.delivery.output {
+            match OutputLocation::check(given, format!("job {id}")).await {
+                Ok(output) => monitor.output = Some(output),
+                Err(error) => return Err(monitor.record_failure(error.into())),
             }
         }
-        Ok(follower)
+        Ok(monitor)
     }
 
     pub fn report(&self) -> &JobReport {
@@ -59,7 +59,7 @@ impl Follower {
         self.delivery.deadline
     }
 
-    /// See [`Output::bind_to_request`].
+    /// See [`OutputLocation::bind_to_request`].
     pub fn bind_to_request(&mut self, fingerprint: Fingerprint, is_new: bool) -> Result<()> {
         Ok(self.output.as_mut().map_or(Ok(()), |output| output.bind_to_request(fingerprint, is_new))?)
     }
@@ -80,7 +80,7 @@ impl Follower {
         let mut progress = Progress::new(self.delivery.deadline);
         while !self.report.state.has_ended() {
             let mut next = std::pin::pin!(client.watch(self.id));
-            let heard = match timeout(QUIET, &mut next).await {
+            let heard = match timeout(SILENCE_WARNING_DELAY, &mut next).await {
                 Ok(report) => report?,
                 Err(_) => {
                     progress.say("The leader is not answering. Looking for the next one.");
@@ -93,18 +93,18 @@ impl Follower {
             progress.show(&self.report);
         }
         if let (Some(deadline), JobState::Succeeded) = (self.delivery.deadline, self.report.state) {
-            progress.say(&format!("Against the deadline: {}.", margin(deadline.seconds_away())));
+            progress.say(&format!("Against the deadline: {}.", margin(deadline.seconds_left())));
         }
-        self.verdict()
+        self.outcome()
     }
 
     /// Succeeds only if the job did, because it was too late to stop it.
     pub async fn cancel(&mut self, client: &Client) -> Result<()> {
         self.report = client.cancel(self.id).await?;
-        self.verdict()
+        self.outcome()
     }
 
-    fn verdict(&self) -> Result<()> {
+    fn outcome(&self) -> Result<()> {
         match (&self.report.error, self.report.state) {
             (None, JobState::Succeeded) => Ok(()),
             (error, _) => {
@@ -120,7 +120,7 @@ impl Follower {
             warn_of_quorum_risk(client.confirm_save().await?);
             self.has_unconfirmed_save = false;
         }
-        let output = self.output.as_ref().filter(|output| !output.is_whole());
+        let output = self.output.as_ref().filter(|output| !output.is_complete());
         if output.is_some() || self.delivery.format.is_some() {
             let snapshot = client.open(Readable::Result(self.id)).await?;
             if let Some(output) = output {
@@ -135,14 +135,14 @@ impl Follower {
     }
 
     /// Writes the report, whatever the outcome.
-    pub fn conclude(mut self, outcome: Result<()>) -> Result<()> {
+    pub fn finish(mut self, outcome: Result<()>) -> Result<()> {
         match outcome {
             Ok(()) => self.write_report(),
-            Err(error) => Err(self.note_failure(error)),
+            Err(error) => Err(self.record_failure(error)),
         }
     }
 
-    fn note_failure(&mut self, error: Error) -> Error {
+    fn record_failure(&mut self, error: Error) -> Error {
         let id = self.id;
         let error = match error {
             Error::Unknown(cause)
@@ -177,7 +177,7 @@ impl Follower {
 
     fn write_report(&self) -> Result<()> {
         let write = |path: &Path| overwrite(path, &(serde_json::to_string_pretty(&self.report)? + "\n"));
-        Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(unusable(path)))?)
+        Ok(self.delivery.report.as_deref().map_or(Ok(()), |path| write(path).map_err(invalid_path(path)))?)
     }
 }
 
